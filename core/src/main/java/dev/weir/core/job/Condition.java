@@ -1,0 +1,89 @@
+package dev.weir.core.job;
+
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A WHERE or FILTER clause, with every NOT pushed into its leaves. As in SQL, a comparison with a
+ * null field is false whether or not it is negated.
+ */
+public sealed interface Condition {
+
+  Condition ALWAYS = new All(List.of());
+
+  boolean test(Event event);
+
+  /** Whether the condition reads no field outside {@code fields}. */
+  boolean readsOnly(Collection<Integer> fields);
+
+  /** True when every part is. */
+  record All(List<Condition> parts) implements Condition {
+    @Override
+    public boolean test(Event event) {
+      for (int i = 0; i < parts.size(); i++) {
+        if (!parts.get(i).test(event)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public boolean readsOnly(Collection<Integer> fields) {
+      return parts.stream().allMatch(part -> part.readsOnly(fields));
+    }
+  }
+
+  /** True when some part is. */
+  record Any(List<Condition> parts) implements Condition {
+    @Override
+    public boolean test(Event event) {
+      for (int i = 0; i < parts.size(); i++) {
+        if (parts.get(i).test(event)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public boolean readsOnly(Collection<Integer> fields) {
+      return parts.stream().allMatch(part -> part.readsOnly(fields));
+    }
+  }
+
+  /** A test of one field. */
+  sealed interface Leaf extends Condition {
+    int field();
+
+    @Override
+    default boolean readsOnly(Collection<Integer> fields) {
+      return fields.contains(field());
+    }
+  }
+
+  /** A text field is (or, negated, is not) one of {@code values}. */
+  record TextIn(int field, List<String> values, boolean negated) implements Leaf {
+    @Override
+    public boolean test(Event event) {
+      return event.has(field) && values.contains(event.text(field)) != negated;
+    }
+  }
+
+  /** An integer field is inside (or, negated, outside) a range that includes both ends. */
+  record Between(int field, long low, long high, boolean negated) implements Leaf {
+    @Override
+    public boolean test(Event event) {
+      long value = event.number(field);
+      return event.has(field) && (value >= low && value <= high) != negated;
+    }
+  }
+
+  /** IS NOT NULL or, negated, IS NULL. */
+  record Present(int field, boolean negated) implements Leaf {
+    @Override
+    public boolean test(Event event) {
+      return event.has(field) != negated;
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.weir.core.job;
+
+/**
+ * Reads a job's fields from an event's bytes, at three prices. One thread owns an instance.
+ *
+ * <p>No method throws on any input or allocates per event, and each is a pure function of the bytes
+ * that it is given, because replay must see what the reader saw. Buffers have at least {@link
+ * #PADDING} readable bytes of arbitrary content after the slice, so code may load whole words.
+ */
+public interface Decoder {
+
+  int PADDING = 32;
+
+  /**
+   * Sets the stratum fields from a key and leaves the others alone.
+   *
+   * @return false if the key is not well formed, or the job reads no keys
+   */
+  boolean readKey(byte[] buffer, int start, int length, Event into);
+
+  /**
+   * The cheapest look, for an event whose key gave its stratum. Sets each of {@link
+   * Job#summedFields()} to a size between 0 and the field's cap. If the event is valid, no field's
+   * true value is above its size; the size should be the true value wherever that is cheap to find.
+   */
+  void peekSizes(byte[] buffer, int start, int length, Event into);
+
+  /**
+   * The cheapest look for an event without a key. If it returns true, the stratum fields are legal
+   * values and, if the event is valid, the true ones; sizes are as for {@link #peekSizes}.
+   *
+   * @return false if only a decode can tell
+   */
+  boolean peek(byte[] buffer, int start, int length, Event into);
+
+  /**
+   * Validates the whole event and sets every field.
+   *
+   * @return null if the event is valid; otherwise why not, and the fields are unspecified
+   */
+  String decode(byte[] buffer, int start, int length, Event into);
+}

@@ -1,0 +1,85 @@
+package dev.weir.core.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/**
+ * The fields of one event, reused from event to event so that reading allocates nothing. Text is a
+ * slice of someone else's buffer, good until the next event is read. One thread owns an instance.
+ */
+public final class Event {
+
+  private static final int NULL = -1;
+  private static final int NUMBER = -2;
+
+  private final long[] numbers;
+  private final byte[][] buffers;
+  private final int[] starts;
+  private final int[] lengths;
+
+  public Event(int fields) {
+    numbers = new long[fields];
+    buffers = new byte[fields][];
+    starts = new int[fields];
+    lengths = new int[fields];
+    clear();
+  }
+
+  /** Makes every field null. */
+  public void clear() {
+    Arrays.fill(lengths, NULL);
+  }
+
+  public void setNull(int field) {
+    lengths[field] = NULL;
+  }
+
+  public void setNumber(int field, long value) {
+    numbers[field] = value;
+    lengths[field] = NUMBER;
+  }
+
+  /** Sets a text field to a slice of UTF-8 with no escapes left in it. */
+  public void setText(int field, byte[] buffer, int start, int length) {
+    if (buffers[field] != buffer) { // Usually the same buffer, and a store costs a GC barrier.
+      buffers[field] = buffer;
+    }
+    starts[field] = start;
+    lengths[field] = length;
+  }
+
+  public boolean has(int field) {
+    return lengths[field] != NULL;
+  }
+
+  public boolean isNumber(int field) {
+    return lengths[field] == NUMBER;
+  }
+
+  /** An integer field's value, or 0 if it is null. */
+  public long number(int field) {
+    return isNumber(field) ? numbers[field] : 0;
+  }
+
+  /** A field as a new string (an integer in decimal), or null. */
+  public String text(int field) {
+    return switch (lengths[field]) {
+      case NULL -> null;
+      case NUMBER -> Long.toString(numbers[field]);
+      default -> new String(buffers[field], starts[field], lengths[field], UTF_8);
+    };
+  }
+
+  public byte[] textBuffer(int field) {
+    return buffers[field];
+  }
+
+  public int textStart(int field) {
+    return starts[field];
+  }
+
+  public int textLength(int field) {
+    return lengths[field];
+  }
+}

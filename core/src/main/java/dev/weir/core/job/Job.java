@@ -1,0 +1,58 @@
+package dev.weir.core.job;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What to read and what to answer. All queries share one window length and one pass over the log.
+ *
+ * <p>An invalid event with a well-formed key counts as an event whose stratum fields come from the
+ * key and whose other fields are all null. An invalid event without one counts for nothing.
+ *
+ * @param namespace the prefix of Weir's own topics and groups
+ * @param strata the fields that make a stratum, none optional; in key order if there is a key
+ * @param keySeparator the ASCII character between the parts of a key, if the job reads keys
+ * @param shards how many mergers share the groups, or 0 to choose from the input's partitions
+ * @param rowsPerStratum the capacity of the reservoirs that answer breakdown queries
+ * @param peek if false, a summed field's size is always its cap
+ */
+public record Job(
+    String namespace,
+    String topic,
+    List<Field> fields,
+    List<Integer> strata,
+    Optional<Character> keySeparator,
+    long windowMs,
+    List<Query> queries,
+    int shards,
+    int rowsPerStratum,
+    boolean peek) {
+
+  /** Whether a query groups by a field outside the stratum, and so is answered from rows. */
+  public boolean isBreakdown(Query query) {
+    return !strata.containsAll(query.groupBy());
+  }
+
+  /** The fields that some query sums, in ascending order. These are the ones that have sizes. */
+  public List<Integer> summedFields() {
+    return queries.stream()
+        .flatMap(query -> query.measures().stream())
+        .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+        .map(Aggregate::field)
+        .filter(field -> field != Aggregate.COUNT)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The earliest deadline of any query; all queries of a window are published together. */
+  public long deadlineMs() {
+    return queries.stream().mapToLong(Query::deadlineMs).min().orElseThrow();
+  }
+
+  /** The start of the window that holds a time. */
+  public long windowOf(long timeMs) {
+    return Math.floorDiv(timeMs, windowMs) * windowMs;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.weir.engine;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * What every node of a job must agree on. Each new node proposes one, and the first in the job
+ * topic holds for ever.
+ *
+ * @param jobFile the text of the job file
+ * @param firstWindowMs the start of the first window that is owed a result
+ */
+public record Charter(
+    @JsonProperty("job_file") String jobFile,
+    @JsonProperty("first_window") long firstWindowMs,
+    long seed,
+    int shards) {
+
+  /** The charter in force, or empty if no node has ever run in this namespace. */
+  public static Optional<Charter> read(KafkaSettings kafka, Topics topics) {
+    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
+      if (consumer.partitionsFor(topics.job()).isEmpty()) {
+        return Optional.empty();
+      }
+      TopicPartition partition = new TopicPartition(topics.job(), 0);
+      consumer.assign(List.of(partition));
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      while (consumer.position(partition) < end) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          return Optional.of(Json.read(record.value(), Charter.class));
+        }
+      }
+      return Optional.empty();
+    }
+  }
+}

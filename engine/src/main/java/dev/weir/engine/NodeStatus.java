@@ -1,0 +1,36 @@
+package dev.weir.engine;
+
+import java.util.List;
+
+/**
+ * What a reader or merger node says about itself on the status topic. Rates and shares cover the
+ * time since its last report.
+ *
+ * @param node a name that is unique to the process
+ * @param shards the shards that it merges, as publisher or as standby
+ * @param publishing those of them that it publishes
+ * @param exactCapacity the events a second that it could decode in full
+ * @param scanCapacity the events a second that it could take without skipping blocks
+ * @param openedShare the share of events in blocks that it opened (stage 1)
+ * @param decodedShare the share of events that it decoded (stages 1 and 2 together)
+ * @param rowsKeptShare the share of rows that its last merge kept for breakdowns (stage 3)
+ * @param backlogMs how far behind the log its slowest partition is
+ * @param rebalances how many assignments it has been given since it started
+ */
+public record NodeStatus(
+    String node,
+    long timeMs,
+    List<String> roles,
+    List<Integer> partitions,
+    List<Integer> shards,
+    List<Integer> publishing,
+    double cpus,
+    double cpusUsed,
+    double eventsPerSecond,
+    double exactCapacity,
+    double scanCapacity,
+    double openedShare,
+    double decodedShare,
+    double rowsKeptShare,
+    long backlogMs,
+    long rebalances) {}

@@ -1,0 +1,59 @@
+package dev.weir.engine.kafka;
+
+/** The names of everything that a job keeps in Kafka. */
+public record Topics(String namespace) {
+
+  /** One partition, kept for ever. Its first record is the job's {@code Charter}. */
+  public String job() {
+    return namespace + ".job";
+  }
+
+  /** Final results, one partition for each shard, stamped with the log's clock. */
+  public String results() {
+    return namespace + ".results";
+  }
+
+  /** Sums from readers to mergers, one partition for each shard. */
+  public String partials() {
+    return namespace + ".partials";
+  }
+
+  /** What replay needs: every reader's thresholds, and which partials each result used. */
+  public String decisions() {
+    return namespace + ".decisions";
+  }
+
+  /** Which windows each shard has published; written in the same transaction as the result. */
+  public String ledger() {
+    return namespace + ".ledger";
+  }
+
+  /** Reservoir sizes from mergers to readers, the latest for each shard. */
+  public String plan() {
+    return namespace + ".plan";
+  }
+
+  /** One partition pinned to each broker. Writing to it reads that broker's clock. */
+  public String clock() {
+    return namespace + ".clock";
+  }
+
+  /** A {@code NodeStatus} as JSON from every node, every two seconds, keyed by node. */
+  public String status() {
+    return namespace + ".status";
+  }
+
+  /** The partition, offset and reason of invalid events, as JSON, at a bounded rate. */
+  public String deadLetters() {
+    return namespace + ".dead-letters";
+  }
+
+  /** The consumer group through which nodes share partitions and shards. */
+  public String group() {
+    return namespace + ".nodes";
+  }
+
+  public String transactionalId(int shard) {
+    return namespace + ".merger-" + shard;
+  }
+}
