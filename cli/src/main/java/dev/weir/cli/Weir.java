@@ -1,0 +1,69 @@
+package dev.weir.cli;
+
+import dev.weir.core.job.SetupException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code weir} command. The launcher sends the lab's commands to a main class of their own. */
+@Command(
+    name = "weir",
+    description = "Windowed aggregates on time, with honest bounds, at any load.",
+    version = "weir 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {KafkaCommand.class})
+public final class Weir {
+
+  private static final String OTHER_COMMANDS =
+      """
+        generate    Write the replayable reference load to Kafka.
+        verify      Check the results against exact answers from the log.
+        simulate    Run the engine's logic under seeded faults, without Kafka.
+        faults      Run a real cluster under seeded faults, and check every promise.
+        bench       Measure accuracy and cost.
+        kafka-tool  Run one of Kafka's own tools, such as TopicCommand.
+      """;
+
+  private Weir() {}
+
+  public static void main(String[] args) {
+    CommandLine weir = commandLine(new Weir());
+    weir.getCommandSpec().usageMessage().footerHeading("More commands:%n").footer(OTHER_COMMANDS);
+    if (args.length == 0) {
+      weir.usage(System.err);
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
+    System.exit(weir.execute(args));
+  }
+
+  /** A command line that answers a user's mistake with one message and no stack trace. */
+  public static CommandLine commandLine(Object command) {
+    return new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Weir::explainUsage)
+        .setExecutionExceptionHandler(Weir::explainFailure);
+  }
+
+  private static int explainUsage(ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    command.getErr().println("weir: " + mistake.getMessage());
+    UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+    command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int explainFailure(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SetupException) {
+        command.getErr().println("weir: " + cause.getMessage());
+        return CommandLine.ExitCode.SOFTWARE;
+      }
+    }
+    throw failure;
+  }
+}
