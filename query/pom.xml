@@ -27,5 +27,23 @@
       <groupId>com.github.jsqlparser</groupId>
       <artifactId>jsqlparser</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <!-- The default job is the example itself, so that the two cannot drift apart. -->
+      <resource>
+        <directory>../examples</directory>
+        <includes>
+          <include>pacing.yaml</include>
+        </includes>
+        <targetPath>dev/weir/query</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

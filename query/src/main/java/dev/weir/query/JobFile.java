@@ -1,0 +1,232 @@
+package dev.weir.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.query.sql.Schema;
+import dev.weir.query.sql.SqlException;
+import dev.weir.query.sql.SqlQuery;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Turns the text of a job file into a {@link Job}. The format is in {@code docs/job-file.md}. */
+public final class JobFile {
+
+  /** Kafka's rule for topics, with room left for the suffixes of Weir's own. */
+  private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,200}");
+
+  /** ASCII that JSON never has to escape, which keeps the search for a name in raw bytes simple. */
+  private static final String NAME_CHARACTERS = "A-Za-z0-9_.@$-";
+
+  private static final Pattern NAME = Pattern.compile("[" + NAME_CHARACTERS + "]{1,100}");
+  private static final int MAX_FIELDS = 64;
+
+  private JobFile() {}
+
+  /** The job that runs when none is given: {@code examples/pacing.yaml}. */
+  public static String defaultText() {
+    try (InputStream in = JobFile.class.getResourceAsStream("pacing.yaml")) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Parses and checks a job.
+   *
+   * @throws SetupException naming the first thing that is wrong, and its fix
+   */
+  public static Job parse(String yaml) {
+    Setting file = Setting.parse(yaml);
+    file.allowOnly(
+        "topic",
+        "fields",
+        "queries",
+        "key",
+        "strata",
+        "namespace",
+        "shards",
+        "rows_per_stratum",
+        "peek");
+    String topic = topicName(file.require("topic", "impressions"));
+    Schema schema = new Schema(topic, fields(file.require("fields", "{region: {type: text}}")));
+
+    List<Query> queries = new ArrayList<>();
+    long windowMs = 0;
+    for (Setting entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
+      SqlQuery sql = sql(entry, schema);
+      if (!queries.isEmpty() && sql.windowMs() != windowMs) {
+        throw entry.wrong(
+            "its window is %d ms long, but the first query's is %d ms. The queries of a job share"
+                + " one window: make them equal, or move this one to a job of its own.",
+            sql.windowMs(), windowMs);
+      }
+      windowMs = sql.windowMs();
+      queries.add(query(entry, sql));
+    }
+
+    Optional<Character> keySeparator = file.find("key").map(JobFile::keySeparator);
+    return new Job(
+        file.find("namespace").map(JobFile::topicName).orElse("weir"),
+        topic,
+        schema.fields(),
+        strata(file, schema, queries.get(0)),
+        keySeparator,
+        windowMs,
+        List.copyOf(queries),
+        file.find("shards").map(shards -> shards.count(1024)).orElse(0),
+        file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
+        file.find("peek").map(Setting::flag).orElse(true));
+  }
+
+  private static String topicName(Setting setting) {
+    if (!TOPIC.matcher(setting.text()).matches()) {
+      throw setting.wrong("use up to 200 letters, digits, dots, dashes and underscores.");
+    }
+    return setting.text();
+  }
+
+  private static String name(Setting entry) {
+    if (!NAME.matcher(entry.name()).matches()) {
+      throw entry.wrong("a name may use up to 100 ASCII letters, digits and the signs _ . @ $ -");
+    }
+    return entry.name();
+  }
+
+  private static List<Field> fields(Setting fields) {
+    if (fields.entries().size() > MAX_FIELDS) {
+      throw fields.wrong("a job reads at most %d. List only those that it needs.", MAX_FIELDS);
+    }
+    return fields.entries().stream().map(JobFile::field).toList();
+  }
+
+  private static Field field(Setting entry) {
+    entry.allowOnly("type", "optional", "values", "min", "max");
+    Setting type = entry.require("type", "text");
+    Field field =
+        switch (type.text()) {
+          case "text" -> textField(entry);
+          case "integer" -> integerField(entry);
+          default -> throw type.wrong("there is no type '%s'. Use text or integer.", type.text());
+        };
+    return entry.find("optional").map(Setting::flag).orElse(false) ? field.asOptional() : field;
+  }
+
+  private static Field textField(Setting entry) {
+    entry.allowOnly("type", "optional", "values");
+    List<Setting> values = entry.find("values").map(Setting::items).orElse(List.of());
+    return Field.text(name(entry), values.stream().map(Setting::text).toArray(String[]::new));
+  }
+
+  private static Field integerField(Setting entry) {
+    entry.allowOnly("type", "optional", "min", "max");
+    long min = entry.find("min").map(Setting::integer).orElse(Long.MIN_VALUE);
+    long max = entry.find("max").map(Setting::integer).orElse(Long.MAX_VALUE);
+    if (min > max) {
+      throw entry.wrong("min (%d) is above max (%d). Swap them.", min, max);
+    }
+    return Field.integer(name(entry), min, max);
+  }
+
+  private static SqlQuery sql(Setting entry, Schema schema) {
+    entry.allowOnly("sql", "target", "confidence", "deadline");
+    Setting sql = entry.require("sql", "SELECT ...");
+    try {
+      return SqlQuery.parse(sql.text(), schema);
+    } catch (SqlException e) {
+      throw sql.wrong("%s", e.getMessage());
+    }
+  }
+
+  private static Query query(Setting entry, SqlQuery sql) {
+    return new Query(
+        name(entry),
+        sql.groupBy(),
+        sql.where(),
+        sql.measures(),
+        entry.find("target").map(target -> target.percentage(0, 100)).orElse(0.01),
+        entry.find("confidence").map(level -> level.percentage(50, 100)).orElse(0.95),
+        entry.find("deadline").map(deadline -> deadline.durationMs(100, 3_600_000)).orElse(2000L));
+  }
+
+  private static char keySeparator(Setting key) {
+    String signs = key.text().replaceAll("[" + NAME_CHARACTERS + "]", "");
+    if (signs.chars().distinct().count() > 1 || signs.chars().anyMatch(sign -> sign > 127)) {
+      throw key.wrong("join field names with one ASCII sign and no spaces, as in region|type.");
+    }
+    return signs.isEmpty() ? '|' : signs.charAt(0);
+  }
+
+  private static List<Integer> strata(Setting file, Schema schema, Query first) {
+    Optional<Setting> key = file.find("key");
+    Optional<Setting> strata = file.find("strata");
+    if (key.isPresent() && strata.isPresent()) {
+      throw strata.get().wrong("the fields of the key are the strata. Remove `strata` or `key`.");
+    }
+    if (key.isPresent()) {
+      String separator = Pattern.quote(String.valueOf(keySeparator(key.get())));
+      return stratumFields(key.get(), List.of(key.get().text().split(separator, -1)), schema);
+    }
+    if (strata.isPresent()) {
+      List<String> names = strata.get().items().stream().map(Setting::text).toList();
+      return stratumFields(strata.get(), names, schema);
+    }
+    return defaultStrata(first, schema.fields());
+  }
+
+  private static List<Integer> stratumFields(Setting setting, List<String> names, Schema schema) {
+    List<Integer> strata = new ArrayList<>();
+    for (String name : names) {
+      int field = schema.names().indexOf(name);
+      if (field < 0) {
+        throw setting.wrong("%s", schema.noSuchField(name));
+      }
+      if (schema.fields().get(field).optional()) {
+        throw setting.wrong(
+            "every event needs a stratum, but %s is optional. Leave it out here, or make it"
+                + " required.",
+            name);
+      }
+      if (strata.contains(field)) {
+        throw setting.wrong("%s is named twice. Remove one.", name);
+      }
+      strata.add(field);
+    }
+    return List.copyOf(strata);
+  }
+
+  /** The group and the text that its counts filter on, which makes those counts exact. */
+  private static List<Integer> defaultStrata(Query query, List<Field> fields) {
+    Stream<Integer> filtered =
+        query.measures().stream()
+            .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+            .filter(aggregate -> aggregate.field() == Aggregate.COUNT)
+            .flatMap(count -> fieldsRead(count.filter()))
+            .filter(field -> fields.get(field).type() == Field.Type.TEXT);
+    return Stream.concat(query.groupBy().stream(), filtered)
+        .filter(field -> !fields.get(field).optional())
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<Integer> fieldsRead(Condition condition) {
+    if (condition instanceof Condition.Leaf leaf) {
+      return Stream.of(leaf.field());
+    }
+    List<Condition> parts =
+        condition instanceof Condition.All all ? all.parts() : ((Condition.Any) condition).parts();
+    return parts.stream().flatMap(JobFile::fieldsRead);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.weir.query.json;
+
+/**
+ * JSON's tokens, strictly as in RFC 8259. Each method takes the position of a token's first byte
+ * and the end of the event, and returns the position after the token, or {@link #BAD}.
+ */
+final class Tokens {
+
+  static final int BAD = -1;
+
+  private Tokens() {}
+
+  static int skipSpace(byte[] buffer, int start, int end) {
+    int at = start;
+    while (at < end && isSpace(buffer[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  static boolean isSpace(byte b) {
+    return b <= ' ' && (b == ' ' || b == '\n' || b == '\r' || b == '\t');
+  }
+
+  /** Anything but an object or an array. */
+  static int scalar(byte[] buffer, int at, int end) {
+    return switch (buffer[at]) {
+      case '"' -> string(buffer, at, end);
+      case 't' -> literal("true", buffer, at, end);
+      case 'f' -> literal("false", buffer, at, end);
+      case 'n' -> literal("null", buffer, at, end);
+      default -> number(buffer, at, end);
+    };
+  }
+
+  static int string(byte[] buffer, int start, int end) {
+    int at = start + 1;
+    while (at < end) {
+      long word = Words.load(buffer, at);
+      long controlOrNotAscii = ((word - Words.ONES * ' ') | word) & Words.HIGHS;
+      long special = Words.firstEqual(word, '"') | Words.firstEqual(word, '\\') | controlOrNotAscii;
+      if (special == 0) {
+        at += Long.BYTES;
+        continue;
+      }
+      at += Words.first(special);
+      if (buffer[at] == '"') {
+        return at < end ? at + 1 : BAD;
+      }
+      int length = specialLength(buffer, at, end);
+      if (length < 0) {
+        return BAD;
+      }
+      at += length;
+    }
+    return BAD;
+  }
+
+  private static int specialLength(byte[] buffer, int at, int end) {
+    if (buffer[at] == '\\') {
+      return Escapes.unit(buffer, at, end) < 0 ? BAD : Escapes.length(buffer, at);
+    }
+    return Utf8.sequenceLength(buffer, at, end);
+  }
+
+  /** A number with no fraction or exponent. */
+  static int integer(byte[] buffer, int start, int end) {
+    int at = buffer[start] == '-' ? start + 1 : start;
+    return at < end && buffer[at] == '0' ? at + 1 : digits(buffer, at, end);
+  }
+
+  private static int number(byte[] buffer, int start, int end) {
+    int at = integer(buffer, start, end);
+    if (at != BAD && at < end && buffer[at] == '.') {
+      at = digits(buffer, at + 1, end);
+    }
+    if (at != BAD && at < end && (buffer[at] == 'e' || buffer[at] == 'E')) {
+      boolean signed = buffer[at + 1] == '+' || buffer[at + 1] == '-';
+      at = digits(buffer, signed ? at + 2 : at + 1, end);
+    }
+    return at;
+  }
+
+  private static int digits(byte[] buffer, int start, int end) {
+    int at = start;
+    while (at < end && buffer[at] >= '0' && buffer[at] <= '9') {
+      at++;
+    }
+    return at > start ? at : BAD;
+  }
+
+  private static int literal(String text, byte[] buffer, int at, int end) {
+    for (int i = 1; i < text.length(); i++) {
+      if (at + i >= end || buffer[at + i] != text.charAt(i)) {
+        return BAD;
+      }
+    }
+    return at + text.length();
+  }
+}

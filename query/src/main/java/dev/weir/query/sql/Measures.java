@@ -1,0 +1,148 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.expression.AnalyticExpression;
+import net.sf.jsqlparser.expression.AnalyticType;
+import net.sf.jsqlparser.expression.CastExpression;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.operators.arithmetic.Division;
+import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
+
+/** Reduces a selected expression to a constant, times one aggregate, over at most one other. */
+final class Measures {
+
+  /** Leaves room for millions of capped values in one 64-bit sum. */
+  private static final long MAX_CAP = 1_000_000_000_000L;
+
+  private static final Pattern REAL_TYPE = Pattern.compile("(?i)DOUBLE( PRECISION)?|FLOAT|REAL");
+
+  private final Schema schema;
+
+  /** {@code scale} times the product of {@code above}, over the product of {@code below}. */
+  private record Fraction(double scale, List<Aggregate> above, List<Aggregate> below) {
+    static Fraction of(Aggregate aggregate) {
+      return new Fraction(1, List.of(aggregate), List.of());
+    }
+
+    Fraction times(Fraction other) {
+      return new Fraction(scale * other.scale, join(above, other.above), join(below, other.below));
+    }
+
+    Fraction over(Fraction other) {
+      return new Fraction(scale / other.scale, join(above, other.below), join(below, other.above));
+    }
+
+    private static List<Aggregate> join(List<Aggregate> first, List<Aggregate> second) {
+      List<Aggregate> all = new ArrayList<>(first);
+      all.addAll(second);
+      return all;
+    }
+  }
+
+  Measures(Schema schema) {
+    this.schema = schema;
+  }
+
+  Measure of(String name, Expression expression) {
+    Fraction fraction = fraction(expression);
+    if (fraction.above.size() != 1 || fraction.below.size() > 1) {
+      throw unsupported(expression);
+    }
+    if (fraction.scale <= 0 || !Double.isFinite(fraction.scale)) {
+      throw new SqlException(
+          "`" + expression + "` is not scaled by a positive number", "Use a constant above 0.");
+    }
+    return new Measure(
+        name, fraction.above.get(0), fraction.below.stream().findFirst(), fraction.scale);
+  }
+
+  private Fraction fraction(Expression wrapped) {
+    Expression expression = Syntax.unwrap(wrapped);
+    Optional<BigDecimal> constant = Syntax.number(expression);
+    if (constant.isPresent()) {
+      return new Fraction(constant.get().doubleValue(), List.of(), List.of());
+    }
+    if (expression instanceof Multiplication product) {
+      return fraction(product.getLeftExpression()).times(fraction(product.getRightExpression()));
+    }
+    if (expression instanceof Division ratio) {
+      return fraction(ratio.getLeftExpression()).over(fraction(ratio.getRightExpression()));
+    }
+    if (expression instanceof CastExpression cast
+        && REAL_TYPE.matcher(cast.getColDataType().toString()).matches()) {
+      return fraction(cast.getLeftExpression()); // Division is never integer division here.
+    }
+    if (expression instanceof Function call) {
+      var arguments = call.getParameters();
+      Expression argument = arguments == null || arguments.isEmpty() ? null : arguments.get(0);
+      return aggregate(call, call.getName(), argument, null);
+    }
+    if (expression instanceof AnalyticExpression call
+        && call.getType() == AnalyticType.FILTER_ONLY) {
+      return aggregate(call, call.getName(), call.getExpression(), call.getFilterExpression());
+    }
+    throw unsupported(expression);
+  }
+
+  private Fraction aggregate(Expression call, String name, Expression argument, Expression where) {
+    String function = name.toUpperCase(Locale.ROOT);
+    if (!List.of("SUM", "COUNT", "AVG").contains(function)) {
+      throw new SqlException(
+          function + " cannot be bounded from a sample",
+          "Use SUM, COUNT or AVG. For extremes, try COUNT(*) FILTER (WHERE field > limit).");
+    }
+    if (call.toString().startsWith(name + "(DISTINCT ")) {
+      throw new SqlException(
+          "`" + call + "` cannot be bounded from a sample, as any event left out could be new",
+          "Remove DISTINCT, or GROUP BY that field.");
+    }
+    String plain =
+        name + "(" + argument + ")" + (where == null ? "" : " FILTER (WHERE " + where + ")");
+    if (argument == null || !call.toString().strip().equals(plain)) {
+      throw unsupported(call);
+    }
+
+    Condition filter = new Conditions(schema).of(where);
+    if (function.equals("COUNT") && List.of("*", "1").contains(argument.toString())) {
+      return Fraction.of(Aggregate.count(filter));
+    }
+    int field = schema.indexOf(argument);
+    Condition present = Conditions.all(List.of(filter, new Condition.Present(field, false)));
+    Fraction count = Fraction.of(Aggregate.count(present));
+    if (function.equals("COUNT")) {
+      return count;
+    }
+    checkSummable(schema.fields().get(field));
+    Fraction sum = Fraction.of(new Aggregate(field, filter));
+    return function.equals("SUM") ? sum : sum.over(count);
+  }
+
+  private static void checkSummable(Field field) {
+    if (field.type() != Field.Type.INTEGER) {
+      throw new SqlException(
+          field.name() + " is text and cannot be summed", "Count it, or declare it an integer.");
+    }
+    if (field.min() < 0 || field.max() < 1 || field.max() > MAX_CAP) {
+      throw new SqlException(
+          "a sum can be bounded only if " + field.name() + " has a known range and no negatives",
+          "Declare it with a min of 0 or more and a max from 1 to " + MAX_CAP + ".");
+    }
+  }
+
+  private static SqlException unsupported(Expression expression) {
+    return new SqlException(
+        "Weir cannot bound `" + expression + "`",
+        "A measure is a SUM, COUNT or AVG with an optional FILTER, or one sum or count divided by"
+            + " another, and may be scaled by a constant.");
+  }
+}
