@@ -1,0 +1,68 @@
+package dev.weir.cli;
+
+import dev.weir.cli.doctor.Diagnosis;
+import dev.weir.cli.doctor.Finding;
+import dev.weir.cli.doctor.Survey;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.query.JobFile;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "doctor",
+    description = "Name the Kafka settings that cost time or safety. Exits 1 if Weir cannot run.",
+    sortOptions = false)
+final class DoctorCommand implements Callable<Integer> {
+
+  @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private JobOptions jobOptions;
+
+  @Option(
+      names = "--topic",
+      paramLabel = "NAME",
+      description = "The input topic. Default: that of the running job, or of the pacing example.")
+  private String topic;
+
+  @Option(names = "--json", description = "Print the findings as a JSON array.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    KafkaSettings kafka = kafkaOptions.connect();
+    Topics topics = jobOptions.topics();
+    String input = topic == null ? inputOfJob(kafka, topics) : topic;
+    Survey survey;
+    try (Admin admin = kafka.admin()) {
+      survey =
+          Survey.take(
+              admin,
+              List.of(input, topics.job(), topics.results(), topics.ledger(), topics.decisions()));
+    }
+    List<Finding> findings = Diagnosis.of(survey, input);
+    if (json) {
+      System.out.writeBytes(Json.write(findings));
+      System.out.println();
+    } else {
+      findings.forEach(finding -> System.out.println(finding.text() + "\n"));
+      if (survey.topics().stream().noneMatch(found -> found.name().equals(input))) {
+        System.out.println("The input topic '" + input + "' does not exist yet.");
+      }
+      System.out.printf(
+          "%s finding(s) on %s broker(s) and %s topic(s).%n",
+          findings.size(), survey.brokers().size(), survey.topics().size());
+    }
+    return findings.stream().anyMatch(finding -> finding.cost() == Finding.Cost.FATAL) ? 1 : 0;
+  }
+
+  private static String inputOfJob(KafkaSettings kafka, Topics topics) {
+    String text = Charter.read(kafka, topics).map(Charter::jobFile).orElseGet(JobFile::defaultText);
+    return JobFile.parse(text).topic();
+  }
+}

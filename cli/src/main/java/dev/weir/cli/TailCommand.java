@@ -1,0 +1,109 @@
+package dev.weir.cli;
+
+import dev.weir.cli.watch.Feed;
+import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.Summaries;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.query.JobFile;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "tail",
+    description = "Follow a job's results: a line for each window, or for each row.",
+    sortOptions = false)
+final class TailCommand implements Runnable {
+
+  @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private JobOptions jobOptions;
+
+  @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
+  private String queryName;
+
+  @Option(names = "--rows", description = "Print rows.")
+  private boolean rows;
+
+  @Option(
+      names = "--where",
+      paramLabel = "FIELD=VALUE",
+      description = "Print the rows of these groups only. May be repeated.")
+  private Map<String, String> where = new LinkedHashMap<>();
+
+  @Option(names = "--from-start", description = "Begin with the oldest result, not the latest.")
+  private boolean fromStart;
+
+  @Option(names = "--windows", paramLabel = "N", description = "Stop after this many windows.")
+  private long windows = Long.MAX_VALUE;
+
+  @Option(names = "--json", description = "Print the records as they are in the topic, one a line.")
+  private boolean json;
+
+  private final PrintStream out = new PrintStream(System.out, true, StandardCharsets.UTF_8);
+
+  @Override
+  public void run() {
+    KafkaSettings kafka = kafkaOptions.connect();
+    Job job = JobFile.parse(jobOptions.charter(kafka).jobFile());
+    Query query = choose(job);
+    rows |= !where.isEmpty();
+    if (!json && !rows) {
+      out.println(WindowSummary.HEADING);
+    }
+    long fromMs = fromStart ? 0 : System.currentTimeMillis() - job.windowMs() - job.deadlineMs();
+    try (Feed<Result> feed = new Feed<>(kafka, jobOptions.topics().results(), fromMs, Result::of)) {
+      follow(feed, query);
+    }
+  }
+
+  private void follow(Feed<Result> feed, Query query) {
+    Summaries summaries = new Summaries();
+    long seen = 0;
+    // An error on standard output is how a closed pipe shows, as in `weir tail | head`.
+    while (!System.out.checkError()) {
+      for (Result result : feed.poll()) {
+        if (result.query().equals(query.name())) {
+          Optional<WindowSummary> completed = summaries.add(result);
+          print(result, completed);
+          if (completed.isPresent() && ++seen >= windows) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private void print(Result result, Optional<WindowSummary> completed) {
+    if (rows && result.matches(where)) {
+      out.println(json ? result.text() : result.line());
+    } else if (json && !result.isRow()) {
+      out.println(result.text());
+    } else if (!json && !rows) {
+      completed.map(WindowSummary::line).ifPresent(out::println);
+    }
+  }
+
+  private Query choose(Job job) {
+    List<String> names = job.queries().stream().map(Query::name).toList();
+    if (queryName != null && !names.contains(queryName)) {
+      throw new SetupException("There is no query '" + queryName + "'. The job has " + names + ".");
+    }
+    Query query = job.queries().get(queryName == null ? 0 : names.indexOf(queryName));
+    List<String> fields = query.groupBy().stream().map(f -> job.fields().get(f).name()).toList();
+    if (!fields.containsAll(where.keySet())) {
+      throw new SetupException(
+          "--where takes the fields that the query groups by: " + fields + ".");
+    }
+    return query;
+  }
+}

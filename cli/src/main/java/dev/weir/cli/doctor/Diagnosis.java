@@ -1,0 +1,187 @@
+package dev.weir.cli.doctor;
+
+import static dev.weir.cli.doctor.Finding.Cost.FATAL;
+import static dev.weir.cli.doctor.Finding.Cost.SAFETY;
+import static dev.weir.cli.doctor.Finding.Cost.TIME;
+
+import dev.weir.cli.doctor.Finding.Cost;
+import dev.weir.cli.doctor.Survey.Topic;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The rules that turn a {@link Survey} into findings. */
+public final class Diagnosis {
+
+  /** A broker setting, and the most that it should be. */
+  private record Ceiling(String setting, long most, String why) {}
+
+  private static final long HOUR_MS = 3_600_000;
+
+  private static final List<Ceiling> WHEN_A_NODE_FAILS =
+      List.of(
+          new Ceiling(
+              "group.min.session.timeout.ms",
+              1500,
+              "A dead node's partitions go unread for this long, so more windows miss input."),
+          new Ceiling(
+              "group.initial.rebalance.delay.ms",
+              0,
+              "After all nodes have been down, the first one back waits this long to start."),
+          new Ceiling(
+              "transaction.abort.timed.out.transaction.cleanup.interval.ms",
+              500,
+              "A frozen publisher's transaction can stay open for this long past its timeout."));
+
+  private static final List<Ceiling> WHEN_A_BROKER_FAILS =
+      List.of(
+          new Ceiling(
+              "broker.session.timeout.ms",
+              2000,
+              "A dead broker's partitions have no leader for this long. Controllers read this."),
+          new Ceiling(
+              "broker.heartbeat.interval.ms",
+              500,
+              "A short broker session needs several heartbeats inside it."),
+          new Ceiling(
+              "controller.quorum.fetch.timeout.ms",
+              1500,
+              "A dead controller is replaced only after this long. Controllers read this."),
+          new Ceiling(
+              "replica.lag.time.max.ms",
+              5000,
+              "A follower that is cut off holds up every write for at least this long."),
+          new Ceiling(
+              "request.timeout.ms",
+              1500,
+              "A commit waits this long on a frozen broker before it turns to the new leader."));
+
+  private final Survey survey;
+  private final List<Finding> findings = new ArrayList<>();
+
+  private Diagnosis(Survey survey) {
+    this.survey = survey;
+  }
+
+  /** What is worth changing, the worst first. */
+  public static List<Finding> of(Survey survey, String inputTopic) {
+    Diagnosis diagnosis = new Diagnosis(survey);
+    diagnosis.checkBrokers();
+    for (Topic topic : survey.topics()) {
+      diagnosis.checkDurability(topic);
+      if (topic.name().equals(inputTopic)) {
+        diagnosis.checkInput(topic);
+      }
+    }
+    return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::cost)).toList();
+  }
+
+  private void checkBrokers() {
+    int brokers = survey.brokers().size();
+    WHEN_A_NODE_FAILS.forEach(ceiling -> check(TIME, ceiling));
+    if (brokers > 1) {
+      WHEN_A_BROKER_FAILS.forEach(ceiling -> check(TIME, ceiling));
+    }
+    if (brokers < 3) {
+      findings.add(
+          new Finding(
+              SAFETY,
+              "cluster",
+              brokers + " broker(s)",
+              "It cannot lose a broker and still write every record twice.",
+              "run at least 3 brokers"));
+      String why = "Kafka cannot create this internal topic with more replicas than brokers.";
+      check(FATAL, new Ceiling("offsets.topic.replication.factor", brokers, why));
+      check(FATAL, new Ceiling("transaction.state.log.replication.factor", brokers, why));
+    }
+  }
+
+  /** Brokers that share a bad value share a finding. */
+  private void check(Cost cost, Ceiling ceiling) {
+    Map<Long, List<Integer>> brokersByValue = new TreeMap<>();
+    survey
+        .brokers()
+        .forEach(
+            (id, settings) -> {
+              long value = Long.parseLong(settings.getOrDefault(ceiling.setting(), "0"));
+              if (value > ceiling.most()) {
+                brokersByValue.computeIfAbsent(value, any -> new ArrayList<>()).add(id);
+              }
+            });
+    String fix = "set " + ceiling.setting() + "=" + ceiling.most() + " in server.properties";
+    brokersByValue.forEach(
+        (value, ids) ->
+            findings.add(
+                new Finding(
+                    cost, "brokers " + ids, ceiling.setting() + "=" + value, ceiling.why(), fix)));
+  }
+
+  private void checkDurability(Topic topic) {
+    if (topic.replicas() < 3 && survey.brokers().size() >= 3) {
+      findings.add(
+          new Finding(
+              SAFETY,
+              "topic " + topic.name(),
+              topic.replicas() + " replica(s)",
+              "Losing one broker stops it or loses what it acknowledged.",
+              "raise it to 3 with kafka-reassign-partitions"));
+    }
+    if (topic.replicas() >= 3 && has(topic, "min.insync.replicas", "1")) {
+      change(
+          SAFETY, topic, "min.insync.replicas", "2", "A record can be acknowledged with one copy.");
+    }
+    if (has(topic, "unclean.leader.election.enable", "true")) {
+      change(
+          SAFETY,
+          topic,
+          "unclean.leader.election.enable",
+          "false",
+          "A stale replica can become leader and drop records that results have counted.");
+    }
+  }
+
+  private void checkInput(Topic topic) {
+    if (!has(topic, "message.timestamp.type", "LogAppendTime")) {
+      change(
+          FATAL,
+          topic,
+          "message.timestamp.type",
+          "LogAppendTime",
+          "Windows follow the log's clock.");
+    }
+    if (topic.settings().getOrDefault("cleanup.policy", "").contains("compact")) {
+      change(
+          SAFETY, topic, "cleanup.policy", "delete", "Compaction drops events that share a key.");
+    }
+    long retentionMs = Long.parseLong(topic.settings().getOrDefault("retention.ms", "-1"));
+    if (retentionMs >= 0 && retentionMs < HOUR_MS) {
+      change(
+          SAFETY,
+          topic,
+          "retention.ms",
+          Long.toString(24 * HOUR_MS),
+          "An outage longer than this loses input, and replay reaches back no further.");
+    }
+    if (!has(topic, "compression.type", "producer")) {
+      change(
+          TIME, topic, "compression.type", "producer", "Brokers may compress every batch again.");
+    }
+  }
+
+  private static boolean has(Topic topic, String setting, String value) {
+    return value.equals(topic.settings().get(setting));
+  }
+
+  private void change(Cost cost, Topic topic, String setting, String better, String why) {
+    findings.add(
+        new Finding(
+            cost,
+            "topic " + topic.name(),
+            setting + "=" + topic.settings().get(setting),
+            why,
+            "kafka-configs --alter --topic %s --add-config %s=%s"
+                .formatted(topic.name(), setting, better)));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.weir.cli.watch;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One query's window over all of its shards.
+ *
+ * @param widestArm the widest arm of any bound, relative to its estimate; null if one is open
+ * @param delayMs from the window's end until the log stamped its last shard
+ */
+public record WindowSummary(
+    String query,
+    long windowStart,
+    long windowEnd,
+    long events,
+    long eventsDecoded,
+    int rows,
+    int rowsDegraded,
+    Double widestArm,
+    List<String> reasons,
+    boolean late,
+    long delayMs) {
+
+  private static final String COLUMNS = "%-8s  %-20s  %11s  %7s  %6s  %9s  %11s  %7s  %s";
+
+  public static final String HEADING =
+      String.format(
+          COLUMNS,
+          "end",
+          "query",
+          "events",
+          "decoded",
+          "rows",
+          "on target",
+          "widest",
+          "delay",
+          "result");
+
+  public String line() {
+    return String.format(
+        Locale.ROOT,
+        COLUMNS,
+        Words.clock(windowEnd),
+        query,
+        Words.number((double) events),
+        events == 0 ? "-" : Words.percent((double) eventsDecoded / events),
+        rows,
+        rows == 0 ? "-" : Words.percent(1 - (double) rowsDegraded / rows),
+        widest(),
+        Words.seconds(delayMs),
+        verdict() + (late ? ", LATE" : ""));
+  }
+
+  private boolean isExact() {
+    return widestArm != null && widestArm == 0;
+  }
+
+  private String widest() {
+    if (widestArm == null) {
+      return "open";
+    }
+    return isExact() ? "-" : Words.plusMinus(widestArm);
+  }
+
+  private String verdict() {
+    if (!reasons.isEmpty()) {
+      return "degraded (" + String.join(", ", reasons) + ")";
+    }
+    return isExact() ? "exact" : "estimated";
+  }
+}

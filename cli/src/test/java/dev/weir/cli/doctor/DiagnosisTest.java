@@ -1,0 +1,66 @@
+package dev.weir.cli.doctor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.weir.cli.doctor.Finding.Cost;
+import dev.weir.cli.doctor.Survey.Topic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class DiagnosisTest {
+
+  @Test
+  void aWellKeptClusterHasNoFindings() {
+    assertThat(diagnose(3, Map.of("group.min.session.timeout.ms", "500"), 3, Map.of())).isEmpty();
+  }
+
+  @Test
+  void brokersThatShareASlowSettingShareOneFindingWithItsFix() {
+    assertThat(diagnose(3, Map.of("broker.session.timeout.ms", "9000"), 3, Map.of()))
+        .extracting(Finding::subject, Finding::setting, Finding::fix)
+        .containsExactly(
+            tuple(
+                "brokers [0, 1, 2]",
+                "broker.session.timeout.ms=9000",
+                "set broker.session.timeout.ms=2000 in server.properties"));
+  }
+
+  @Test
+  void whatStopsWeirComesBeforeWhatLosesDataAndWhatCostsTime() {
+    Map<String, String> topic =
+        Map.of("message.timestamp.type", "CreateTime", "min.insync.replicas", "1");
+
+    assertThat(diagnose(3, Map.of("group.min.session.timeout.ms", "6000"), 3, topic))
+        .extracting(Finding::cost, Finding::setting)
+        .containsExactly(
+            tuple(Cost.FATAL, "message.timestamp.type=CreateTime"),
+            tuple(Cost.SAFETY, "min.insync.replicas=1"),
+            tuple(Cost.TIME, "group.min.session.timeout.ms=6000"));
+  }
+
+  @Test
+  void oneBrokerCannotHoldThreeCopiesOfTheTransactionLog() {
+    assertThat(diagnose(1, Map.of("transaction.state.log.replication.factor", "3"), 1, Map.of()))
+        .extracting(Finding::cost, Finding::setting)
+        .containsExactly(
+            tuple(Cost.FATAL, "transaction.state.log.replication.factor=3"),
+            tuple(Cost.SAFETY, "1 broker(s)"));
+  }
+
+  private static List<Finding> diagnose(
+      int brokers, Map<String, String> onBrokers, int replicas, Map<String, String> onTopic) {
+    Map<Integer, Map<String, String>> settingsById = new TreeMap<>();
+    for (int id = 0; id < brokers; id++) {
+      settingsById.put(id, onBrokers);
+    }
+    Map<String, String> settings = new HashMap<>(onTopic);
+    settings.putIfAbsent("message.timestamp.type", "LogAppendTime");
+    settings.putIfAbsent("compression.type", "producer");
+    return Diagnosis.of(
+        new Survey(settingsById, List.of(new Topic("in", replicas, settings))), "in");
+  }
+}

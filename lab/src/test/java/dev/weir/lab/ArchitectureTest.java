@@ -1,0 +1,100 @@
+package dev.weir.lab;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The layout's rules. This lives in the lab because only the lab can see every module. */
+class ArchitectureTest {
+
+  /** Each may use only those before it. */
+  private static final List<String> MODULES =
+      List.of("core", "tap", "query", "engine", "gateway", "cli", "lab");
+
+  private static final String CORE = "dev.weir.core..";
+
+  private static final JavaClasses WEIR =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.weir");
+
+  @Test
+  void dependenciesPointTowardCore() {
+    assertThat(WEIR).allMatch(type -> MODULES.contains(type.getPackageName().split("\\.", -1)[2]));
+    for (int inner = 0; inner < MODULES.size() - 1; inner++) {
+      String[] outer =
+          MODULES.stream().skip(inner + 1).map(ArchitectureTest::packages).toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage(packages(MODULES.get(inner)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(outer)
+          .allowEmptyShould(true)
+          .check(WEIR);
+    }
+  }
+
+  @Test
+  void coreKnowsNothingOfKafkaOrTheOutsideWorld() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "org.apache.kafka..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .check(WEIR);
+  }
+
+  @Test
+  void coreHasNoThreads() {
+    coreNeverUses(
+        "java\\.(lang\\.Thread|util\\.Timer|util\\.concurrent\\.).*|.*\\.parallel\\w*\\(.*");
+    noMethods()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage(CORE)
+        .should()
+        .haveModifier(JavaModifier.SYNCHRONIZED)
+        .check(WEIR);
+  }
+
+  @Test
+  void coreNeverReadsAClock() {
+    coreNeverUses(
+        ".*System\\.(currentTimeMillis|nanoTime).*|java\\.time\\.(\\w+\\.now|Clock|InstantSource).*"
+            + "|java\\.util\\.Date.*");
+  }
+
+  @Test
+  void coreHasNoUnseededRandomness() {
+    coreNeverUses(
+        ".*(Random|Well\\w+|MersenneTwister)\\.<init>\\(\\)|.*Math\\.random.*|.*SecureRandom.*"
+            + "|.*randomUUID.*|.*Collections\\.shuffle\\(java.util.List\\)"
+            + "|.*RandomGenerator\\.(getDefault|of)\\(.*");
+  }
+
+  private static void coreNeverUses(String members) {
+    Pattern pattern = Pattern.compile(members);
+    DescribedPredicate<JavaAccess<?>> forbidden =
+        DescribedPredicate.describe(
+            "it matches " + members,
+            access -> pattern.matcher(access.getTarget().getFullName()).matches());
+    noClasses().that().resideInAPackage(CORE).should().accessTargetWhere(forbidden).check(WEIR);
+  }
+
+  private static String packages(String module) {
+    return "dev.weir." + module + "..";
+  }
+}
