@@ -1,0 +1,104 @@
+package dev.weir.lab.generate;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * The topic that the generator writes, as it is to be made if it is absent.
+ *
+ * @param retentionMs how long to keep events, or 0 for the cluster's default
+ * @param retentionBytes how much to keep of one replica of the whole topic, or 0 for no limit
+ */
+public record InputTopic(String name, int partitions, long retentionMs, long retentionBytes) {
+
+  private static final int REPLICAS = 3;
+  private static final long SMALLEST_SEGMENT_BYTES = 1 << 20;
+  private static final long LARGEST_SEGMENT_BYTES = 1 << 30;
+  private static final int SEGMENTS_RETAINED = 4;
+  private static final int READY_ATTEMPTS = 300;
+  private static final long READY_PAUSE_MS = 100;
+
+  /**
+   * Creates the topic if it is absent, and waits until all of its leaders serve.
+   *
+   * @return how many partitions it really has
+   */
+  public int ensure(KafkaSettings kafka) throws InterruptedException {
+    try (Admin admin = kafka.admin()) {
+      if (!admin.listTopics().names().get().contains(name)) {
+        create(admin);
+      }
+      return awaitLeaders(admin);
+    } catch (ExecutionException e) {
+      throw new SetupException(
+          e.getCause() instanceof TimeoutException
+              ? "No answer from Kafka at %s. Check --bootstrap, and that the brokers are up."
+                  .formatted(kafka.bootstrap())
+              : "Cannot set up topic %s: %s".formatted(name, e.getCause().getMessage()),
+          e);
+    }
+  }
+
+  private void create(Admin admin) throws InterruptedException, ExecutionException {
+    int replicas = Math.min(REPLICAS, admin.describeCluster().nodes().get().size());
+    NewTopic topic = new NewTopic(name, partitions, (short) replicas).configs(settings(replicas));
+    try {
+      admin.createTopics(List.of(topic)).all().get();
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof TopicExistsException)) { // Another part got there first.
+        throw e;
+      }
+    }
+  }
+
+  private Map<String, String> settings(int replicas) {
+    Map<String, String> settings = new HashMap<>();
+    settings.put("message.timestamp.type", "LogAppendTime");
+    settings.put("min.insync.replicas", Integer.toString(Math.max(1, replicas - 1)));
+    // Kafka deletes only whole segments, so a tight limit needs small ones.
+    if (retentionMs > 0) {
+      settings.put("retention.ms", Long.toString(retentionMs));
+      settings.put("segment.ms", Long.toString(Math.max(1000, retentionMs / SEGMENTS_RETAINED)));
+      settings.put("file.delete.delay.ms", "1000");
+    }
+    if (retentionBytes > 0) {
+      long bytes = retentionBytes / partitions;
+      long segmentBytes = Math.min(bytes / SEGMENTS_RETAINED, LARGEST_SEGMENT_BYTES);
+      settings.put("retention.bytes", Long.toString(bytes));
+      settings.put("segment.bytes", Long.toString(Math.max(SMALLEST_SEGMENT_BYTES, segmentBytes)));
+      settings.put("file.delete.delay.ms", "1000");
+    }
+    return settings;
+  }
+
+  private int awaitLeaders(Admin admin) throws InterruptedException, ExecutionException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        var description = admin.describeTopics(List.of(name)).allTopicNames().get().get(name);
+        Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
+        for (var partition : description.partitions()) {
+          ends.put(new TopicPartition(name, partition.partition()), OffsetSpec.latest());
+        }
+        return admin.listOffsets(ends).all().get().size();
+      } catch (ExecutionException e) {
+        // News of a topic takes a moment to reach every broker.
+        if (attempt == READY_ATTEMPTS
+            || !(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+          throw e;
+        }
+        Thread.sleep(READY_PAUSE_MS);
+      }
+    }
+  }
+}
