@@ -1,9 +1,9 @@
 package dev.weir.lab;
 
-import dev.weir.core.job.SetupException;
+import dev.weir.cli.Weir;
+import dev.weir.lab.generate.GenerateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The commands that load, check and measure Weir from the outside. */
@@ -14,7 +14,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpAutoWidth = true,
-    subcommands = {})
+    subcommands = {GenerateCommand.class})
 public final class Lab {
 
   private Lab() {}
@@ -25,17 +25,6 @@ public final class Lab {
 
   /** Every command, ready to execute in this process. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Lab())
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler(Lab::explain);
-  }
-
-  private static int explain(Exception failure, CommandLine command, ParseResult parsed)
-      throws Exception {
-    if (!(failure instanceof SetupException)) {
-      throw failure;
-    }
-    command.getErr().println("weir: " + failure.getMessage());
-    return 1;
+    return Weir.commandLine(new Lab());
   }
 }

@@ -4,9 +4,9 @@ import static dev.weir.lab.generate.TrafficOptions.millis;
 import static dev.weir.lab.generate.TrafficOptions.positive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.cli.KafkaOptions;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.Cluster;
 import dev.weir.lab.Part;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
@@ -34,7 +34,7 @@ public final class GenerateCommand implements Callable<Integer> {
   private static final long STOP_PATIENCE_SECONDS = 5;
 
   @Spec private CommandSpec spec;
-  @Mixin private Cluster cluster;
+  @Mixin private KafkaOptions kafkaOptions;
   @Mixin private TrafficOptions trafficOptions;
 
   @Option(names = "--topic", description = "Created if absent. Default: ${DEFAULT-VALUE}.")
@@ -88,7 +88,7 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    KafkaSettings kafka = cluster.settings();
+    KafkaSettings kafka = kafkaOptions.connect();
     Load load = trafficOptions.load();
     int partitions =
         new InputTopic(topic, load.partitions(), millis(retention), retentionMb << 20)

@@ -10,7 +10,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -42,11 +41,7 @@ public record InputTopic(String name, int partitions, long retentionMs, long ret
       return awaitLeaders(admin);
     } catch (ExecutionException e) {
       throw new SetupException(
-          e.getCause() instanceof TimeoutException
-              ? "No answer from Kafka at %s. Check --bootstrap, and that the brokers are up."
-                  .formatted(kafka.bootstrap())
-              : "Cannot set up topic %s: %s".formatted(name, e.getCause().getMessage()),
-          e);
+          "Cannot set up topic %s: %s".formatted(name, e.getCause().getMessage()), e);
     }
   }
 

@@ -10,7 +10,13 @@ public final class AdEvent {
 
   public static final List<String> REGIONS =
       List.of(
-          "us-east", "us-west", "eu-west", "eu-central", "ap-south", "ap-east", "sa-east",
+          "us-east",
+          "us-west",
+          "eu-west",
+          "eu-central",
+          "ap-south",
+          "ap-east",
+          "sa-east",
           "af-south");
   public static final List<String> DEVICES = List.of("phone", "desktop", "tablet", "tv", "console");
   public static final int PUBLISHERS = 50;

@@ -3,11 +3,12 @@ package dev.weir.lab.traffic;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** A reusable buffer of text. It does not grow, and one thread owns it. */
 final class Ascii {
 
-  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
+  private static final byte[] HEX_DIGITS = bytes("0123456789abcdef");
 
   private final byte[] buffer;
   private int length;
@@ -16,22 +17,27 @@ final class Ascii {
     buffer = new byte[capacity];
   }
 
-  /** Adds a string of ASCII. The deprecated call is the only one that copies without encoding. */
-  @SuppressWarnings("deprecation")
-  Ascii add(String text) {
-    text.getBytes(0, text.length(), buffer, length);
-    length += text.length();
+  static byte[] bytes(String text) {
+    return text.getBytes(US_ASCII);
+  }
+
+  static byte[][] table(Stream<String> texts) {
+    return texts.map(Ascii::bytes).toArray(byte[][]::new);
+  }
+
+  Ascii add(byte[] bytes) {
+    System.arraycopy(bytes, 0, buffer, length, bytes.length);
+    length += bytes.length;
     return this;
+  }
+
+  /** Allocates, so it is for the odd event. */
+  Ascii add(String text) {
+    return add(bytes(text));
   }
 
   Ascii add(char character) {
     buffer[length++] = (byte) character;
-    return this;
-  }
-
-  Ascii repeat(char character, int times) {
-    Arrays.fill(buffer, length, length + times, (byte) character);
-    length += times;
     return this;
   }
 
@@ -59,7 +65,7 @@ final class Ascii {
   /** Adds the lowest {@code digits} hexadecimal digits of {@code bits}. */
   Ascii hex(long bits, int digits) {
     for (int i = 0; i < digits; i++) {
-      buffer[length + i] = HEX_DIGITS[(int) (bits >>> 4 * i) & 15];
+      buffer[length + i] = HEX_DIGITS[(int) (bits >>> (4 * i)) & 15];
     }
     length += digits;
     return this;

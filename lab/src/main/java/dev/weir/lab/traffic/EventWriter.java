@@ -3,7 +3,8 @@ package dev.weir.lab.traffic;
 import com.dynatrace.hash4j.random.PseudoRandomGenerator;
 import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes an event's key and its JSON value. One thread owns an instance.
@@ -21,12 +22,18 @@ public final class EventWriter {
   private static final String DECOY_FIELDS =
       "\"type\":\"click\",\"campaign_id\":\"decoy\",\"region\":\"nowhere\",\"cost_micros\":";
   private static final String QUOTED_DECOY_FIELDS = DECOY_FIELDS.replace("\"", "\\\"");
-  private static final String[] REGIONS = AdEvent.REGIONS.toArray(String[]::new);
-  private static final String[] DEVICES = AdEvent.DEVICES.toArray(String[]::new);
-  private static final String[] SYSTEMS = {"android 14", "ios 17.4", "windows 11", "macos 14.2"};
-  private static final String[] LANGUAGES = {"en-US", "en-GB", "de-DE", "pt-BR"};
-  private static final String[] SECTIONS = {"news", "sport", "video", "recipes"};
-  private static final String[] SIZES = {"300x250", "728x90", "320x50", "160x600"};
+
+  private static final byte[] ID_NAME = Ascii.bytes("\"event_id\":\"");
+  private static final byte[] TIME_NAME = Ascii.bytes("\"ts\":");
+  private static final byte[] CAMPAIGN_NAME = Ascii.bytes("\"campaign_id\":\"c");
+  private static final byte[] ESCAPED_CAMPAIGN_NAME = Ascii.bytes("\"campaign_id\":\"\\u0063");
+  private static final byte[] COST_NAME = Ascii.bytes("\"cost_micros\":");
+  private static final byte[] ENDING = Ascii.bytes("\"schema\":2}");
+  private static final byte[][] TYPES = members("type", Stream.of("impression", "click", "view"));
+  private static final byte[][] REGIONS = members("region", AdEvent.REGIONS.stream());
+  private static final byte[][] DEVICES = members("device", AdEvent.DEVICES.stream());
+  private static final byte[][] PUBLISHERS =
+      members("publisher", IntStream.range(0, AdEvent.PUBLISHERS).mapToObj(AdEvent::publisherId));
 
   /** The top-level members of a value. */
   private enum Member {
@@ -46,12 +53,11 @@ public final class EventWriter {
 
   /** Four producers, each of which writes the members in an order of its own. */
   private static final Member[][] ORDERS =
-      List.of(
+      Stream.of(
               "ID TIME TYPE CAMPAIGN REGION COST CREATIVE DEVICE PUBLISHER USER PAGE AUCTION",
               "AUCTION CAMPAIGN COST CREATIVE DEVICE ID PAGE PUBLISHER REGION TIME TYPE USER",
               "TIME ID USER DEVICE PUBLISHER PAGE REGION AUCTION CREATIVE CAMPAIGN TYPE COST",
               "TYPE REGION PUBLISHER PAGE ID USER CAMPAIGN CREATIVE AUCTION COST DEVICE TIME")
-          .stream()
           .map(order -> Arrays.stream(order.split(" ")).map(Member::valueOf).toArray(Member[]::new))
           .toArray(Member[][]::new);
 
@@ -80,7 +86,10 @@ public final class EventWriter {
     }
     random.reset(event.noise);
     out.truncate(0);
-    out.add(event.defect == Defect.INSIDE_AN_ARRAY ? "[{" : "{");
+    if (event.defect == Defect.INSIDE_AN_ARRAY) {
+      out.add('[');
+    }
+    out.add('{');
     for (Member member : ORDERS[upTo(ORDERS.length)]) {
       write(member, event);
       out.add(',');
@@ -92,52 +101,31 @@ public final class EventWriter {
   private void write(Member member, AdEvent event) {
     switch (member) {
       case ID -> id();
-      case TIME -> out.add("\"ts\":").decimal(EPOCH_MS + event.timeMs - upTo(400));
-      case TYPE -> out.add("\"type\":\"").add(type(event)).add('"');
+      case TIME -> out.add(TIME_NAME).decimal(EPOCH_MS + event.timeMs - upTo(400));
+      case TYPE -> out.add(TYPES[event.defect == Defect.UNKNOWN_TYPE ? 2 : event.click ? 1 : 0]);
       case CAMPAIGN -> {
-        String prefix = event.disguise == Disguise.ESCAPED_VALUE ? "\\u0063" : "c";
-        out.add("\"campaign_id\":\"").add(prefix).decimal(event.campaign, 4).add('"');
+        out.add(event.disguise == Disguise.ESCAPED_VALUE ? ESCAPED_CAMPAIGN_NAME : CAMPAIGN_NAME);
+        out.decimal(event.campaign, 4).add('"');
       }
       case REGION -> {
         int shift = event.disguise == Disguise.CONTRADICTS_KEY ? 1 : 0;
-        out.add("\"region\":\"").add(REGIONS[(event.region + shift) % REGIONS.length]).add('"');
+        out.add(REGIONS[(event.region + shift) % REGIONS.length]);
       }
       case COST -> cost(event);
-      case CREATIVE -> {
-        out.add("\"creative\":{\"id\":").decimal(10_000 + upTo(90_000));
-        out.add(",\"size\":\"").add(oneOf(SIZES)).add("\"}");
-      }
-      case DEVICE -> out.add("\"device\":\"").add(DEVICES[event.device]).add('"');
-      case PUBLISHER -> out.add("\"publisher\":\"pub-").decimal(100 + event.publisher).add('"');
-      case USER -> {
-        out.add("\"user\":{\"id\":\"").hex(random.nextLong(), 16);
-        out.add("\",\"os\":\"").add(oneOf(SYSTEMS)).add("\",\"lang\":\"").add(oneOf(LANGUAGES));
-        out.add("\",\"segments\":[").decimal(upTo(900)).add(',').decimal(upTo(900)).add("]}");
-      }
-      case PAGE -> {
-        out.add("\"page\":\"https://example.com/").add(oneOf(SECTIONS)).add('/');
-        out.decimal(upTo(100_000)).add('"');
-      }
-      case AUCTION -> {
-        out.add("\"auction\":{\"id\":\"").hex(random.nextLong(), 12);
-        out.add("\",\"bidders\":").decimal(2 + upTo(8));
-        out.add(upTo(4) == 0 ? ",\"viewable\":false}" : ",\"viewable\":true}");
-      }
+      case DEVICE -> out.add(DEVICES[event.device]);
+      case PUBLISHER -> out.add(PUBLISHERS[event.publisher]);
+      case CREATIVE -> out.add(Filler.CREATIVES[upTo(Filler.VARIANTS)]);
+      case USER -> out.add(Filler.USERS[upTo(Filler.VARIANTS)]);
+      case PAGE -> out.add(Filler.PAGES[upTo(Filler.VARIANTS)]);
+      case AUCTION -> out.add(Filler.AUCTIONS[upTo(Filler.VARIANTS)]);
     }
   }
 
   private void id() {
     long high = random.nextLong();
     long low = random.nextLong();
-    out.add("\"event_id\":\"").hex(high, 8).add('-').hex(high >>> 32, 4).add("-4");
-    out.hex(high >>> 48, 3).add('-').hex(low, 4).add('-').hex(low >>> 16, 12).add('"');
-  }
-
-  private static String type(AdEvent event) {
-    if (event.defect == Defect.UNKNOWN_TYPE) {
-      return "conversion";
-    }
-    return event.click ? "click" : "impression";
+    out.add(ID_NAME).hex(high, 8).add('-').hex(high >>> 32, 4).add('-').hex(high >>> 48, 4);
+    out.add('-').hex(low, 4).add('-').hex(low >>> 16, 12).add('"');
   }
 
   private void cost(AdEvent event) {
@@ -145,8 +133,8 @@ public final class EventWriter {
     switch (event.defect) {
       case MISSING_COST -> out.add("\"billing\":{\"cost_micros\":").decimal(cost).add('}');
       case NEGATIVE_COST -> out.add("\"cost_micros\":-").decimal(cost + 1);
-      case COST_OVER_CAP -> out.add("\"cost_micros\":").decimal(AdEvent.COST_CAP_MICROS + 1 + cost);
-      case FRACTIONAL_COST -> out.add("\"cost_micros\":").decimal(cost).add(".5");
+      case COST_OVER_CAP -> out.add(COST_NAME).decimal(AdEvent.COST_CAP_MICROS + 1 + cost);
+      case FRACTIONAL_COST -> out.add(COST_NAME).decimal(cost).add(".5");
       case QUOTED_COST -> out.add("\"cost_micros\":\"").decimal(cost).add('"');
       default -> disguisedCost(event.disguise, cost);
     }
@@ -158,13 +146,13 @@ public final class EventWriter {
           out.add("\"previous\":{").add(DECOY_FIELDS).decimal(decoyCost()).add("},");
       case QUOTED_DECOY ->
           out.add("\"raw\":\"{").add(QUOTED_DECOY_FIELDS).decimal(decoyCost()).add("}\",");
-      case REPEATED_NAME -> out.add("\"cost_micros\":").decimal(decoyCost()).add(',');
+      case REPEATED_NAME -> out.add(COST_NAME).decimal(decoyCost()).add(',');
       default -> {}
     }
     switch (disguise) {
       case ESCAPED_NAME -> out.add("\"cost\\u005fmicros\":").decimal(cost);
       case SPACED -> out.add("\n  \"cost_micros\"\t:\r\n ").decimal(cost).add(' ');
-      default -> out.add("\"cost_micros\":").decimal(cost);
+      default -> out.add(COST_NAME).decimal(cost);
     }
   }
 
@@ -176,12 +164,12 @@ public final class EventWriter {
   private void finish(AdEvent event) {
     switch (event.defect) {
       case TRUNCATED -> out.truncate(upTo(out.length()));
-      case TRAILING_GARBAGE -> out.add("\"v\":2}}");
-      case INSIDE_AN_ARRAY -> out.add("\"v\":2}]");
+      case TRAILING_GARBAGE -> out.add(ENDING).add('}');
+      case INSIDE_AN_ARRAY -> out.add(ENDING).add(']');
       case BAD_UTF8 -> out.add("\"city\":\"Z").add((char) 0xFC).add("rich\"}");
-      case TOO_DEEP -> out.add("\"trace\":").repeat('[', DEEP_LEVELS);
-      case HUGE -> out.add("\"dump\":\"").repeat('x', HUGE_BYTES);
-      default -> out.add("\"v\":2}");
+      case TOO_DEEP -> out.add("\"trace\":").add("[".repeat(DEEP_LEVELS));
+      case HUGE -> out.add("\"dump\":\"").add("x".repeat(HUGE_BYTES));
+      default -> out.add(ENDING);
     }
   }
 
@@ -190,8 +178,8 @@ public final class EventWriter {
     return Arrays.copyOf(key, Math.floorMod(noise, key.length));
   }
 
-  private String oneOf(String[] choices) {
-    return choices[upTo(choices.length)];
+  private static byte[][] members(String name, Stream<String> values) {
+    return Ascii.table(values.map(value -> '"' + name + "\":\"" + value + '"'));
   }
 
   private int upTo(int bound) {

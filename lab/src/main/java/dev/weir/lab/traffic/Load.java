@@ -16,7 +16,10 @@ public record Load(double eventsPerSecond, int bigCampaigns, int smallCampaigns,
    */
   public static Load reference(double scale) {
     return new Load(
-        8_000_000 * scale, atLeastOne(20 * scale), atLeastOne(800 * scale), atLeastOne(400 * scale));
+        8_000_000 * scale,
+        atLeastOne(20 * scale),
+        atLeastOne(800 * scale),
+        atLeastOne(400 * scale));
   }
 
   public Load withRate(double eventsPerSecond) {

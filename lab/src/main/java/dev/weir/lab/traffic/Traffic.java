@@ -47,7 +47,8 @@ public final class Traffic {
   private static final int CLUMP_EVENTS = 2_000;
   private static final long CHURN_MS = 7_000;
   private static final long FIRST_FLOOD_CAMPAIGN = 1_000_000_000;
-  private static final Defect[] DEFECTS = Defect.values();
+  private static final Defect[] SMALL_DEFECTS =
+      EnumSet.range(Defect.TRUNCATED, Defect.UNKNOWN_TYPE).toArray(Defect[]::new);
   private static final Disguise[] DECOY_FORMS = {
     Disguise.NESTED_DECOY, Disguise.QUOTED_DECOY, Disguise.REPEATED_NAME
   };
@@ -73,7 +74,9 @@ public final class Traffic {
     DEFECT,
     DISGUISE,
     ABORT,
-    NOISE
+    NOISE;
+
+    private final long salt = name().hashCode();
   }
 
   private final Load load;
@@ -126,7 +129,7 @@ public final class Traffic {
     event.costMicros = (int) Math.min(AdEvent.COST_CAP_MICROS, price(number, event));
     event.defect = defect(number, event);
     event.disguise = event.valid() ? disguise(number, event) : Disguise.NONE;
-    event.noise = hasher.hashLongLongToLong(Draw.NOISE.ordinal(), number);
+    event.noise = bits(Draw.NOISE, number);
   }
 
   Keys keys() {
@@ -210,7 +213,7 @@ public final class Traffic {
     if (draw < 10) {
       return draw == 0 ? Defect.HUGE : Defect.TOO_DEEP;
     }
-    return DEFECTS[1 + draw % (Defect.TOO_DEEP.ordinal() - 1)];
+    return SMALL_DEFECTS[draw % SMALL_DEFECTS.length];
   }
 
   private Disguise disguise(long number, AdEvent event) {
@@ -228,8 +231,12 @@ public final class Traffic {
     return contradicts ? Disguise.CONTRADICTS_KEY : Disguise.NONE;
   }
 
+  private long bits(Draw draw, long number) {
+    return hasher.hashLongLongToLong(draw.salt, number);
+  }
+
   private double unit(Draw draw, long number) {
-    return (hasher.hashLongLongToLong(draw.ordinal(), number) >>> 11) * 0x1p-53;
+    return (bits(draw, number) >>> 11) * 0x1p-53;
   }
 
   private int below(int bound, Draw draw, long number) {
