@@ -15,7 +15,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
     version = "weir 0.1.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {TailCommand.class, StatusCommand.class, DoctorCommand.class, KafkaCommand.class})
+    subcommands = {
+      TailCommand.class,
+      StatusCommand.class,
+      DoctorCommand.class,
+      KafkaCommand.class,
+      TokenCommand.class
+    })
 public final class Weir {
 
   private static final String OTHER_COMMANDS =

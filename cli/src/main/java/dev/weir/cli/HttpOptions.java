@@ -1,0 +1,94 @@
+package dev.weir.cli;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.gateway.Gateway;
+import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.http.Listener;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of a node's HTTP port. Use it as a picocli {@code @Mixin}. */
+public final class HttpOptions {
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "N",
+      description = "The dashboard's, API's and metrics' port. Default: the first free from 8080.")
+  private Integer port;
+
+  @Option(
+      names = "--http-host",
+      paramLabel = "ADDRESS",
+      description = "Where to listen. Anything but loopback needs tokens. Default: 127.0.0.1.")
+  private String host = "127.0.0.1";
+
+  @Option(
+      names = "--tls-keystore",
+      paramLabel = "FILE",
+      description = "Serve HTTPS with the key and certificates in this PKCS #12 file.")
+  private Path keystore;
+
+  @Option(
+      names = "--tls-password-file",
+      paramLabel = "FILE",
+      description = "A file that holds the keystore's password.")
+  private Path passwordFile;
+
+  @Mixin private TokenOptions token = new TokenOptions();
+
+  @Option(
+      names = "--jwt-jwks-file",
+      paramLabel = "FILE",
+      description = "Require bearer tokens signed by an RSA or EC key in this JWK set.")
+  private Path jwksFile;
+
+  @Option(
+      names = "--history-mb",
+      paramLabel = "N",
+      description = "The heap that the gateway's results may take. Default: a quarter of it.")
+  private Integer historyMb;
+
+  @Option(
+      names = "--rebuild-cpus",
+      paramLabel = "N",
+      description = "The CPU for reading the past day's results after a start. Default: 0.1.")
+  private double rebuildCpus = Gateway.Options.DEFAULT_REBUILD_CPUS;
+
+  @Option(
+      names = "--demo-control",
+      paramLabel = "URL",
+      description = "Show the demo's buttons, and pass them on to URL/burst and URL/kill-node.")
+  private URI demoControl;
+
+  public Gateway.Options options() {
+    require(port == null || (port >= 0 && port <= 65_535), "Make --http-port 0 to 65535.");
+    require(historyMb == null || historyMb > 0, "Make --history-mb at least 1.");
+    require(rebuildCpus > 0, "Make --rebuild-cpus more than 0.");
+    require(
+        (keystore == null) == (passwordFile == null),
+        "Give --tls-keystore and --tls-password-file together.");
+    require(
+        token.secretFile().isEmpty() || jwksFile == null,
+        "Give --jwt-secret-file or --jwt-jwks-file, not both.");
+    return new Gateway.Options(
+        host,
+        port == null ? OptionalInt.empty() : OptionalInt.of(port),
+        Optional.ofNullable(keystore).map(file -> new Listener.Tls(file, passwordFile)),
+        jwksFile == null
+            ? token.secretFile().map(file -> Tokens.signedWith(file, token.parties()))
+            : Optional.of(Tokens.verifiedBy(jwksFile, token.parties())),
+        Optional.ofNullable(demoControl),
+        historyMb == null ? Gateway.Options.defaultHistoryBytes() : (long) historyMb << 20,
+        rebuildCpus);
+  }
+
+  private static void require(boolean holds, String advice) {
+    if (!holds) {
+      throw new SetupException(advice);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.weir.cli;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.Tokens;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Makes tokens for those who have no identity provider to do it. */
+@Command(name = "token", description = "Print a bearer token for a gateway.")
+final class TokenCommand implements Runnable {
+
+  @Spec private CommandSpec spec;
+
+  @Mixin private TokenOptions token;
+
+  @Option(
+      names = "--only",
+      paramLabel = "FIELD=VALUE",
+      description = "Grant the groups with this value, such as campaign_id=c0042. May be repeated.")
+  private List<String> only = new ArrayList<>();
+
+  @Option(names = "--all-groups", description = "Grant every group.")
+  private boolean allGroups;
+
+  @Option(names = "--operator", description = "Grant the cluster view and the metrics.")
+  private boolean operator;
+
+  @Option(names = "--hours", paramLabel = "N", description = "How long it lasts. Default: 24.")
+  private int hours = 24;
+
+  @Override
+  public void run() {
+    Path secretFile =
+        token
+            .secretFile()
+            .orElseThrow(() -> new SetupException("Give the gateway's --jwt-secret-file."));
+    if (allGroups && !only.isEmpty()) {
+      throw new SetupException("Give --only or --all-groups, not both.");
+    }
+    boolean reader = allGroups || !only.isEmpty();
+    if (!reader && !operator) {
+      throw new SetupException("Say what the token grants: --only, --all-groups or --operator.");
+    }
+    Map<String, Set<String>> values = new HashMap<>();
+    for (String grant : only) {
+      String[] parts = grant.split("=", 2);
+      if (parts.length < 2) {
+        throw new SetupException("Write --only as FIELD=VALUE, such as campaign_id=c0042.");
+      }
+      values.computeIfAbsent(parts[0], field -> new HashSet<>()).add(parts[1]);
+    }
+    long expiresMs = System.currentTimeMillis() + Duration.ofHours(hours).toMillis();
+    Access access = new Access(reader, values, operator, expiresMs);
+    spec.commandLine().getOut().println(Tokens.sign(secretFile, token.parties(), access));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.weir.gateway;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.http.Listener;
+import dev.weir.gateway.http.Router;
+import dev.weir.gateway.http.Source;
+import dev.weir.gateway.log.Follower;
+import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.store.Store;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's HTTP port. From the start it serves health, metrics and the dashboard's files. Once told
+ * to {@link #serve} a job it also follows that job's results into a {@link Store}, and answers from
+ * there. It writes nothing anywhere, so any number can run, and any can die.
+ */
+public final class Gateway implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
+  /** A subscriber that needs longer than this for one window's event is dropped. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /**
+   * How to listen, and how much to spend.
+   *
+   * @param port if empty, the first that is free from 8080; if 0, any
+   * @param historyBytes the heap that results may take
+   * @param rebuildCpus the cores that reading old results may take after a start
+   */
+  public record Options(
+      String host,
+      OptionalInt port,
+      Optional<Listener.Tls> tls,
+      Optional<Tokens> tokens,
+      Optional<URI> demoControl,
+      long historyBytes,
+      double rebuildCpus) {
+
+    public static final double DEFAULT_REBUILD_CPUS = 0.1;
+
+    public static long defaultHistoryBytes() {
+      return Runtime.getRuntime().maxMemory() / 4;
+    }
+
+    /** Plain HTTP on the loopback address, without authentication. */
+    public static Options local(int port) {
+      return new Options(
+          "127.0.0.1",
+          OptionalInt.of(port),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          defaultHistoryBytes(),
+          DEFAULT_REBUILD_CPUS);
+    }
+  }
+
+  private final Options options;
+  private final PrometheusMeterRegistry meters;
+  private final Router router;
+  private final Listener listener;
+  private final String urlHost;
+  private volatile Follower follower;
+
+  private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
+    this.options = options;
+    this.meters = meters;
+    router = new Router(options.tokens(), options.demoControl(), meters);
+    listener = new Listener(address, options.port(), options.tls(), router);
+    String host = address.isAnyLocalAddress() ? "localhost" : options.host();
+    urlHost = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
+  }
+
+  /** Listens at once, before Kafka or the job is known. */
+  public static Gateway start(Options options, PrometheusMeterRegistry meters) {
+    InetAddress address = resolve(options.host());
+    if (!address.isLoopbackAddress()) {
+      if (options.tokens().isEmpty()) {
+        throw new SetupException(
+            ("Refusing to serve results on %s without authentication. Add --jwt-secret-file or"
+                    + " --jwt-jwks-file, or leave out --http-host to listen on loopback.")
+                .formatted(options.host()));
+      }
+      if (options.tls().isEmpty()) {
+        LOG.warn("Tokens will travel unencrypted. Add --tls-keystore unless a proxy provides TLS.");
+      }
+    }
+    return new Gateway(options, address, meters);
+  }
+
+  private static InetAddress resolve(String host) {
+    try {
+      return InetAddress.getByName(host);
+    } catch (UnknownHostException e) {
+      throw new SetupException("Unknown address " + host + ". Check --http-host.", e);
+    }
+  }
+
+  /** Follows a job's results and status in the background, and is ready once it has caught up. */
+  public void serve(KafkaSettings kafka, Job job, Charter charter) {
+    Store store = new Store(job, charter.shards(), charter.firstWindowMs(), options.historyBytes());
+    Cluster cluster = new Cluster();
+    follower = new Follower(kafka, store, cluster, options.rebuildCpus(), router::wake);
+    serve(new Source(store, cluster, follower::current), PATIENCE);
+    follower.start();
+  }
+
+  void serve(Source source, Duration patience) {
+    router.serve(source, patience);
+    Store store = source.store();
+    Gauge.builder("weir.gateway.history.bytes", store::bytes).register(meters);
+    Gauge.builder("weir.gateway.rebuilding", () -> store.rebuilding() ? 1 : 0).register(meters);
+    Gauge.builder("weir.gateway.current", () -> source.current().getAsBoolean() ? 1 : 0)
+        .register(meters);
+  }
+
+  void wake() {
+    router.wake();
+  }
+
+  /** Makes /readyz succeed on a node that does not have the gateway role. */
+  public void markReady() {
+    router.markReady();
+  }
+
+  public int port() {
+    return listener.port();
+  }
+
+  /** The dashboard's address, without a trailing slash. */
+  public String url() {
+    return (options.tls().isPresent() ? "https://" : "http://") + urlHost + ":" + port();
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    if (follower != null) {
+      follower.close();
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Query;
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.store.Store;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.server.Request;
+
+/** The paths under /api. openapi.json describes them. */
+record Api(Source source, Streams streams, Guard guard, Optional<DemoControl> demo) {
+
+  private static final Pattern QUERY =
+      Pattern.compile("/api/queries/([^/]+)/(latest|history|totals|breakdown|stream)");
+  private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
+
+  Reply answer(String path, Request request) {
+    Matcher button = BUTTON.matcher(path);
+    if (button.matches() && demo.isPresent()) {
+      Router.requireMethod(request, "POST");
+      guard.requireOperator(request);
+      return Reply.json(demo.get().press(button.group(1), request));
+    }
+    Matcher question = QUERY.matcher(path);
+    if (question.matches()) {
+      Router.requireMethod(request, "GET");
+      return results(question.group(1), question.group(2), request);
+    }
+    if (path.equals("/api/job")) {
+      Router.requireMethod(request, "GET");
+      return Reply.json(Overviews.job(source.store(), guard.identify(request), demo.isPresent()));
+    }
+    if (path.equals("/api/cluster")) {
+      Router.requireMethod(request, "GET");
+      guard.requireOperator(request);
+      return Reply.json(Overviews.cluster(store(), source.cluster(), System.currentTimeMillis()));
+    }
+    throw Router.noSuchPath();
+  }
+
+  private Reply results(String queryName, String question, Request request) {
+    Access access = guard.identify(request);
+    Query query = query(queryName);
+    Params params = new Params(request);
+    Store store = store();
+    ResultsApi results = new ResultsApi(store, params, access);
+    return switch (question) {
+      case "latest" -> Reply.of(results.latest(query));
+      case "history" -> Reply.of(results.history(query));
+      case "totals" -> Reply.of(results.totals(query));
+      case "breakdown" -> Reply.of(results.breakdown(query));
+      default -> {
+        Selection selection = Selection.take(store.job(), query, params, access);
+        yield (response, done) -> streams.subscribe(selection, request, response, done);
+      }
+    };
+  }
+
+  private Query query(String name) {
+    var queries = source.store().job().queries();
+    return queries.stream()
+        .filter(query -> query.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                Problem.notFound(
+                    "Choose a query from: " + queries.stream().map(Query::name).toList() + "."));
+  }
+
+  private Store store() {
+    if (!source.current().getAsBoolean()) {
+      throw Source.behind();
+    }
+    return source.store();
+  }
+}

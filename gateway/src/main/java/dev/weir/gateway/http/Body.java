@@ -1,0 +1,97 @@
+package dev.weir.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * A response that is rendered a chunk at a time, as the client takes it. However large it is and
+ * however slow the client, it holds one chunk and no thread. One thread uses it at a time.
+ */
+final class Body {
+
+  static final String JSON = "application/json";
+
+  private static final int CHUNK_BYTES = 16 * 1024;
+  private static final JsonFactory FACTORY =
+      new JsonFactoryBuilder()
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .rootValueSeparator((String) null)
+          .build();
+
+  /** Writes something small. */
+  interface Piece {
+    void write(JsonGenerator out) throws IOException;
+  }
+
+  /** Writes one of a series of small things. */
+  interface Item {
+    void write(JsonGenerator out, int index) throws IOException;
+  }
+
+  private record Series(int count, Item item) {}
+
+  private final String contentType;
+  private final Deque<Series> rest = new ArrayDeque<>();
+  private final ByteArrayOutputStream chunk = new ByteArrayOutputStream(4096);
+  private JsonGenerator generator;
+  private int index;
+
+  Body(String contentType) {
+    this.contentType = contentType;
+  }
+
+  static Body json(Piece piece) {
+    return new Body(JSON).then(piece);
+  }
+
+  Body then(Piece piece) {
+    return then(1, (out, unused) -> piece.write(out));
+  }
+
+  Body then(int count, Item item) {
+    if (count > 0) {
+      rest.add(new Series(count, item));
+    }
+    return this;
+  }
+
+  String contentType() {
+    return contentType;
+  }
+
+  boolean finished() {
+    return rest.isEmpty();
+  }
+
+  ByteBuffer nextChunk() {
+    chunk.reset();
+    try {
+      if (generator == null) {
+        generator = FACTORY.createGenerator(chunk);
+      }
+      while (!finished() && chunk.size() < CHUNK_BYTES) {
+        rest.getFirst().item().write(generator, index++);
+        if (index == rest.getFirst().count()) {
+          rest.removeFirst();
+          index = 0;
+        }
+      }
+      if (finished()) {
+        generator.close();
+      } else {
+        generator.flush();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteBuffer.wrap(chunk.toByteArray());
+  }
+}

@@ -1,0 +1,109 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import dev.weir.gateway.store.Bound;
+import dev.weir.gateway.store.Group;
+import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.Rows;
+import dev.weir.gateway.store.Span;
+import dev.weir.gateway.store.Window;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+
+/** Results as CSV (RFC 4180) for a spreadsheet. What JSON gives as null is an empty cell. */
+final class CsvFormat {
+
+  /** Group names come from outside, and a spreadsheet runs a cell that starts like this. */
+  private static final Pattern FORMULA = Pattern.compile("[\\t\\r\\n]|\\s*[=+\\-@]");
+
+  private final List<Field> fields;
+  private final List<Measure> measures;
+  private final Body body = new Body("text/csv;charset=utf-8");
+
+  private CsvFormat(List<Field> fields, List<Measure> measures) {
+    this.fields = fields;
+    this.measures = measures;
+    StringJoiner header = newLine().add("from").add("to");
+    fields.forEach(field -> header.add(field.name()));
+    for (Measure measure : measures) {
+      header.add(measure.name()).add(measure.name() + "_low").add(measure.name() + "_high");
+    }
+    header.add("reasons").add("late");
+    body.then(out -> out.writeRaw(header.toString()));
+  }
+
+  static Body windows(List<Window> windows, Selection selection) {
+    CsvFormat csv = new CsvFormat(selection.fields(), selection.query().measures());
+    for (Window window : windows) {
+      boolean late = window.late();
+      for (Result result : window.shards()) {
+        Rows rows = result.rows();
+        int[] picked = rows.select(selection.filter());
+        csv.body.then(
+            picked.length,
+            (out, index) -> {
+              int row = picked[index];
+              StringJoiner line = csv.start(window.startMs(), window.endMs(), rows.group(row));
+              out.writeRaw(csv.finish(line, m -> rows.bound(row, m), rows.reasons(row), late));
+            });
+      }
+    }
+    return csv.body;
+  }
+
+  static Body totals(Totals totals) {
+    CsvFormat csv = new CsvFormat(totals.by(), totals.measures());
+    Range range = totals.range();
+    return csv.body.then(
+        totals.rows().size(),
+        (out, index) -> {
+          Span.Total total = totals.rows().get(index);
+          StringJoiner line = csv.start(range.fromMs(), range.toMs(), total.group());
+          out.writeRaw(
+              csv.finish(line, total.bounds()::get, total.reasons(), totals.lateWindows() > 0));
+        });
+  }
+
+  private StringJoiner start(long fromMs, long toMs, Group group) {
+    StringJoiner line = newLine();
+    line.add(Instant.ofEpochMilli(fromMs).toString()).add(Instant.ofEpochMilli(toMs).toString());
+    for (int position = 0; position < fields.size(); position++) {
+      String value = group.value(position);
+      boolean isText = fields.get(position).type() == Field.Type.TEXT;
+      line.add(value == null ? "" : isText ? text(value) : value);
+    }
+    return line;
+  }
+
+  private String finish(
+      StringJoiner line, IntFunction<Bound> bounds, List<String> reasons, boolean late) {
+    for (int measure = 0; measure < measures.size(); measure++) {
+      Bound bound = bounds.apply(measure);
+      line.add(number(bound.estimate())).add(number(bound.low())).add(number(bound.high()));
+    }
+    return line.add(String.join(" ", reasons)).add(Boolean.toString(late)).toString();
+  }
+
+  private static StringJoiner newLine() {
+    return new StringJoiner(",", "", "\r\n");
+  }
+
+  private static String text(String value) {
+    // The round trip replaces half a surrogate pair, which JSON can carry and UTF-8 cannot.
+    String legal = new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+    String inert = FORMULA.matcher(legal).lookingAt() ? "'" + legal : legal;
+    return '"' + inert.replace("\"", "\"\"") + '"';
+  }
+
+  private static String number(double value) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+        : "";
+  }
+}

@@ -1,0 +1,33 @@
+package dev.weir.gateway.http;
+
+import dev.weir.gateway.store.Cursor;
+import dev.weir.gateway.store.Store;
+
+/** A cursor as a client sees it. It names its job, whose offsets mean nothing in another's log. */
+final class EventId {
+
+  private EventId() {}
+
+  static String of(Store store, Cursor cursor) {
+    return prefix(store) + cursor;
+  }
+
+  static Cursor parse(Store store, String id) {
+    String advice = " Send an id from this stream, or none to begin at the latest window.";
+    if (!id.matches("[0-9a-z]+:[-0-9.]+")) {
+      throw Problem.badRequest("Last-Event-ID is not an event id." + advice);
+    }
+    if (!id.startsWith(prefix(store))) {
+      throw new Problem(410, "too_old", "Last-Event-ID comes from another job." + advice);
+    }
+    try {
+      return Cursor.parse(id.substring(prefix(store).length()), store.shards());
+    } catch (IllegalArgumentException e) {
+      throw Problem.badRequest("Last-Event-ID has been altered." + advice);
+    }
+  }
+
+  private static String prefix(Store store) {
+    return Long.toString(store.firstWindowMs(), Character.MAX_RADIX) + ":";
+  }
+}

@@ -1,0 +1,80 @@
+package dev.weir.gateway.http;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.UrlEncoded;
+
+/** A request's query parameters. Each is taken once, and any that is left over is a mistake. */
+final class Params {
+
+  private final Map<String, List<String>> left = new LinkedHashMap<>();
+  private final Set<String> understood = new LinkedHashSet<>();
+
+  Params(Request request) {
+    String query = request.getHttpURI().getQuery();
+    if (query == null) {
+      return;
+    }
+    try {
+      UrlEncoded.decodeUtf8To(
+          query,
+          0,
+          query.length(),
+          (name, value) -> left.computeIfAbsent(name, n -> new ArrayList<>()).add(value),
+          false,
+          false,
+          false);
+    } catch (IllegalArgumentException e) {
+      throw Problem.badRequest("Write the query string as percent-encoded UTF-8.");
+    }
+  }
+
+  List<String> all(String name) {
+    understood.add(name);
+    List<String> values = left.remove(name);
+    return values == null ? List.of() : values;
+  }
+
+  /** The values for a group field, under its own name or, should that be taken, as group.NAME. */
+  List<String> field(String name) {
+    List<String> values = new ArrayList<>(all(name));
+    values.addAll(Optional.ofNullable(left.remove("group." + name)).orElse(List.of()));
+    return values;
+  }
+
+  boolean hasField(String name) {
+    return left.containsKey(name) || left.containsKey("group." + name);
+  }
+
+  Optional<String> one(String name) {
+    List<String> values = all(name);
+    if (values.size() > 1) {
+      throw Problem.badRequest("Give '" + name + "' only once.");
+    }
+    return values.stream().findFirst();
+  }
+
+  int count(String name, int most) {
+    String text = one(name).orElse(Integer.toString(most));
+    int count = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
+    if (count < 1 || count > most) {
+      throw Problem.badRequest("Make '%s' a whole number from 1 to %d.".formatted(name, most));
+    }
+    return count;
+  }
+
+  /** A misspelt filter must not quietly return every group. */
+  void rejectRest() {
+    if (!left.isEmpty()) {
+      throw Problem.badRequest(
+          "Unknown parameter '%s'. This takes: %s."
+              .formatted(left.keySet().iterator().next(), String.join(", ", understood)));
+    }
+  }
+}

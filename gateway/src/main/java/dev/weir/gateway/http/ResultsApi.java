@@ -1,0 +1,176 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.store.Group;
+import dev.weir.gateway.store.Span;
+import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.Totalling;
+import dev.weir.gateway.store.Window;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** The questions that can be asked about one query's results. */
+final class ResultsApi {
+
+  private static final int MOST_HISTORY_ROWS = 100_000;
+  private static final int MOST_TOTALS = 10_000;
+
+  private static final Comparator<Span.Total> LARGEST_FIRST =
+      Comparator.<Span.Total>comparingDouble(total -> -total.bounds().get(0).estimate())
+          .thenComparing(Span.Total::group);
+
+  private final Store store;
+  private final Job job;
+  private final Params params;
+  private final Access access;
+
+  ResultsApi(Store store, Params params, Access access) {
+    this.store = store;
+    this.job = store.job();
+    this.params = params;
+    this.access = access;
+  }
+
+  Body latest(Query query) {
+    boolean csv = wantsCsv();
+    Selection selection = Selection.take(job, query, params, access);
+    Window window = latestWindow(query);
+    return csv
+        ? CsvFormat.windows(List.of(window), selection)
+        : JsonFormat.window(new Body(Body.JSON), window, selection);
+  }
+
+  Body history(Query query) {
+    boolean csv = wantsCsv();
+    Range.Asked asked = Range.Asked.take(params);
+    Selection selection = Selection.take(job, query, params, access);
+    Range range = resolve(asked, query);
+    List<Window> windows = store.windows(query, range.fromMs(), range.toMs());
+    long rows = 0;
+    for (Window window : windows) {
+      rows += window.sum(result -> result.rows().select(selection.filter()).length);
+      if (rows > MOST_HISTORY_ROWS) {
+        throw Problem.badRequest(
+            "That is over %d rows. Filter by a group field, shorten the range, or ask for totals."
+                .formatted(MOST_HISTORY_ROWS));
+      }
+    }
+    return csv
+        ? CsvFormat.windows(windows, selection)
+        : JsonFormat.history(windows, range, windowsIn(range) - windows.size(), selection);
+  }
+
+  Body totals(Query query) {
+    return totals(query, takeBy());
+  }
+
+  /** Totals from whichever query of the job splits this one's groups by the fields asked for. */
+  Body breakdown(Query query) {
+    List<String> by = takeBy();
+    List<String> needed = new ArrayList<>(by);
+    Selection.names(job, query).stream().filter(params::hasField).forEach(needed::add);
+    List<Query> sources = breakdowns(job, query, access);
+    for (Query source : sources) {
+      if (!by.isEmpty() && Selection.names(job, source).containsAll(needed)) {
+        return totals(source, by);
+      }
+    }
+    if (!access.reader()) {
+      throw Problem.forbidden("Your token grants no groups. Ask for one with a weir_groups claim.");
+    }
+    throw Problem.badRequest(
+        "Set 'by', and filter, within one of this query's breakdowns: %s. The job file defines them."
+            .formatted(sources.stream().map(source -> Selection.names(job, source)).toList()));
+  }
+
+  /** The queries that measure the same events as this one, by some field that it lacks. */
+  static List<Query> breakdowns(Job job, Query query, Access access) {
+    return job.queries().stream()
+        .filter(other -> other.where().equals(query.where()))
+        .filter(other -> !query.groupBy().containsAll(other.groupBy()))
+        .filter(other -> Selection.mayRead(job, other, access))
+        .toList();
+  }
+
+  private Body totals(Query query, List<String> by) {
+    boolean csv = wantsCsv();
+    Range.Asked asked = Range.Asked.take(params);
+    int top = params.count("top", MOST_TOTALS);
+    String search = params.one("search").orElse("").toLowerCase(Locale.ROOT);
+    Selection selection = Selection.take(job, query, params, access);
+    List<String> names = Selection.names(job, query);
+    if (!names.containsAll(by)) {
+      throw Problem.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
+    }
+    var measures = new Totalling(query).measures();
+    if (measures.isEmpty()) {
+      throw Problem.badRequest(
+          "Ratios cannot be added up. Add their numerators and denominators to the query.");
+    }
+    int[] positions = by.stream().mapToInt(names::indexOf).toArray();
+    List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
+    Range range = resolve(asked, query);
+    Span span = store.span(query, range.fromMs(), range.toMs());
+    List<Span.Total> all =
+        span.totals(selection.filter(), positions).stream()
+            .filter(total -> search.isEmpty() || mentions(total.group(), search))
+            .sorted(LARGEST_FIRST)
+            .toList();
+    Totals totals =
+        new Totals(
+            query,
+            range,
+            windowsIn(range),
+            span.missingWindows(),
+            span.lateWindows(),
+            byFields,
+            measures,
+            all.size(),
+            all.stream().limit(top).toList());
+    return csv ? CsvFormat.totals(totals) : JsonFormat.totals(totals);
+  }
+
+  private static boolean mentions(Group group, String lowerCase) {
+    return IntStream.range(0, group.size())
+        .mapToObj(group::value)
+        .anyMatch(value -> value != null && value.toLowerCase(Locale.ROOT).contains(lowerCase));
+  }
+
+  private List<String> takeBy() {
+    return params.all("by").stream()
+        .flatMap(list -> List.of(list.split(",")).stream())
+        .distinct()
+        .toList();
+  }
+
+  private boolean wantsCsv() {
+    return switch (params.one("format").orElse("json")) {
+      case "json" -> false;
+      case "csv" -> true;
+      default -> throw Problem.badRequest("Make 'format' json or csv.");
+    };
+  }
+
+  private Range resolve(Range.Asked asked, Query query) {
+    return asked.within(store.firstWindowMs(), latestWindow(query).endMs(), job.windowMs());
+  }
+
+  private long windowsIn(Range range) {
+    return (range.toMs() - range.fromMs()) / job.windowMs();
+  }
+
+  private Window latestWindow(Query query) {
+    return store
+        .latest(query)
+        .orElseThrow(
+            () ->
+                new Problem(
+                    404, "no_results_yet", "No window has closed yet. Ask again after the first."));
+  }
+}

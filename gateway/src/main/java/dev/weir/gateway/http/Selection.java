@@ -1,0 +1,61 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.store.Filter;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The groups of a query that a caller asked for and may see. Every endpoint that returns results
+ * gets its filter from here, so this is the one place where a token's scope is applied.
+ *
+ * @param fields the query's group fields
+ */
+record Selection(Query query, List<Field> fields, Filter filter, Access access) {
+
+  /** Takes the last of a request's parameters. */
+  static Selection take(Job job, Query query, Params params, Access access) {
+    if (!mayRead(job, query, access)) {
+      throw Problem.forbidden(
+          access.reader()
+              ? "Your token is limited by %s, and '%s' mixes their values. Use another query."
+                  .formatted(access.only().keySet(), query.name())
+              : "Your token grants no groups. Ask for one with a weir_groups claim.");
+    }
+    List<Field> fields = fields(job, query);
+    Filter filter = Filter.ALL;
+    for (int position = 0; position < fields.size(); position++) {
+      String name = fields.get(position).name();
+      Set<String> granted = access.only().get(name);
+      List<String> asked = params.field(name);
+      if (granted != null && !granted.containsAll(asked)) {
+        throw Problem.forbidden(
+            "Your token does not cover that %s. Leave it out to get those that it does."
+                .formatted(name));
+      }
+      if (!asked.isEmpty()) {
+        // Text is never empty, so the empty value is free to mean an absent field.
+        filter = filter.and(position, asked.stream().map(v -> v.isEmpty() ? null : v).toList());
+      } else if (granted != null) {
+        filter = filter.and(position, granted);
+      }
+    }
+    params.rejectRest();
+    return new Selection(query, fields, filter, access);
+  }
+
+  static boolean mayRead(Job job, Query query, Access access) {
+    return access.reader() && names(job, query).containsAll(access.only().keySet());
+  }
+
+  static List<Field> fields(Job job, Query query) {
+    return query.groupBy().stream().map(job.fields()::get).toList();
+  }
+
+  static List<String> names(Job job, Query query) {
+    return fields(job, query).stream().map(Field::name).toList();
+  }
+}

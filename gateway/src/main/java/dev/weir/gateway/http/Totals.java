@@ -1,0 +1,23 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.store.Span;
+import java.util.List;
+
+/**
+ * An answer about totals, before it is given a format.
+ *
+ * @param groups how many totals matched, of which {@code rows} are the largest
+ */
+record Totals(
+    Query query,
+    Range range,
+    long windows,
+    int missingWindows,
+    int lateWindows,
+    List<Field> by,
+    List<Measure> measures,
+    int groups,
+    List<Span.Total> rows) {}

@@ -1,0 +1,62 @@
+package dev.weir.gateway.store;
+
+import java.util.Arrays;
+import java.util.stream.Collectors;
+
+/**
+ * A place in the results topic: an offset in each shard's partition. It stands for the set of
+ * windows whose results all lie at or before it, and that set is the same on every gateway, in
+ * whatever order each happened to read the partitions. Immutable.
+ */
+public final class Cursor {
+
+  private final long[] offsets;
+
+  public Cursor(long... offsets) {
+    this.offsets = offsets.clone();
+  }
+
+  /** The cursor before the first record of every shard. */
+  static Cursor start(int shards) {
+    long[] offsets = new long[shards];
+    Arrays.fill(offsets, -1);
+    return new Cursor(offsets);
+  }
+
+  /** The inverse of {@link #toString}; throws {@link IllegalArgumentException} on anything else. */
+  public static Cursor parse(String text, int shards) {
+    long[] offsets = Arrays.stream(text.split("\\.", -1)).mapToLong(Long::parseLong).toArray();
+    if (offsets.length != shards) {
+      throw new IllegalArgumentException("Expected " + shards + " offsets");
+    }
+    return new Cursor(offsets);
+  }
+
+  public long offset(int shard) {
+    return offsets[shard];
+  }
+
+  Cursor with(int shard, long offset) {
+    Cursor moved = new Cursor(offsets);
+    moved.offsets[shard] = offset;
+    return moved;
+  }
+
+  boolean covers(Result result) {
+    return result.offset() <= offsets[result.shard()];
+  }
+
+  boolean covers(Cursor other) {
+    for (int shard = 0; shard < offsets.length; shard++) {
+      if (other.offsets[shard] > offsets[shard]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.stream(offsets).mapToObj(Long::toString).collect(Collectors.joining("."));
+  }
+}

@@ -1,0 +1,43 @@
+package dev.weir.gateway.store;
+
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Picks groups: each restricted position of a group must hold one of the allowed values. */
+public final class Filter {
+
+  public static final Filter ALL = new Filter(new TreeMap<>());
+
+  private final SortedMap<Integer, NavigableSet<String>> allowed;
+
+  private Filter(SortedMap<Integer, NavigableSet<String>> allowed) {
+    this.allowed = allowed;
+  }
+
+  /** A filter that is never wider than this one. */
+  public Filter and(int position, Collection<String> values) {
+    NavigableSet<String> both = new TreeSet<>(Group.VALUE_ORDER);
+    both.addAll(values);
+    allowedAt(position).ifPresent(both::retainAll);
+    SortedMap<Integer, NavigableSet<String>> narrowed = new TreeMap<>(allowed);
+    narrowed.put(position, both);
+    return new Filter(narrowed);
+  }
+
+  public Optional<NavigableSet<String>> allowedAt(int position) {
+    return Optional.ofNullable(allowed.get(position));
+  }
+
+  boolean test(Group group) {
+    for (var restriction : allowed.entrySet()) {
+      if (!restriction.getValue().contains(group.value(restriction.getKey()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

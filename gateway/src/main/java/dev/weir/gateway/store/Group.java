@@ -1,0 +1,62 @@
+package dev.weir.gateway.store;
+
+import java.util.Arrays;
+import java.util.Comparator;
+
+/** The values of a query's group fields, in the query's order. An absent value is null. */
+public final class Group implements Comparable<Group> {
+
+  static final Comparator<String> VALUE_ORDER = Comparator.nullsFirst(Comparator.naturalOrder());
+
+  private final String[] values;
+  private final int hash;
+
+  public Group(String... values) {
+    this.values = values.clone();
+    this.hash = Arrays.hashCode(values);
+  }
+
+  public String value(int position) {
+    return values[position];
+  }
+
+  public int size() {
+    return values.length;
+  }
+
+  /** The coarser group that has only the values at some positions. */
+  Group project(int[] positions) {
+    String[] kept = new String[positions.length];
+    Arrays.setAll(kept, i -> values[positions[i]]);
+    return new Group(kept);
+  }
+
+  /** Roughly the heap that this object and its strings take. */
+  public long bytes() {
+    long bytes = 48;
+    for (String value : values) {
+      bytes += value == null ? 4 : 48 + value.length();
+    }
+    return bytes;
+  }
+
+  @Override
+  public int compareTo(Group other) {
+    return this == other ? 0 : Arrays.compare(values, other.values, VALUE_ORDER);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Group group && Arrays.equals(values, group.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(values);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.weir.gateway.store;
+
+/**
+ * Adds up bounds, for a fixed number of measures at once. This is the rule for totals.
+ *
+ * <p>A term's arms are its distances from its estimate to its low and its high. There are two kinds
+ * of term:
+ *
+ * <ul>
+ *   <li>A <em>worst case</em> may err wholly and always in one direction, so its arms add linearly.
+ *   <li>An <em>independent</em> term is a sampling error that tends to cancel with others, so its
+ *       arm adds in squares. The wider arm is used on both sides, because the narrower may have
+ *       been cut short by a hard limit and then says nothing of the variance. A share of it is
+ *       treated as a worst case too: the estimator is only nearly unbiased, and over thousands of
+ *       terms a small bias outgrows a root of squares.
+ * </ul>
+ *
+ * <p>A total is never wider than the plain sum of its terms' bounds, so a total of one term is that
+ * term. Everything held here is itself a sum, so sums of sums are sums. journal/gateway-totals.md
+ * has the measured coverage of this rule and of its rivals.
+ */
+final class Sums {
+
+  private static final double BIAS_SHARE = 0.1;
+
+  private static final int ESTIMATE = 0;
+  private static final int BELOW = 1;
+  private static final int ABOVE = 2;
+  private static final int WORST_BELOW = 3;
+  private static final int WORST_ABOVE = 4;
+  private static final int SQUARES = 5;
+  private static final int WIDTH = 6;
+
+  private Sums() {}
+
+  static double[] zero(int measures) {
+    return new double[WIDTH * measures];
+  }
+
+  static void addWorstCase(double[] sums, int measure, Bound term) {
+    add(sums, measure, term, false);
+  }
+
+  static void add(double[] sums, int measure, Bound term, boolean independent) {
+    int at = WIDTH * measure;
+    double below = term.estimate() - term.low();
+    double above = term.high() - term.estimate();
+    sums[at + ESTIMATE] += term.estimate();
+    sums[at + BELOW] += below;
+    sums[at + ABOVE] += above;
+    if (independent && Double.isFinite(above)) {
+      double arm = Math.max(below, above);
+      sums[at + SQUARES] += arm * arm;
+      sums[at + WORST_BELOW] += BIAS_SHARE * below;
+      sums[at + WORST_ABOVE] += BIAS_SHARE * above;
+    } else {
+      sums[at + WORST_BELOW] += below;
+      sums[at + WORST_ABOVE] += above;
+    }
+  }
+
+  static void addAll(double[] sums, double[] more) {
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] += more[i];
+    }
+  }
+
+  static Bound bound(double[] sums, int measure) {
+    int at = WIDTH * measure;
+    double estimate = sums[at + ESTIMATE];
+    double spread = Math.sqrt(sums[at + SQUARES]);
+    double below = Math.min(sums[at + BELOW], sums[at + WORST_BELOW] + spread);
+    double above = Math.min(sums[at + ABOVE], sums[at + WORST_ABOVE] + spread);
+    return new Bound(tidy(estimate), tidy(Math.max(0, estimate - below)), tidy(estimate + above));
+  }
+
+  /**
+   * Drops the digits that depend on the order of addition, which differs between gateways. The
+   * truth is a whole number, and rounding to the nearest never carries a bound across one.
+   */
+  private static double tidy(double value) {
+    return value >= 1e6 ? Math.rint(value) : Math.rint(value * 1000) / 1000;
+  }
+}
