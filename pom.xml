@@ -22,6 +22,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
+    <flink.version>2.2.1</flink.version>
+    <flink-kafka.version>5.0.0-2.2</flink-kafka.version>
   </properties>
 
   <!-- Every version is pinned here and nowhere else. -->
@@ -251,6 +253,13 @@
   </build>
 
   <profiles>
+    <!-- Flink is a large download that only the benchmark needs; scripts/flink-baseline builds it. -->
+    <profile>
+      <id>flink</id>
+      <modules>
+        <module>lab/flink</module>
+      </modules>
+    </profile>
     <!-- Off by default so that a first `./weir demo` builds quickly; scripts/test turns it on. -->
     <profile>
       <id>strict</id>

@@ -1,0 +1,62 @@
+package dev.weir.lab.flink;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.watermark.Watermark;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+
+/**
+ * Sums events by window and group in the source's own thread, so that next to nothing is shuffled.
+ * It sends its sums on ahead of each checkpoint barrier, and so needs no state of its own.
+ */
+final class PreAggregation extends AbstractStreamOperator<Totals>
+    implements OneInputStreamOperator<AdEvent, Totals> {
+  private static final long serialVersionUID = 1;
+
+  /** By the window's last millisecond, which is when Flink fires it. */
+  private transient NavigableMap<Long, Map<String, Totals>> windows;
+
+  private transient Map<String, Totals> current;
+  private long currentLastMs;
+
+  @Override
+  public void open() throws Exception {
+    super.open();
+    windows = new TreeMap<>();
+  }
+
+  @Override
+  public void processElement(StreamRecord<AdEvent> record) {
+    long lastMs = PacingJob.windowOf(record.getTimestamp()) + PacingJob.WINDOW_MS - 1;
+    if (current == null || lastMs != currentLastMs) {
+      current = windows.computeIfAbsent(lastMs, unused -> new HashMap<>());
+      currentLastMs = lastMs;
+    }
+    AdEvent event = record.getValue();
+    current.computeIfAbsent(event.groupKey, unused -> new Totals()).add(event);
+  }
+
+  @Override
+  public void processWatermark(Watermark mark) throws Exception {
+    sendUpTo(mark.getTimestamp());
+    super.processWatermark(mark);
+  }
+
+  @Override
+  public void prepareSnapshotPreBarrier(long checkpointId) {
+    sendUpTo(Long.MAX_VALUE);
+  }
+
+  private void sendUpTo(long timeMs) {
+    var due = windows.headMap(timeMs, true);
+    due.forEach(
+        (lastMs, groups) ->
+            groups.values().forEach(totals -> output.collect(new StreamRecord<>(totals, lastMs))));
+    due.clear();
+    current = null;
+  }
+}
