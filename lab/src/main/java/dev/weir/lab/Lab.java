@@ -2,6 +2,7 @@ package dev.weir.lab;
 
 import dev.weir.cli.Weir;
 import dev.weir.lab.generate.GenerateCommand;
+import dev.weir.lab.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpAutoWidth = true,
-    subcommands = {GenerateCommand.class})
+    subcommands = {GenerateCommand.class, VerifyCommand.class})
 public final class Lab {
 
   private Lab() {}

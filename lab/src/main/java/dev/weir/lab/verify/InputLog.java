@@ -1,0 +1,193 @@
+package dev.weir.lab.verify;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.lab.Part;
+import dev.weir.lab.generate.AckedRange;
+import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.PartitionCensus;
+import dev.weir.lab.verify.truth.Span;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+
+/** A job's input topic, read in full with a stock consumer for each partition. */
+final class InputLog {
+
+  /** Longer than a stock producer's transaction can stay open. */
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(90);
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Map<String, Object> BULK_READ =
+      Map.of(
+          "auto.offset.reset", "none",
+          "max.partition.fetch.bytes", 4 << 20,
+          "max.poll.records", 2_000,
+          "receive.buffer.bytes", -1,
+          "fetch.max.wait.ms", 50,
+          "request.timeout.ms", 15_000);
+
+  /** The offsets of one partition to read. */
+  private record Task(TopicPartition partition, long start, long end, List<AckedRange> acked) {}
+
+  private final KafkaSettings kafka;
+  private final Job job;
+  private final List<TopicPartition> partitions;
+
+  InputLog(KafkaSettings kafka, Job job) {
+    this.kafka = kafka;
+    this.job = job;
+    try (var consumer = kafka.consumer(BULK_READ)) {
+      partitions =
+          IntStream.range(0, consumer.partitionsFor(job.topic()).size())
+              .mapToObj(partition -> new TopicPartition(job.topic(), partition))
+              .toList();
+    }
+    if (partitions.isEmpty()) {
+      throw new SetupException(
+          "There is no input topic '" + job.topic() + "'. Check --bootstrap and --job.");
+    }
+  }
+
+  int partitionCount() {
+    return partitions.size();
+  }
+
+  OptionalLong firstStampMs() throws InterruptedException {
+    return stamps(OffsetSpec.forTimestamp(0)).min();
+  }
+
+  OptionalLong lastStampMs() throws InterruptedException {
+    return stamps(OffsetSpec.maxTimestamp()).max();
+  }
+
+  /** Reads a span of windows, and every acknowledged offset, in one share of the partitions. */
+  Census census(Span span, Part part, List<AckedRange> acked, int threads)
+      throws InterruptedException {
+    ExecutorService pool = Executors.newFixedThreadPool(threads);
+    try {
+      List<Future<Census>> pending = new ArrayList<>();
+      for (Task task : tasks(span, part, acked)) {
+        pending.add(pool.submit(() -> read(task, span)));
+      }
+      Census all = Census.of(span, new TreeMap<>());
+      while (!pending.isEmpty()) {
+        all = all.merge(pending.remove(0).get());
+      }
+      return all;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  /** The longest come first, so that a hot partition does not start last. */
+  private List<Task> tasks(Span span, Part part, List<AckedRange> acked)
+      throws InterruptedException {
+    var ends = list(OffsetSpec.latest());
+    var firsts = list(OffsetSpec.forTimestamp(span.fromMs()));
+    var nexts = list(OffsetSpec.forTimestamp(span.toMs()));
+    List<Task> tasks = new ArrayList<>();
+    for (int i = part.index(); i < partitions.size(); i += part.count()) {
+      TopicPartition partition = partitions.get(i);
+      long logEnd = ends.get(partition).offset();
+      long start = firsts.get(partition).offset() < 0 ? logEnd : firsts.get(partition).offset();
+      // One record beyond the span shows which window any deleted records ran up to.
+      long end = nexts.get(partition).offset() < 0 ? logEnd : nexts.get(partition).offset() + 1;
+      List<AckedRange> own =
+          acked.stream().filter(range -> range.partition() == partition.partition()).toList();
+      for (AckedRange range : own) {
+        start = Math.min(start, range.start());
+        end = Math.max(end, Math.min(range.end(), logEnd));
+      }
+      tasks.add(new Task(partition, start, end, own));
+    }
+    tasks.sort(Comparator.comparingLong(task -> task.start() - task.end()));
+    return tasks;
+  }
+
+  private Census read(Task task, Span span) {
+    TopicPartition partition = task.partition();
+    PartitionCensus census =
+        new PartitionCensus(job, partition.partition(), span, task.start(), task.acked());
+    try (var consumer = kafka.consumer(BULK_READ)) {
+      consumer.assign(List.of(partition));
+      seek(consumer, partition, task.start(), census);
+      Instant progressed = Instant.now();
+      for (long position; (position = consumer.position(partition)) < task.end(); ) {
+        poll(consumer, partition, census);
+        if (consumer.position(partition) > position) {
+          progressed = Instant.now();
+        } else if (Instant.now().isAfter(progressed.plus(STALL_LIMIT))) {
+          throw new SetupException(
+              "Cannot read %s past offset %d. Check its leader, and for a hanging transaction."
+                  .formatted(partition, position));
+        }
+      }
+      return census.finish(consumer.position(partition));
+    }
+  }
+
+  private static void poll(
+      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, PartitionCensus census) {
+    try {
+      for (var record : consumer.poll(POLL)) {
+        census.accept(record.offset(), record.timestamp(), record.key(), record.value());
+      }
+    } catch (OffsetOutOfRangeException overtakenByRetention) {
+      seek(consumer, partition, consumer.position(partition), census);
+    }
+  }
+
+  private static void seek(
+      KafkaConsumer<byte[], byte[]> consumer,
+      TopicPartition partition,
+      long offset,
+      PartitionCensus census) {
+    long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
+    if (logStart > 0 && logStart >= offset) {
+      census.deletedBefore(logStart);
+    }
+    consumer.seek(partition, Math.max(logStart, offset));
+  }
+
+  private LongStream stamps(OffsetSpec spec) throws InterruptedException {
+    return list(spec).values().stream()
+        .mapToLong(ListOffsetsResultInfo::timestamp)
+        .filter(stamp -> stamp >= 0);
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec)
+      throws InterruptedException {
+    try (Admin admin = kafka.admin()) {
+      var specs = partitions.stream().collect(toMap(partition -> partition, partition -> spec));
+      return admin.listOffsets(specs).all().get();
+    } catch (ExecutionException e) {
+      throw new SetupException(
+          "Cannot list the offsets of %s (%s). Check that every partition has a leader."
+              .formatted(job.topic(), e.getCause().getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.weir.lab.verify;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.lab.Part;
+import dev.weir.lab.generate.AckedRange;
+import dev.weir.lab.verify.audit.Audit;
+import dev.weir.lab.verify.audit.Report;
+import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.Span;
+import dev.weir.query.JobFile;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/**
+ * Verifies a job on a cluster in two steps: a census of the input, which can be spread over
+ * machines, and then an audit of the results. The job may still be running.
+ *
+ * <p>Results are owed from the job's first window through the last that has either input or a
+ * result, so that nodes may be stopped once their input has ended.
+ */
+public final class Verifier {
+
+  private static final long RETRY_MS = 250;
+
+  /**
+   * What to verify.
+   *
+   * @param results the topic, if it is not the job's own
+   * @param fromMs leaves out the windows that start before this
+   * @param toMs leaves out the windows that end after this, and makes every other one owed
+   * @param patience how long to wait for results that are owed but not there yet
+   */
+  public record Options(
+      Optional<String> results,
+      OptionalLong fromMs,
+      OptionalLong toMs,
+      Audit.Scope scope,
+      Duration patience) {
+
+    public static final Options EVERYTHING =
+        new Options(
+            Optional.empty(),
+            OptionalLong.empty(),
+            OptionalLong.empty(),
+            Audit.Scope.EVERYTHING,
+            Duration.ofSeconds(10));
+  }
+
+  private final KafkaSettings kafka;
+  private final Options options;
+  private final Optional<Charter> charter;
+  private final Job job;
+  private final InputLog input;
+
+  /** The job is the one in the charter of {@code given}'s namespace, if there is one. */
+  public Verifier(KafkaSettings kafka, Job given, Options options) {
+    this.kafka = kafka;
+    this.options = options;
+    charter = Charter.read(kafka, new Topics(given.namespace()));
+    job = charter.map(found -> JobFile.parse(found.jobFile())).orElse(given);
+    input = new InputLog(kafka, job);
+  }
+
+  /** Both steps, on this machine. */
+  public Report verify(List<AckedRange> acked) throws InterruptedException {
+    return audit(List.of(census(Part.WHOLE, acked, Runtime.getRuntime().availableProcessors())));
+  }
+
+  /** Reads a share of the input, after waiting for its latest window to close. */
+  public Census census(Part part, List<AckedRange> acked, int threads) throws InterruptedException {
+    long deadlineMs = job.queries().stream().mapToLong(Query::deadlineMs).max().orElseThrow();
+    long dueMs = System.currentTimeMillis() - deadlineMs;
+    long inputEndMs = input.lastStampMs().orElse(0) + job.windowMs();
+    long toMs = job.windowOf(options.toMs().orElse(Math.max(dueMs, inputEndMs)));
+    Thread.sleep(Math.max(0, toMs - dueMs));
+    return input.census(new Span(firstWindowMs(toMs), toMs), part, acked, threads);
+  }
+
+  /** Checks the results against censuses that together cover every partition once. */
+  public Report audit(List<Census> parts) throws InterruptedException {
+    Census census = merge(parts);
+    OptionalInt shards =
+        isChartered() ? OptionalInt.of(charter.get().shards()) : OptionalInt.empty();
+    Audit audit = new Audit(job, shards, options.scope());
+    String topic = options.results().orElse(new Topics(job.namespace()).results());
+    try (ResultLog results = new ResultLog(kafka, job, topic)) {
+      Instant giveUp = Instant.now().plus(options.patience());
+      while (true) {
+        boolean lastTry = options.scope() == Audit.Scope.VALUES || Instant.now().isAfter(giveUp);
+        results.catchUp(audit::add);
+        Span owed = owed(census, audit, results.intactFromMs());
+        if (lastTry || audit.isComplete(owed)) {
+          return audit.report(census, owed);
+        }
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+
+  private long firstWindowMs(long otherwiseMs) throws InterruptedException {
+    if (options.fromMs().isPresent()) {
+      long asked = job.windowOf(options.fromMs().getAsLong() + job.windowMs() - 1);
+      return Math.max(asked, isChartered() ? charter.get().firstWindowMs() : 0);
+    }
+    return isChartered()
+        ? charter.get().firstWindowMs()
+        : job.windowOf(input.firstStampMs().orElse(otherwiseMs));
+  }
+
+  /** Whether these are the results that the charter promises. */
+  private boolean isChartered() {
+    return charter.isPresent() && options.results().isEmpty();
+  }
+
+  private Span owed(Census census, Audit audit, long resultsIntactFromMs) {
+    long fromMs = resultsIntactFromMs;
+    if (!isChartered() && options.fromMs().isEmpty()) {
+      fromMs = Math.max(fromMs, audit.firstWindowMs().orElse(fromMs));
+    }
+    long lastInputMs =
+        census.windows().entrySet().stream()
+            .filter(window -> window.getValue().events() > 0)
+            .mapToLong(Map.Entry::getKey)
+            .max()
+            .orElse(0);
+    long lastMs = Math.max(lastInputMs, audit.lastCompleteWindowMs().orElse(0));
+    long toMs = options.toMs().isPresent() ? Long.MAX_VALUE : lastMs + job.windowMs();
+    return census.span().intersect(new Span(fromMs, toMs));
+  }
+
+  private Census merge(List<Census> parts) {
+    List<Integer> read = parts.stream().flatMap(part -> part.partitions().stream()).toList();
+    int partitions = input.partitionCount();
+    if (read.size() != partitions || read.stream().distinct().count() != partitions) {
+      throw new SetupException(
+          "The saved parts do not cover the %d partitions of %s once each. Give --merge one file for every part."
+              .formatted(partitions, job.topic()));
+    }
+    return parts.stream().reduce(Census::merge).orElseThrow();
+  }
+}

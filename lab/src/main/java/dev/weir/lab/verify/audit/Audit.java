@@ -1,0 +1,141 @@
+package dev.weir.lab.verify.audit;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * Checks a job's results against every promise. It is pure: give it each {@link Delivery}, in any
+ * order, and then ask for a {@link #report} against a {@link Census}.
+ */
+public final class Audit {
+
+  /** How much of the contract the results are held to. */
+  public enum Scope {
+    EVERYTHING,
+    /**
+     * Only what is in the windows that are complete: not gaps, timing or counts of events. This is
+     * for a replay, and for another engine.
+     */
+    VALUES
+  }
+
+  private final Job job;
+  private final OptionalInt shards;
+  private final Scope scope;
+  private final NavigableMap<Long, List<Answer>> answers = new TreeMap<>();
+  private final List<String> malformed = new ArrayList<>();
+
+  /** If {@code shards} is empty, each window may say for itself how many it has. */
+  public Audit(Job job, OptionalInt shards, Scope scope) {
+    this.job = job;
+    this.shards = shards;
+    this.scope = scope;
+  }
+
+  public void add(Delivery delivery) {
+    if (delivery.result() instanceof Result.WellFormed result) {
+      answers
+          .computeIfAbsent(result.heading().windowStartMs(), this::unanswered)
+          .get(job.queries().indexOf(result.heading().query()))
+          .add(result, delivery);
+    } else {
+      malformed.add(((Result.Malformed) delivery.result()).problem());
+    }
+  }
+
+  /** The start of the earliest window of which anything was published. */
+  public OptionalLong firstWindowMs() {
+    return answers.keySet().stream().mapToLong(Long::longValue).findFirst();
+  }
+
+  /** The start of the latest window that has its final result. */
+  public OptionalLong lastCompleteWindowMs() {
+    return answers.descendingKeySet().stream()
+        .mapToLong(Long::longValue)
+        .filter(this::isComplete)
+        .findFirst();
+  }
+
+  /** Whether every window in a span has its final result. */
+  public boolean isComplete(Span span) {
+    return Arrays.stream(span.windows(job.windowMs())).allMatch(this::isComplete);
+  }
+
+  /** Judges the windows that are {@code owed} a result, all of which the census must have read. */
+  public Report report(Census census, Span owed) {
+    Findings findings = new Findings();
+    Coverage coverage = new Coverage();
+    List<Report.Window> windows = new ArrayList<>();
+    int expired = 0;
+    malformed.forEach(problem -> findings.add(Breach.MALFORMED, problem));
+    for (long start : owed.windows(job.windowMs())) {
+      if (scope == Scope.VALUES && !isComplete(start)) {
+        continue;
+      }
+      boolean intact = start >= census.intactFromMs();
+      expired += intact ? 0 : 1;
+      for (Answer answer : answers.getOrDefault(start, unanswered(start))) {
+        checkAlone(answer, findings);
+        if (intact) {
+          WindowTruth truth = census.window(start);
+          checkAgainst(truth, answer, findings, coverage);
+          windows.add(Scorecard.of(answer, truth));
+        }
+      }
+    }
+    if (windows.isEmpty()) {
+      findings.add(
+          Breach.NOTHING_CHECKED,
+          expired > 0 ? "retention has deleted their input" : "none is both due and published");
+    }
+    if (census.acks().lost() > 0) {
+      findings.add(Breach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
+    }
+    List<Report.Slice> slices = coverage.judge(findings);
+    List<Report.Violation> violations = findings.violations();
+    List<Report.Summary> queries =
+        job.queries().stream().map(query -> Report.Summary.of(query.name(), windows)).toList();
+    return new Report(
+        violations.isEmpty(), violations, queries, slices, windows, expired, census.acks());
+  }
+
+  private void checkAlone(Answer answer, Findings findings) {
+    ShardChecks checks = new ShardChecks(answer, findings);
+    checks.checkShape(shards);
+    checks.checkFlags();
+    if (scope == Scope.EVERYTHING) {
+      checks.checkDelivery();
+    }
+  }
+
+  private void checkAgainst(
+      WindowTruth truth, Answer answer, Findings findings, Coverage coverage) {
+    new ValueChecks(answer, findings, coverage).check(truth.groups(answer.query()));
+    if (scope == Scope.EVERYTHING) {
+      new ShardChecks(answer, findings).checkCounts(truth);
+    }
+  }
+
+  private boolean isComplete(long startMs) {
+    return answers.containsKey(startMs)
+        && answers.get(startMs).stream().allMatch(Answer::isComplete);
+  }
+
+  private List<Answer> unanswered(long startMs) {
+    List<Answer> all = new ArrayList<>();
+    for (Query query : job.queries()) {
+      all.add(new Answer(query, startMs, startMs + job.windowMs()));
+    }
+    return all;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.weir.lab.verify.audit;
+
+/** Each way in which results can break the contract. */
+public enum Breach {
+  NOTHING_CHECKED("No window could be checked."),
+  MALFORMED("A record does not follow the result format."),
+  NO_RESULT("A window that is due has no final result."),
+  REPEATED_RESULT("A shard of a window was published more than once."),
+  SHARDS("A result disagrees with the others about the shards."),
+  ROW_COUNT("A shard has another number of rows than it says."),
+  REPEATED_GROUP("A group has more than one row."),
+  NOT_ATOMIC("A shard's rows did not become visible with its window record."),
+  CONFIDENCE("A result states another confidence than its query's."),
+  ESTIMATE_OUTSIDE_BOUND("An estimate is outside its own bound."),
+  EXACT_IS_WRONG("An answer that claims to be exact is wrong."),
+  COVERAGE("Bounds miss the truth more often than their confidence and chance allow."),
+  UNLISTED("A group with no row is outside an exact unlisted bound."),
+  EVENT_COUNT("A count of events does not agree with the log."),
+  DEGRADED_FLAG("'degraded' and 'reasons' do not agree."),
+  UNFLAGGED_WIDTH("A bound is wider than the target, and not flagged 'accuracy'."),
+  MISSING_FLAG("'missing_input' and 'events_missing' do not agree."),
+  UNFLAGGED_INVALID("Invalid events were seen, and not flagged 'invalid_input'."),
+  UNMARKED_LATE("A result was written after its deadline, and not marked late."),
+  LOST_EVENT("An event that the log acknowledged is gone or changed.");
+
+  private final String meaning;
+
+  Breach(String meaning) {
+    this.meaning = meaning;
+  }
+
+  public String meaning() {
+    return meaning;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.weir.lab.verify.audit;
+
+import dev.weir.core.job.Query;
+import dev.weir.lab.verify.audit.Result.Heading;
+import dev.weir.lab.verify.audit.Result.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How often bounds that are not exact hold the truth, in every slice that must hold by itself: by
+ * query and measure, and for flagged and unflagged answers apart. Open bounds have a slice of their
+ * own, since they would flatter any other.
+ */
+final class Coverage {
+
+  /** The chance that an audit of honest results fails, over all slices together. */
+  private static final double FALSE_ALARM = 1e-4;
+
+  private static final String ALL = "all";
+
+  private record Slice(String query, String measure, String answers) {}
+
+  private final Map<Slice, MissRate> slices = new HashMap<>();
+
+  void add(Row row, int measure, boolean missed) {
+    Heading heading = row.heading();
+    String name = heading.query().measures().get(measure).name();
+    boolean independent = isIndependent(row);
+    for (String answers : kinds(heading, row.measures().get(measure))) {
+      rate(heading.query(), name, answers).add(heading.windowStartMs(), missed, independent);
+      // The measures of one row rise and fall together.
+      rate(heading.query(), ALL, answers).add(heading.windowStartMs(), missed, false);
+    }
+  }
+
+  /** A window's unlisted bounds are one promise, about all of its groups at once. */
+  void addUnlisted(Query query, long windowStartMs, boolean missed) {
+    rate(query, ALL, "unlisted").add(windowStartMs, missed, true);
+  }
+
+  List<Report.Slice> judge(Findings findings) {
+    List<Report.Slice> all = new ArrayList<>();
+    slices.forEach(
+        (slice, rate) ->
+            all.add(
+                new Report.Slice(
+                    slice.query(),
+                    slice.measure(),
+                    slice.answers(),
+                    rate.answers(),
+                    1 - (double) rate.misses() / rate.answers(),
+                    rate.pValue())));
+    all.sort(Comparator.comparing(Report.Slice::name));
+    for (Report.Slice slice : all) {
+      if (slice.pValue() < FALSE_ALARM / all.size()) {
+        findings.add(
+            Breach.COVERAGE,
+            "%s: %.1f%% of %d hold (p = %.1g)"
+                .formatted(slice.name(), 100 * slice.covered(), slice.count(), slice.pValue()));
+      }
+    }
+    return all;
+  }
+
+  private static List<String> kinds(Heading heading, Bound bound) {
+    if (bound.isOpen()) {
+      return List.of("open");
+    }
+    if (heading.reasons().contains(Reasons.MISSING_INPUT)) {
+      return List.of(ALL, "flagged", Reasons.MISSING_INPUT);
+    }
+    return List.of(ALL, heading.degraded() ? "flagged" : "unflagged");
+  }
+
+  /**
+   * Whether a row's luck is its own. Groups share draws only when blocks are skipped, which leaves
+   * no measure exact and bounds too wide to go unflagged.
+   */
+  private static boolean isIndependent(Row row) {
+    return !row.heading().degraded() || row.measures().stream().anyMatch(Bound::isExact);
+  }
+
+  private MissRate rate(Query query, String measure, String answers) {
+    return slices.computeIfAbsent(
+        new Slice(query.name(), measure, answers), slice -> new MissRate(query.confidence()));
+  }
+}

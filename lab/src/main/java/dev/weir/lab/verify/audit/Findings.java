@@ -1,0 +1,27 @@
+package dev.weir.lab.verify.audit;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Counts the breaches of each kind, and keeps the first few as examples. */
+final class Findings {
+
+  private static final int EXAMPLES = 5;
+
+  private final Map<Breach, Long> counts = new EnumMap<>(Breach.class);
+  private final Map<Breach, List<String>> examples = new EnumMap<>(Breach.class);
+
+  void add(Breach breach, String example) {
+    if (counts.merge(breach, 1L, Long::sum) <= EXAMPLES) {
+      examples.computeIfAbsent(breach, unused -> new ArrayList<>()).add(example);
+    }
+  }
+
+  List<Report.Violation> violations() {
+    return counts.keySet().stream()
+        .map(breach -> new Report.Violation(breach, counts.get(breach), examples.get(breach)))
+        .toList();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.weir.lab.verify.audit;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.lab.verify.audit.Result.Heading;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Reads results strictly: every field in the contract must be there, with its type. Other fields
+ * are allowed. One thread owns an instance.
+ */
+public final class ResultParser {
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private final Job job;
+
+  /** Millions of rows may be held at once, and most repeat the last heading and an old group. */
+  private final Map<List<String>, List<String>> groups = new HashMap<>();
+
+  private Heading lastHeading;
+
+  public ResultParser(Job job) {
+    this.job = job;
+  }
+
+  public Result parse(byte[] value) {
+    try {
+      JsonNode json = JSON.readTree(value == null ? new byte[0] : value);
+      return switch (field(json, "kind", JsonNode::isTextual).asText()) {
+        case "row" -> row(json, heading(json));
+        case "window" -> closing(json, heading(json));
+        default -> throw new IOException("unknown kind " + json.get("kind"));
+      };
+    } catch (IOException e) {
+      return new Result.Malformed(e.getMessage());
+    }
+  }
+
+  private Heading heading(JsonNode json) throws IOException {
+    String name = field(json, "query", JsonNode::isTextual).asText();
+    Query query =
+        job.queries().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new IOException("the job has no query '" + name + "'"));
+    JsonNode reasons = field(json, "reasons", JsonNode::isArray);
+    Heading heading =
+        new Heading(
+            query,
+            count(json, "window_start"),
+            count(json, "window_end"),
+            (int) count(json, "shard"),
+            field(json, "confidence", JsonNode::isNumber).asDouble(),
+            field(json, "degraded", JsonNode::isBoolean).asBoolean(),
+            Set.copyOf(reasons.valueStream().map(JsonNode::asText).toList()),
+            field(json, "late", JsonNode::isBoolean).asBoolean());
+    if (job.windowOf(heading.windowStartMs()) != heading.windowStartMs()
+        || heading.windowEndMs() != heading.windowStartMs() + job.windowMs()) {
+      throw new IOException(
+          "no window is " + json.get("window_start") + " to " + json.get("window_end"));
+    }
+    if (!heading.equals(lastHeading)) {
+      lastHeading = heading;
+    }
+    return lastHeading;
+  }
+
+  private Result row(JsonNode json, Heading heading) throws IOException {
+    List<String> group = new ArrayList<>();
+    for (int index : heading.query().groupBy()) {
+      String name = job.fields().get(index).name();
+      JsonNode value = field(json.path("group"), name, JsonNode::isValueNode);
+      group.add(value.isNull() ? null : value.asText());
+    }
+    List<Bound> measures = new ArrayList<>(heading.query().measures().size());
+    for (Measure measure : heading.query().measures()) {
+      JsonNode bound = field(json.path("measures"), measure.name(), JsonNode::isObject);
+      measures.add(new Bound(limit(bound, "estimate"), limit(bound, "low"), limit(bound, "high")));
+    }
+    return new Result.Row(heading, groups.computeIfAbsent(group, first -> first), measures);
+  }
+
+  private static Result closing(JsonNode json, Heading heading) throws IOException {
+    Map<String, Bound> unlisted = new HashMap<>();
+    for (Measure measure : heading.query().measures()) {
+      // A ratio need not be bounded for groups that may not exist.
+      if (measure.denominator().isEmpty() || json.path("unlisted").has(measure.name())) {
+        JsonNode bound = field(json.path("unlisted"), measure.name(), JsonNode::isObject);
+        unlisted.put(measure.name(), new Bound(0, limit(bound, "low"), limit(bound, "high")));
+      }
+    }
+    return new Result.Closing(
+        heading,
+        (int) count(json, "shards"),
+        count(json, "rows"),
+        count(json, "events"),
+        count(json, "events_decoded"),
+        json.path("events_missing").isNull()
+            ? OptionalLong.empty()
+            : OptionalLong.of(count(json, "events_missing")),
+        count(json, "events_invalid"),
+        unlisted);
+  }
+
+  private static long count(JsonNode json, String name) throws IOException {
+    return field(json, name, node -> node.isIntegralNumber() && node.asLong() >= 0).asLong();
+  }
+
+  private static double limit(JsonNode bound, String name) throws IOException {
+    JsonNode limit = field(bound, name, node -> node.isNumber() || node.isNull());
+    return limit.isNull() ? Double.NaN : limit.asDouble();
+  }
+
+  private static JsonNode field(JsonNode json, String name, Predicate<JsonNode> legal)
+      throws IOException {
+    JsonNode value = json.path(name);
+    if (!legal.test(value)) {
+      throw new IOException("'" + name + "' is " + (value.isMissingNode() ? "absent" : value));
+    }
+    return value;
+  }
+}

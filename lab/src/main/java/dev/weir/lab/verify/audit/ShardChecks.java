@@ -1,0 +1,128 @@
+package dev.weir.lab.verify.audit;
+
+import dev.weir.lab.verify.audit.Answer.Shard;
+import dev.weir.lab.verify.audit.Result.Closing;
+import dev.weir.lab.verify.audit.Result.Heading;
+import dev.weir.lab.verify.audit.Result.Row;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+
+/** The contract's statements about one answer's window records, flags and timing. */
+final class ShardChecks {
+
+  private final Answer answer;
+  private final Findings findings;
+
+  ShardChecks(Answer answer, Findings findings) {
+    this.answer = answer;
+    this.findings = findings;
+  }
+
+  /** There is exactly one final result, and it has the rows that it says. */
+  void checkShape(OptionalInt agreedShards) {
+    int shards = agreedShards.orElse(answer.shardCount());
+    if (!answer.isComplete()) {
+      List<Integer> closed = answer.closings().stream().map(c -> c.heading().shard()).toList();
+      findings.add(Breach.NO_RESULT, answer.at("closed shards are " + closed + " of " + shards));
+    }
+    for (Shard shard : answer.shards()) {
+      if (shard.number >= shards || shard.closings.stream().anyMatch(c -> c.shards() != shards)) {
+        report(Breach.SHARDS, shard, "there should be " + shards + " shards");
+      }
+      if (shard.closings.size() > 1) {
+        report(Breach.REPEATED_RESULT, shard, shard.closings.size() + " window records");
+      } else if (shard.closings.size() == 1 && shard.closings.get(0).rows() != shard.rows.size()) {
+        long stated = shard.closings.get(0).rows();
+        report(Breach.ROW_COUNT, shard, "says " + stated + " rows and has " + shard.rows.size());
+      }
+    }
+  }
+
+  /** Flags agree with each other, and with the counts of missing and invalid events. */
+  void checkFlags() {
+    for (Shard shard : answer.shards()) {
+      if (anyRecord(shard, h -> Math.abs(h.confidence() - answer.query().confidence()) > 1e-9)) {
+        report(Breach.CONFIDENCE, shard, "it should be " + answer.query().confidence());
+      }
+      if (anyRecord(shard, heading -> heading.degraded() == heading.reasons().isEmpty())) {
+        report(Breach.DEGRADED_FLAG, shard, "one is set without the other");
+      }
+      if (anyRecord(shard, heading -> !Reasons.ALL.containsAll(heading.reasons()))) {
+        report(Breach.DEGRADED_FLAG, shard, "a reason is unknown");
+      }
+      for (Closing closing : shard.closings) {
+        boolean missing = closing.missesInput();
+        if (anyRecord(shard, h -> h.reasons().contains(Reasons.MISSING_INPUT) != missing)) {
+          report(Breach.MISSING_FLAG, shard, missing ? "input is missing" : "none is missing");
+        }
+        if (closing.eventsInvalid() > 0
+            && !closing.heading().reasons().contains(Reasons.INVALID_INPUT)) {
+          report(Breach.UNFLAGGED_INVALID, shard, closing.eventsInvalid() + " invalid");
+        }
+      }
+    }
+  }
+
+  /** Each shard became visible all at once, and was written in time or marked late. */
+  void checkDelivery() {
+    for (Shard shard : answer.shards()) {
+      if (shard.closings.size() == 1
+          && shard.deliveries.stream().mapToLong(Delivery::transaction).distinct().count() > 1) {
+        report(Breach.NOT_ATOMIC, shard, "its records are not in one transaction");
+      }
+      long writtenMs =
+          shard.deliveries.stream().mapToLong(Delivery::appendedMs).max().orElseThrow();
+      if (writtenMs > answer.deadlineMs() && anyRecord(shard, heading -> !heading.late())) {
+        report(Breach.UNMARKED_LATE, shard, (writtenMs - answer.deadlineMs()) + " ms over");
+      } else if (shard.isMarkedLate() && anyRecord(shard, heading -> !heading.late())) {
+        report(Breach.UNMARKED_LATE, shard, "its window record is marked, and a row is not");
+      }
+    }
+  }
+
+  /** The counts of events agree with the log, as closely as the contract says that they do. */
+  void checkCounts(WindowTruth truth) {
+    List<Closing> closings = answer.closings();
+    boolean lowerBound = closings.stream().anyMatch(closing -> closing.eventsMissing().isEmpty());
+    long decoded = 0;
+    long invalid = 0;
+    for (Closing closing : closings) {
+      if (closing.heading().shard() == 0) {
+        long least = lowerBound ? 0 : truth.events();
+        checkCount("events", closing.events(), least, truth.mostOffsets());
+        decoded = closing.eventsDecoded();
+      } else {
+        checkCount("events of a shard other than 0", closing.events(), 0, 0);
+      }
+      checkCount("events_decoded", closing.eventsDecoded(), 0, truth.mostOffsets());
+      checkCount("events_invalid", closing.eventsInvalid(), 0, truth.invalid());
+      invalid += closing.eventsInvalid();
+    }
+    if (answer.isComplete() && decoded == truth.mostOffsets() && invalid < truth.invalid()) {
+      findings.add(
+          Breach.EVENT_COUNT,
+          answer.at(
+              "every event was decoded, yet %d of %d invalid ones were counted"
+                  .formatted(invalid, truth.invalid())));
+    }
+  }
+
+  private void checkCount(String name, long stated, long least, long most) {
+    if (stated < least || stated > most) {
+      String allowed = least == most ? Long.toString(most) : least + " to " + most;
+      findings.add(
+          Breach.EVENT_COUNT, answer.at(name + " is " + stated + ", and should be " + allowed));
+    }
+  }
+
+  private static boolean anyRecord(Shard shard, Predicate<Heading> test) {
+    return shard.rows.stream().map(Row::heading).anyMatch(test)
+        || shard.closings.stream().map(Closing::heading).anyMatch(test);
+  }
+
+  private void report(Breach breach, Shard shard, String what) {
+    findings.add(breach, answer.at("shard " + shard.number + ": " + what));
+  }
+}

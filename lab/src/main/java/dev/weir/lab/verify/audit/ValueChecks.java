@@ -1,0 +1,119 @@
+package dev.weir.lab.verify.audit;
+
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.lab.verify.audit.Result.Row;
+import dev.weir.lab.verify.truth.Totals;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The contract's statements about one answer's bounds, checked against the exact answers. */
+final class ValueChecks {
+
+  /** A sum or a count is off by no more than a double's rounding. */
+  private static final double WHOLE_TOLERANCE = 1e-15;
+
+  /** A fraction may be written with as few as six digits. */
+  private static final double FRACTION_TOLERANCE = 5e-6;
+
+  private final Answer answer;
+  private final Query query;
+  private final Findings findings;
+  private final Coverage coverage;
+  private final Set<List<String>> listed = new HashSet<>();
+
+  ValueChecks(Answer answer, Findings findings, Coverage coverage) {
+    this.answer = answer;
+    this.query = answer.query();
+    this.findings = findings;
+    this.coverage = coverage;
+  }
+
+  /** Whether no arm of a row is wider than its query's target. */
+  static boolean meetsTarget(Row row) {
+    double widest = row.heading().query().target() * (1 + FRACTION_TOLERANCE);
+    return row.measures().stream().allMatch(bound -> bound.arm() <= widest);
+  }
+
+  void check(Map<List<String>, Totals> truth) {
+    Totals zero = Totals.zero(query);
+    for (Answer.Shard shard : answer.shards()) {
+      for (Row row : shard.rows) {
+        if (listed.add(row.group())) {
+          checkRow(row, truth.getOrDefault(row.group(), zero));
+        } else {
+          findings.add(Breach.REPEATED_GROUP, answer.at(row.group().toString()));
+        }
+      }
+    }
+    if (answer.isComplete()) {
+      checkUnlisted(truth);
+    }
+  }
+
+  private void checkRow(Row row, Totals totals) {
+    if (!meetsTarget(row) && !row.heading().reasons().contains(Reasons.ACCURACY)) {
+      findings.add(Breach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
+    }
+    for (int i = 0; i < query.measures().size(); i++) {
+      Bound bound = row.measures().get(i);
+      double tolerance = tolerance(query.measures().get(i));
+      double truth = totals.value(query, i);
+      if (bound.low() > bound.high() || !bound.covers(bound.estimate(), tolerance)) {
+        report(Breach.ESTIMATE_OUTSIDE_BOUND, row.group(), i, bound, truth);
+      }
+      if (bound.isExact()) {
+        boolean agreeOnUndefined = Double.isNaN(truth) == Double.isNaN(bound.estimate());
+        if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
+          report(Breach.EXACT_IS_WRONG, row.group(), i, bound, truth);
+        }
+      } else if (!Double.isNaN(truth)) {
+        coverage.add(row, i, !bound.covers(truth, tolerance));
+      }
+    }
+  }
+
+  private void checkUnlisted(Map<List<String>, Totals> truth) {
+    List<List<String>> unlisted = truth.keySet().stream().filter(g -> !listed.contains(g)).toList();
+    boolean estimated = false;
+    boolean missed = false;
+    for (int i = 0; i < query.measures().size(); i++) {
+      Bound bound = loosestUnlisted(query.measures().get(i));
+      estimated |= !bound.isExact() && !bound.isOpen();
+      for (List<String> group : unlisted) {
+        double value = truth.get(group).value(query, i);
+        if (!bound.covers(value, tolerance(query.measures().get(i)))) {
+          missed = true;
+          if (bound.isExact()) {
+            report(Breach.UNLISTED, group, i, bound, value);
+          }
+        }
+      }
+    }
+    if (estimated || missed) {
+      coverage.addUnlisted(query, answer.startMs(), missed);
+    }
+  }
+
+  /** Which shard owns a group is Weir's own business, so any shard's bound may be the one. */
+  private Bound loosestUnlisted(Measure measure) {
+    Bound open = new Bound(0, Double.NaN, Double.NaN);
+    return answer.closings().stream()
+        .map(closing -> closing.unlisted().getOrDefault(measure.name(), open))
+        .reduce((a, b) -> new Bound(0, Math.min(a.low(), b.low()), Math.max(a.high(), b.high())))
+        .orElseThrow();
+  }
+
+  private static double tolerance(Measure measure) {
+    boolean whole = measure.denominator().isEmpty() && measure.scale() == 1;
+    return whole ? WHOLE_TOLERANCE : FRACTION_TOLERANCE;
+  }
+
+  private void report(Breach breach, List<String> group, int measure, Bound bound, double truth) {
+    String name = query.measures().get(measure).name();
+    findings.add(
+        breach, answer.at("%s of %s is %s, given as %s".formatted(name, group, truth, bound)));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.weir.lab.verify.truth;
+
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Everything that a full read of some partitions found. It can be saved as JSON, and those of
+ * different partitions add up.
+ *
+ * @param span the windows that were read
+ * @param intactFromMs retention may have deleted events from windows that start before this
+ * @param windows by start; a window with no events may be left out
+ */
+public record Census(
+    Set<Integer> partitions,
+    Span span,
+    long intactFromMs,
+    NavigableMap<Long, WindowTruth> windows,
+    AckTally acks) {
+
+  /** For a caller that knows the truth without reading a log. */
+  public static Census of(Span span, NavigableMap<Long, WindowTruth> windows) {
+    return new Census(Set.of(), span, span.fromMs(), windows, AckTally.NONE);
+  }
+
+  public WindowTruth window(long startMs) {
+    return windows.containsKey(startMs) ? windows.get(startMs) : new WindowTruth();
+  }
+
+  /** Both together. It takes over their windows, so neither may be used again. */
+  public Census merge(Census other) {
+    if (!Collections.disjoint(partitions, other.partitions)) {
+      throw new IllegalArgumentException("a partition was counted twice");
+    }
+    Set<Integer> both = new TreeSet<>(partitions);
+    both.addAll(other.partitions);
+    NavigableMap<Long, WindowTruth> merged = new TreeMap<>(windows);
+    other.windows.forEach((start, truth) -> merged.merge(start, truth, WindowTruth::absorb));
+    return new Census(
+        both,
+        span.intersect(other.span),
+        Math.max(intactFromMs, other.intactFromMs),
+        merged,
+        acks.plus(other.acks));
+  }
+}

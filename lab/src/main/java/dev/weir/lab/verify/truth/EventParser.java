@@ -1,0 +1,180 @@
+package dev.weir.lab.verify.truth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. One thread owns
+ * an instance.
+ */
+public final class EventParser {
+
+  private static final int DEEPEST_NESTING = 1000;
+  private static final Pattern JSON_INTEGER = Pattern.compile("-?(0|[1-9][0-9]{0,18})");
+  private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
+
+  private final JsonFactory json =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(DEEPEST_NESTING)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  private final Job job;
+  private final Map<String, Integer> indexByName = new HashMap<>();
+  private final CharsetDecoder utf8 = UTF_8.newDecoder();
+  private CharBuffer text = CharBuffer.allocate(4096);
+
+  public EventParser(Job job) {
+    this.job = job;
+    job.fields().forEach(field -> indexByName.put(field.name(), indexByName.size()));
+  }
+
+  /** Reads a record, whose key and value may each be null. */
+  public ParsedEvent parse(byte[] key, byte[] value) {
+    Object[] fromKey = readKey(key);
+    Object[] fromValue = readValue(value);
+    if (fromValue == null) {
+      return fromKey == null ? ParsedEvent.NOTHING : new ParsedEvent(Arrays.asList(fromKey), false);
+    }
+    if (fromKey != null) {
+      for (int field : job.strata()) {
+        fromValue[field] = fromKey[field];
+      }
+    }
+    return new ParsedEvent(Arrays.asList(fromValue), true);
+  }
+
+  /** The fields that a key gives, or null if it is not well formed. */
+  private Object[] readKey(byte[] key) {
+    if (job.keySeparator().isEmpty() || !decode(key)) {
+      return null;
+    }
+    String separator = job.keySeparator().get().toString();
+    String rest = text.toString();
+    Object[] fields = new Object[job.fields().size()];
+    int start = 0;
+    for (int index : job.strata()) {
+      if (start > rest.length()) {
+        return null;
+      }
+      int found = rest.indexOf(separator, start);
+      int end = found < 0 ? rest.length() : found;
+      fields[index] = keyPart(job.fields().get(index), rest.substring(start, end));
+      if (fields[index] == null) {
+        return null;
+      }
+      start = end + 1;
+    }
+    return start > rest.length() ? fields : null;
+  }
+
+  private static Object keyPart(Field field, String part) {
+    if (field.type() == Field.Type.TEXT) {
+      return legalText(field, part);
+    }
+    if (!JSON_INTEGER.matcher(part).matches()) {
+      return null;
+    }
+    BigInteger number = new BigInteger(part);
+    return number.bitLength() < Long.SIZE ? legalNumber(field, number.longValue()) : null;
+  }
+
+  /** The fields of a value, or null if it is invalid. */
+  private Object[] readValue(byte[] value) {
+    if (!decode(value)) {
+      return null;
+    }
+    Object[] fields = new Object[job.fields().size()];
+    try (JsonParser parser = json.createParser(text.array(), 0, text.limit())) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        return null;
+      }
+      for (String name; (name = parser.nextFieldName()) != null; ) {
+        parser.nextToken();
+        Integer index = indexByName.get(name);
+        if (index != null) {
+          fields[index] = member(job.fields().get(index), parser); // So the last of a name counts.
+        }
+        parser.skipChildren();
+      }
+      return parser.nextToken() == null && hasRequired(fields) ? fields : null;
+    } catch (IOException notJson) {
+      return null;
+    }
+  }
+
+  private static Object member(Field field, JsonParser parser) throws IOException {
+    if (field.type() == Field.Type.TEXT) {
+      return parser.hasToken(JsonToken.VALUE_STRING)
+          ? legalText(field, wellFormed(parser.getText()))
+          : null;
+    }
+    boolean fitsLong =
+        parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+            && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+    return fitsLong ? legalNumber(field, parser.getLongValue()) : null;
+  }
+
+  /** An escape can spell half of a surrogate pair, which stands for the replacement character. */
+  private static String wellFormed(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return HALF_A_PAIR.matcher(text).replaceAll("\uFFFD");
+      }
+    }
+    return text;
+  }
+
+  private static String legalText(Field field, String text) {
+    boolean listed = field.values().isEmpty() || field.values().contains(text);
+    return listed && !text.isEmpty() ? text : null;
+  }
+
+  private static Long legalNumber(Field field, long number) {
+    return number >= field.min() && number <= field.max() ? Long.valueOf(number) : null;
+  }
+
+  private boolean hasRequired(Object[] fields) {
+    for (int i = 0; i < fields.length; i++) {
+      if (fields[i] == null && !job.fields().get(i).optional()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Fills {@link #text}, if the bytes are there and are strictly UTF-8. */
+  private boolean decode(byte[] bytes) {
+    if (bytes == null) {
+      return false;
+    }
+    if (text.capacity() < bytes.length) {
+      text = CharBuffer.allocate(2 * bytes.length);
+    }
+    boolean failed = utf8.reset().decode(ByteBuffer.wrap(bytes), text.clear(), true).isError();
+    text.flip();
+    return !failed;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.weir.lab.verify.truth;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
+import java.util.List;
+
+/** What a job's conditions and aggregates mean for one event, worked out afresh from their data. */
+final class Sql {
+
+  private Sql() {}
+
+  /** What an event adds to an aggregate. */
+  static long contribution(Aggregate aggregate, List<Object> fields) {
+    if (!holds(aggregate.filter(), fields)) {
+      return 0;
+    }
+    if (aggregate.field() == Aggregate.COUNT) {
+      return 1;
+    }
+    return fields.get(aggregate.field()) instanceof Long number ? number : 0;
+  }
+
+  static boolean holds(Condition condition, List<Object> fields) {
+    if (condition instanceof Condition.All all) {
+      return !someIs(false, all.parts(), fields);
+    }
+    if (condition instanceof Condition.Any any) {
+      return someIs(true, any.parts(), fields);
+    }
+    if (condition instanceof Condition.TextIn in) {
+      return fields.get(in.field()) instanceof String text
+          && in.negated() != in.values().contains(text);
+    }
+    if (condition instanceof Condition.Between range) {
+      return fields.get(range.field()) instanceof Long number
+          && range.negated() == (number < range.low() || number > range.high());
+    }
+    Condition.Present present = (Condition.Present) condition;
+    return present.negated() == (fields.get(present.field()) == null);
+  }
+
+  private static boolean someIs(boolean wanted, List<Condition> parts, List<Object> fields) {
+    for (int i = 0; i < parts.size(); i++) {
+      if (holds(parts.get(i), fields) == wanted) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.weir.lab.verify.truth;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The exact answers to every query for one window. A group is the text of each of its values, in
+ * the order of GROUP BY, with null for a field that is absent.
+ */
+public final class WindowTruth {
+
+  private final Map<String, Map<List<String>, Totals>> groupsByQuery = new HashMap<>();
+  private long events;
+  private long invalid;
+  private long otherOffsets;
+
+  public void add(Job job, ParsedEvent event) {
+    events++;
+    invalid += event.valid() ? 0 : 1;
+    List<Object> fields = event.fields();
+    if (fields.isEmpty()) {
+      return;
+    }
+    for (Query query : job.queries()) {
+      if (Sql.holds(query.where(), fields)) {
+        table(query.name())
+            .computeIfAbsent(groupOf(query, fields), group -> Totals.zero(query))
+            .add(query, fields);
+      }
+    }
+  }
+
+  /** Notes transaction markers and aborted records that may lie in this window. */
+  public void addOtherOffsets(long count) {
+    otherOffsets += count;
+  }
+
+  /** Adds the same window of other partitions, and takes over their state. */
+  public WindowTruth absorb(WindowTruth other) {
+    events += other.events;
+    invalid += other.invalid;
+    otherOffsets += other.otherOffsets;
+    other.groupsByQuery.forEach(
+        (query, groups) ->
+            groups.forEach((group, totals) -> table(query).merge(group, totals, Totals::absorb)));
+    return this;
+  }
+
+  /** The committed records, valid or not. */
+  public long events() {
+    return events;
+  }
+
+  public long invalid() {
+    return invalid;
+  }
+
+  /** The most offsets that the window can span. It is above {@link #events} if transactional. */
+  public long mostOffsets() {
+    return events + otherOffsets;
+  }
+
+  /** Every group in which some event passes the query's WHERE. */
+  public Map<List<String>, Totals> groups(Query query) {
+    return Collections.unmodifiableMap(groupsByQuery.getOrDefault(query.name(), Map.of()));
+  }
+
+  private Map<List<String>, Totals> table(String query) {
+    return groupsByQuery.computeIfAbsent(query, name -> new HashMap<>());
+  }
+
+  private static List<String> groupOf(Query query, List<Object> fields) {
+    String[] group = new String[query.groupBy().size()];
+    for (int i = 0; i < group.length; i++) {
+      group[i] = Objects.toString(fields.get(query.groupBy().get(i)), null);
+    }
+    return Arrays.asList(group);
+  }
+
+  /** The form in a file. JSON has no maps keyed by lists. */
+  record Saved(long events, long invalid, long otherOffsets, List<SavedGroup> groups) {}
+
+  record SavedGroup(String query, List<String> group, Totals totals) {}
+
+  @JsonValue
+  Saved save() {
+    List<SavedGroup> all = new ArrayList<>();
+    groupsByQuery.forEach(
+        (query, groups) ->
+            groups.forEach((group, totals) -> all.add(new SavedGroup(query, group, totals))));
+    return new Saved(events, invalid, otherOffsets, all);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static WindowTruth load(Saved saved) {
+    WindowTruth truth = new WindowTruth();
+    truth.events = saved.events();
+    truth.invalid = saved.invalid();
+    truth.otherOffsets = saved.otherOffsets();
+    saved.groups().forEach(one -> truth.table(one.query()).put(one.group(), one.totals()));
+    return truth;
+  }
+}
