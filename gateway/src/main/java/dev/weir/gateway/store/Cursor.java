@@ -17,7 +17,7 @@ public final class Cursor {
   }
 
   /** The cursor before the first record of every shard. */
-  static Cursor start(int shards) {
+  public static Cursor start(int shards) {
     long[] offsets = new long[shards];
     Arrays.fill(offsets, -1);
     return new Cursor(offsets);

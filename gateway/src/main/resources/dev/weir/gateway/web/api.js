@@ -1,0 +1,74 @@
+// The token lives in sessionStorage and travels in a header: never in an address, so a link to a
+// view can be shared. That is also why streams are read with fetch and not with EventSource.
+const SILENCE_MS = 35_000;
+
+export class Problem extends Error {
+  constructor(status, code, message) {
+    super(message);
+    Object.assign(this, { status, code });
+  }
+}
+
+const unreachable = () =>
+  new Problem(0, 'unreachable', 'Cannot reach the gateway. What you see may be out of date. Trying again…');
+
+export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
+
+export const signIn = token => sessionStorage.setItem('token', token);
+
+export async function request(path, params = {}, options = {}) {
+  const token = sessionStorage.getItem('token');
+  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
+  const response = await fetch(`api/${path}?${new URLSearchParams(params)}`, { ...options, headers })
+    .catch(() => Promise.reject(unreachable()));
+  if (response.ok) return response;
+  const body = await response.json().catch(() => Promise.reject(unreachable()));
+  if (response.status === 401) dispatchEvent(new CustomEvent('unauthorized', { detail: token && body.message }));
+  throw new Problem(response.status, body.error, body.message);
+}
+
+export async function get(path, params, signal) {
+  const response = await request(path, params, { signal });
+  return response.json().catch(() => Promise.reject(unreachable()));
+}
+
+/** Follows a stream until the signal is aborted, resuming after the last window when it breaks. */
+export async function follow(path, params, signal, { onOpen, onWindow, onTrouble }) {
+  let lastId = '';
+  while (!signal.aborted) {
+    const attempt = new AbortController();
+    const stop = () => attempt.abort();
+    signal.addEventListener('abort', stop);
+    try {
+      const response = await request(path, params, { signal: attempt.signal, headers: { 'Last-Event-ID': lastId } });
+      onOpen();
+      for await (const { event, data, id } of events(response, stop)) {
+        if (event === 'end') throw new Problem(503, JSON.parse(data).error, JSON.parse(data).message);
+        if (event === 'window') onWindow(JSON.parse(data));
+        lastId = id ?? lastId;
+      }
+      throw unreachable();
+    } catch (error) {
+      if (signal.aborted) return;
+      if (error.code === 'too_old') lastId = '';
+      onTrouble(error instanceof Problem ? error : unreachable());
+    }
+    signal.removeEventListener('abort', stop);
+    await pause(1000 + 1000 * Math.random());
+  }
+}
+
+async function* events(response, onSilence) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let unfinished = '';
+  for (;;) {
+    const timer = setTimeout(onSilence, SILENCE_MS);
+    const { value, done } = await reader.read().finally(() => clearTimeout(timer));
+    if (done) return;
+    const blocks = (unfinished + value).split('\n\n');
+    unfinished = blocks.pop();
+    for (const block of blocks) {
+      yield Object.fromEntries(block.split('\n').map(line => line.split(/: (.*)/s, 2)));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+// Picks the view from the address, which holds everything needed to show it again.
+import { get, pause, request, signIn } from './api.js';
+import { showCluster } from './cluster.js';
+import { element, fill, link, loading, notice, showConnection, toast } from './dom.js';
+import { showResults } from './results.js';
+import { label, plural } from './words.js';
+
+const root = document.getElementById('view');
+const prefersDark = matchMedia('(prefers-color-scheme: dark)');
+let view = new AbortController();
+
+function leaveView() {
+  view.abort();
+  view = new AbortController();
+  return view.signal;
+}
+
+async function show() {
+  const signal = leaveView();
+  document.documentElement.dataset.theme = localStorage.getItem('theme') ?? (prefersDark.matches ? 'dark' : 'light');
+  const job = await loadJob(signal);
+  if (signal.aborted || !job) return;
+  const params = new URLSearchParams(location.hash.slice(1));
+  const query = job.queries.find(each => each.name === params.get('query')) ?? job.queries[0];
+  const cluster = job.operator && (params.get('view') === 'cluster' || !query);
+  document.getElementById('demo').hidden = !job.demo;
+  fill(document.getElementById('tabs'), tabs(job, query, cluster));
+  if (cluster) showCluster(root, signal);
+  else if (query) showResults(root, job, query, params, signal);
+  else askForToken('Your token covers none of this job’s queries.');
+}
+
+async function loadJob(signal) {
+  while (!signal.aborted) {
+    try {
+      return await get('job', {}, signal);
+    } catch (problem) {
+      if (signal.aborted) return null;
+      showConnection(problem.status ? 'waiting' : 'disconnected');
+      if (problem.status >= 400 && problem.status < 500) {
+        fill(root, notice('No results here', problem.message));
+        return null;
+      }
+      fill(root, loading(problem.status ? 'Starting' : 'Disconnected', problem.message));
+      await pause(1000);
+    }
+  }
+  return null;
+}
+
+/** A query that only breaks down an earlier one appears inside that one's view, not as a tab. */
+function tabs(job, current, cluster) {
+  const refines = (query, earlier) =>
+    earlier.group_by.every(field => query.group_by.includes(field)) && query.group_by.some(field => earlier.breakdowns.includes(field));
+  const queries = job.queries.filter((query, i) => !job.queries.slice(0, i).some(earlier => refines(query, earlier)));
+  const title = query => (queries.length === 1 && query.group_by.length ? plural(label(query.group_by[0])) : label(query.name));
+  const href = query => (query === current ? link({ view: undefined }) : `#query=${encodeURIComponent(query.name)}`);
+  return [
+    queries.map(query => element('a', { href: href(query), 'aria-current': !cluster && query === current }, title(query))),
+    job.operator && element('a', { href: link({ view: 'cluster' }), 'aria-current': cluster }, 'Cluster'),
+  ];
+}
+
+function askForToken(why) {
+  leaveView();
+  showConnection('waiting');
+  const input = element('input', { type: 'password', placeholder: 'Access token', 'aria-label': 'Access token', required: '' });
+  const onsubmit = event => {
+    event.preventDefault();
+    signIn(input.value.trim());
+    show();
+  };
+  fill(root, notice('Sign in', why || 'These results are confidential. Paste the token that your operator gave you.',
+    element('form', { onsubmit }, input, element('button', null, 'Sign in'))));
+}
+
+for (const id of ['burst', 'kill-node']) {
+  document.getElementById(id).addEventListener('click', () =>
+    request(`demo/${id}`, {}, { method: 'POST', headers: { 'X-Requested-With': 'dashboard' } })
+      .then(response => response.json())
+      .catch(problem => problem)
+      .then(({ message }) => toast(message)));
+}
+document.getElementById('theme').addEventListener('click', () => {
+  localStorage.setItem('theme', document.documentElement.dataset.theme === 'dark' ? 'light' : 'dark');
+  show();
+});
+prefersDark.addEventListener('change', show);
+addEventListener('hashchange', show);
+addEventListener('unauthorized', event => askForToken(event.detail));
+show();

@@ -1,0 +1,69 @@
+// Group names come from outside. They only ever become text nodes or attribute values, never HTML.
+export function element(tag, attributes, ...children) {
+  const [name, ...classes] = tag.split('.');
+  const node = document.createElement(name);
+  node.classList.add(...classes);
+  for (const [key, value] of Object.entries(attributes ?? {})) {
+    if (key.startsWith('on')) node.addEventListener(key.slice(2), value);
+    else if (key === 'style') Object.assign(node.style, value);
+    else if (value != null && value !== false) node.setAttribute(key, value);
+  }
+  return fill(node, ...children);
+}
+
+export function fill(node, ...children) {
+  node.replaceChildren(...children.flat(2).filter(child => child != null && child !== false && child !== ''));
+  return node;
+}
+
+export const card = (title, note, ...content) =>
+  element('section.card', null, element('h2', null, title, element('small', null, note)), content);
+
+export const tile = (label, value, ...detail) =>
+  element('section.card.tile', null,
+    element('small', null, label), element('strong', null, value), element('small', null, detail));
+
+export const notice = (title, text, ...more) =>
+  element('section.notice', null, element('h1', null, title), element('p', null, text), more);
+
+export const loading = (title, text) =>
+  element('section.notice.loading', null, element('h1', null, title), element('p', null, text));
+
+export const table = (headings, rows) =>
+  element('div.scroll', null, element('table', null,
+    element('thead', null, element('tr', null, headings.map(text => element('th', null, text)))),
+    element('tbody', null, rows)));
+
+export const cells = (...contents) => contents.map(content => element('td', null, content));
+
+let toastTimer;
+
+export function toast(text) {
+  const node = fill(document.getElementById('toast'), text);
+  node.hidden = false;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => (node.hidden = true), 5000);
+}
+
+const CONNECTION = { connecting: 'Connecting', live: 'Live', waiting: 'Waiting', disconnected: 'Disconnected' };
+
+/** Shows whether what is on the page is current and, if it is not, why. */
+export function showConnection(state, why) {
+  fill(document.getElementById('connection'), CONNECTION[state]).dataset.state = state;
+  fill(document.getElementById('banner'), why).hidden = !why;
+  document.body.classList.toggle('stale', Boolean(why));
+}
+
+export function showTrouble(problem) {
+  showConnection(problem.status ? 'waiting' : 'disconnected', problem.message);
+}
+
+/** The address of the current view with some parameters changed; undefined removes one. */
+export function link(changes) {
+  const params = new URLSearchParams(location.hash.slice(1));
+  for (const [name, value] of Object.entries(changes)) {
+    if (value === undefined) params.delete(name);
+    else params.set(name, value);
+  }
+  return `#${params}`;
+}

@@ -1,0 +1,238 @@
+package dev.weir.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.Tokens;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Drives the dashboard in headless Chromium, and leaves pictures in target/screenshots. */
+class DashboardIT {
+
+  @TempDir static Path downloads;
+
+  private static ChromeDriver browser;
+
+  private Scene scene;
+  private Served served;
+
+  @BeforeEach
+  void start() throws IOException {
+    if (browser == null) {
+      browser = launch();
+    }
+    screen(1440, 1300, "light");
+    scene = new Scene();
+    served = new Served(Served.options(null, scene.demo()));
+  }
+
+  @AfterEach
+  void noScriptFailedAndNothingWasFetchedFromElsewhere() {
+    if (served != null) {
+      browser.get("about:blank");
+      served.close();
+      scene.close();
+      assertThat(browser.manage().logs().get("browser").getAll())
+          .map(Object::toString)
+          .noneMatch(line -> line.contains("Uncaught") || line.contains("Content Security Policy"));
+    }
+  }
+
+  @AfterAll
+  static void quit() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void aManagerFindsACampaignWatchesItLiveAndKeepsTheViewAsALink() throws Exception {
+    play("/");
+    see("h1", "Campaign c0001");
+    see(".tiles", "Spend, today", "Click rate, last 5 minutes");
+    see(".columns", "Spend by region", "By device", "phone");
+    assertThat(count(".strip .exact")).isEqualTo(16);
+    assertThat(count(".strip .estimated")).isEqualTo(6);
+    assertThat(count(".strip .degraded")).isEqualTo(2);
+    assertThat(count(".strip .was-late")).isEqualTo(1);
+    picture("manager-light");
+
+    browser.findElement(By.cssSelector("input")).sendKeys("42");
+    see(".found", "1 campaign ");
+    browser.findElement(By.cssSelector("input")).sendKeys(Keys.ENTER);
+    see("h1", "Campaign c0042");
+    eventually(() -> browser.findElement(By.linkText("eu-west")).click());
+    see("h2", "Spend in eu-west");
+    String link = browser.getCurrentUrl();
+    browser.get("about:blank");
+    screen(1440, 1300, "dark");
+    browser.get(link);
+    see("main", "Campaign c0042", "Spend in eu-west", "phone");
+    picture("manager-dark");
+
+    scene.publish(served, Scene.WINDOWS);
+    eventually(() -> assertThat(count(".strip span")).isEqualTo(Scene.WINDOWS + 1));
+    browser.findElement(By.id("csv")).click();
+    eventually(
+        () ->
+            assertThat(Files.readAllLines(downloads.resolve("pacing.csv")))
+                .hasSize(1 + 4 * (Scene.WINDOWS + 1)));
+  }
+
+  @Test
+  void aHostileNameIsShownAsText() {
+    play("/");
+    eventually(() -> browser.findElement(By.partialLinkText("onerror")).click());
+
+    see("h1", "Campaign " + Scene.HOSTILE);
+    see("table", "us-east");
+    assertThat(count("main img")).isZero();
+    assertThat(browser.getTitle()).isEqualTo("Weir");
+  }
+
+  @Test
+  void anOperatorSeesLoadAndNodesAndCanPressTheDemoButtons() throws Exception {
+    play("/#view=cluster");
+    see("main", "Input against capacity", "1 of 24 windows past 2 s", "node-1", "Silent", "0–2, 5");
+    picture("operator");
+
+    browser.findElement(By.id("burst")).click();
+    see("#toast", "As you wish.");
+    browser.findElement(By.id("kill-node")).click();
+
+    eventually(() -> assertThat(scene.pressed).containsExactly("POST /burst", "POST /kill-node"));
+  }
+
+  @Test
+  void fitsAPhone() throws Exception {
+    screen(390, 1700, "light");
+    play("/");
+    see("main", "Spend, today", "phone");
+    picture("phone");
+
+    assertThat(browser.executeScript("return document.documentElement.scrollWidth"))
+        .isEqualTo(390L);
+  }
+
+  @Test
+  void saysWhenItIsStartingEmptyCatchingUpOrDisconnected() throws Exception {
+    browser.get(served.gateway.url());
+    see("h1", "Starting");
+    served.serve(scene.log);
+    see("h1", "Waiting for the first window");
+    picture("empty");
+    scene.playOn(served);
+    see("#connection", "Live");
+    see("main", "Spend, today");
+
+    served.current.set(false);
+    see("#banner", "behind the results topic");
+    served.current.set(true);
+    see("#connection", "Live");
+    served.close();
+
+    see("#connection", "Disconnected");
+    picture("disconnected");
+  }
+
+  @Test
+  void asksForATokenAndThenShowsOnlyWhatItCovers(@TempDir Path folder) throws Exception {
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
+    var parties = new Tokens.Parties(Optional.empty(), "weir");
+    var only = Map.of("campaign_id", Set.of("c0042"));
+    long expiresMs = System.currentTimeMillis() + 3_600_000;
+    String token = Tokens.sign(secret, parties, new Access(true, only, false, expiresMs));
+    served.close();
+    served = new Served(Served.options(Tokens.signedWith(secret, parties), scene.demo()));
+    play("/");
+    see("h1", "Sign in");
+
+    browser.findElement(By.cssSelector("input")).sendKeys(token, Keys.ENTER);
+
+    see("main", "Campaign c0042", "1 campaign ");
+    assertThat(text("body")).doesNotContain("c0001", "Cluster", "Kill a node");
+    assertThat(browser.getCurrentUrl()).doesNotContain(token);
+  }
+
+  private void play(String address) {
+    scene.playOn(served.serve(scene.log));
+    browser.get(served.gateway.url() + address);
+  }
+
+  private static void see(String selector, String... words) {
+    eventually(() -> assertThat(text(selector)).contains(words));
+  }
+
+  private static String text(String selector) {
+    return (String)
+        browser.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText).join()",
+            selector);
+  }
+
+  private static int count(String selector) {
+    return browser.findElements(By.cssSelector(selector)).size();
+  }
+
+  private static void eventually(ThrowingRunnable check) {
+    await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(check);
+  }
+
+  private static void screen(int width, int height, String theme) {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", width < 800));
+    browser.executeCdpCommand(
+        "Emulation.setEmulatedMedia",
+        Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", theme))));
+  }
+
+  private static void picture(String name) throws IOException {
+    Path folder = Files.createDirectories(Path.of("target", "screenshots"));
+    Files.write(folder.resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+  }
+
+  private static ChromeDriver launch() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(installed("chromium"))
+            .addArguments("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--lang=en-US")
+            .addArguments("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", downloads.toString()));
+    var driver = new ChromeDriverService.Builder().usingDriverExecutable(installed("chromedriver"));
+    return new ChromeDriver(driver.build(), options);
+  }
+
+  private static File installed(String program) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(folder -> new File(folder, program))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseGet(
+            () -> abort("No " + program + " on PATH. Install chromium and chromium-driver."));
+  }
+}

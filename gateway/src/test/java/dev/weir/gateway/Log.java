@@ -1,0 +1,168 @@
+package dev.weir.gateway;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.engine.kafka.Json;
+import dev.weir.gateway.log.Groups;
+import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.store.Cursor;
+import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.Store;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Stands in for a results topic: writes the contract's records, and parses them as the real one.
+ */
+public final class Log {
+
+  public static final Job JOB = example("pacing-breakdown.yaml");
+  public static final Query PACING = JOB.queries().get(0);
+
+  /** 2027-01-15T08:00:00Z. */
+  public static final long START = 1_800_000_000_000L;
+
+  public static final long WINDOW = JOB.windowMs();
+
+  private final long firstMs;
+  private final long[] nextOffsets;
+  private final Groups groups = new Groups();
+
+  public Log(int shards) {
+    this(shards, START);
+  }
+
+  public Log(int shards, long firstMs) {
+    this.firstMs = firstMs;
+    this.nextOffsets = new long[shards];
+  }
+
+  private static Job example(String name) {
+    try {
+      return JobFile.parse(Files.readString(Path.of("..", "examples", name)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A store that has read this log from its start. */
+  public Store store(long budgetBytes) {
+    Store store = new Store(JOB, nextOffsets.length, firstMs, budgetBytes);
+    store.loaded(Cursor.start(nextOffsets.length), 0);
+    return store;
+  }
+
+  /** Begins a result for the job's nth window. */
+  public Draft window(int nth, int shard) {
+    return new Draft(firstMs + nth * WINDOW, shard);
+  }
+
+  public static Map<String, Object> bound(Number estimate, Number low, Number high) {
+    Map<String, Object> bound = new HashMap<>();
+    bound.put("estimate", estimate);
+    bound.put("low", low);
+    bound.put("high", high);
+    return bound;
+  }
+
+  public static Map<String, Object> exact(Number value) {
+    return bound(value, value, value);
+  }
+
+  /** One transaction. */
+  public final class Draft {
+
+    private final Map<String, Object> window = new HashMap<>();
+    private final List<Map<String, Object>> rows = new ArrayList<>();
+    private final long startMs;
+    private final int shard;
+
+    private Draft(long startMs, int shard) {
+      this.startMs = startMs;
+      this.shard = shard;
+      with("kind", "window").with("query", "pacing").with("shard", shard).with("late", false);
+      with("window_start", startMs).with("window_end", startMs + WINDOW).with("events_missing", 0);
+      with("events", shard == 0 ? 5000 : 0).with("reasons", List.of()).unlisted(0);
+    }
+
+    /** Sets a field of the window record. */
+    public Draft with(String field, Object value) {
+      window.put(field, value);
+      return this;
+    }
+
+    public Draft unlisted(Number spend) {
+      var none = exact(0);
+      return with(
+          "unlisted", Map.of("spend", bound(0, 0, spend), "impressions", none, "clicks", none));
+    }
+
+    public Draft row(String campaign, String region, long spend) {
+      return row(campaign, region, exact(spend), 1000, 10);
+    }
+
+    public Draft row(
+        String campaign,
+        String region,
+        Map<String, Object> spend,
+        long impressions,
+        long clicks,
+        String... reasons) {
+      var ctr = exact(impressions == 0 ? null : (double) clicks / impressions);
+      return row(
+          Map.of("campaign_id", campaign, "region", region),
+          Map.of(
+              "spend",
+              spend,
+              "impressions",
+              exact(impressions),
+              "clicks",
+              exact(clicks),
+              "ctr",
+              ctr),
+          reasons);
+    }
+
+    public Draft row(Map<String, ?> group, Map<String, ?> measures, String... reasons) {
+      rows.add(
+          Map.of(
+              "kind",
+              "row",
+              "query",
+              window.get("query"),
+              "group",
+              group,
+              "measures",
+              measures,
+              "reasons",
+              List.of(reasons)));
+      return this;
+    }
+
+    public Result commit() {
+      return commitAfter(400);
+    }
+
+    /** Commits this long after the window's end. */
+    public Result commitAfter(long delayMs) {
+      ResultParser parser = new ResultParser(JOB, groups);
+      try {
+        for (Map<String, Object> row : rows) {
+          parser.read(Json.write(row), nextOffsets[shard]++);
+        }
+        parser.read(Json.write(with("rows", rows.size()).window), nextOffsets[shard]++);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      nextOffsets[shard]++;
+      return parser.commit(startMs + WINDOW + delayMs).get(0);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.weir.gateway;
+
+import static dev.weir.gateway.Log.bound;
+import static dev.weir.gateway.Log.exact;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.weir.engine.NodeStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The last few minutes of a made-up job, with every kind of window in them, and a fake demo. */
+final class Scene implements AutoCloseable {
+
+  static final int WINDOWS = 24;
+  static final String HOSTILE = "<img src=x onerror=\"document.title='owned'\">&#x";
+
+  private static final List<String> REGIONS = List.of("us-east", "us-west", "eu-west", "ap-south");
+
+  final List<String> pressed = new CopyOnWriteArrayList<>();
+  final Log log = new Log(1, Log.JOB.windowOf(System.currentTimeMillis()) - WINDOWS * Log.WINDOW);
+
+  private final Random random = new Random(1);
+  private final HttpServer demo;
+
+  Scene() throws IOException {
+    demo = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    demo.createContext(
+        "/",
+        exchange -> {
+          pressed.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write("As you wish.".getBytes(UTF_8));
+          exchange.close();
+        });
+    demo.start();
+  }
+
+  URI demo() {
+    return URI.create("http://127.0.0.1:" + demo.getAddress().getPort());
+  }
+
+  void playOn(Served served) {
+    for (int nth = 0; nth < WINDOWS; nth++) {
+      publish(served, nth);
+    }
+    long nowMs = System.currentTimeMillis();
+    for (int ago = 120; ago >= 0; ago--) {
+      for (int node = 0; node < (ago < 10 ? 1 : 2); node++) {
+        served.cluster.add(status(node, nowMs - 2000L * ago, ago > 30 && ago < 70));
+      }
+    }
+  }
+
+  /** Windows 10 to 17 are sampled. Of those, 14 and 15 are degraded, and 15 is also late. */
+  void publish(Served served, int nth) {
+    boolean burst = nth >= 10 && nth < 18;
+    String[] reasons = nth == 14 || nth == 15 ? new String[] {"accuracy"} : new String[0];
+    double arm = reasons.length > 0 ? 0.15 : burst ? 0.008 : 0;
+    Log.Draft pacing = log.window(nth, 0);
+    Log.Draft devices = log.window(nth, 0).with("query", "pacing_by_device");
+    List<String> campaigns = List.of("c0001", "c0002", "c0042", HOSTILE);
+    for (String campaign : campaigns) {
+      for (String region : REGIONS) {
+        int rank = (1 + campaigns.indexOf(campaign)) * (1 + REGIONS.indexOf(region));
+        long impressions = (burst ? 3 : 1) * (40_000L + random.nextInt(3000)) / rank;
+        double spend = 2100.0 * impressions;
+        var spent = bound(spend, spend * (1 - arm), spend * (1 + arm));
+        long clicks = impressions / (90 + random.nextInt(20));
+        pacing.row(campaign, region, spent, impressions, clicks, reasons);
+        devices.row(
+            Map.of(
+                "campaign_id", campaign, "region", region, "device", rank > 1 ? "phone" : HOSTILE),
+            Map.of("spend", bound(spend, 0.9 * spend, 1.1 * spend), "impressions", exact(9)));
+      }
+    }
+    served.add(
+        devices.commit(),
+        log.window(nth, 0).with("query", "pacing_by_publisher").commit(),
+        pacing.commitAfter(nth == 15 ? 2600 : 300 + random.nextInt(200)));
+  }
+
+  private static NodeStatus status(int node, long timeMs, boolean burst) {
+    return new NodeStatus(
+        "node-" + node,
+        timeMs,
+        List.of("reader", "merger"),
+        node == 0 ? List.of(0, 1, 2, 5) : List.of(3, 4),
+        List.of(0),
+        node == 0 ? List.of(0) : List.of(),
+        1,
+        0.7,
+        burst ? 1e6 : 2e5,
+        6e5,
+        1.8e6,
+        1,
+        burst ? 0.2 : 1,
+        0.1,
+        40,
+        1);
+  }
+
+  @Override
+  public void close() {
+    demo.stop(0);
+  }
+}

@@ -1,0 +1,266 @@
+package dev.weir.gateway;
+
+import static dev.weir.gateway.Log.exact;
+import static dev.weir.gateway.Served.PACING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import dev.weir.core.job.SetupException;
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.http.Listener;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SecurityTest {
+
+  private static final Tokens.Parties PARTIES = new Tokens.Parties(Optional.of("kestrel"), "weir");
+  private static final Map<String, Set<String>> MINE = Map.of("campaign_id", Set.of("mine"));
+  private static final String THEIR_SPEND = "777777";
+
+  @TempDir Path folder;
+
+  private final Log log = new Log(1);
+  private final long tomorrowMs = System.currentTimeMillis() + 86_400_000;
+  private Path secret;
+  private Served served;
+
+  @BeforeEach
+  void start() throws IOException {
+    secret = Files.writeString(folder.resolve("secret"), "s".repeat(32) + "\n");
+    served =
+        new Served(Served.options(Tokens.signedWith(secret, PARTIES), URI.create("http://[::1]:1")))
+            .serve(log);
+    long theirs = Long.parseLong(THEIR_SPEND);
+    served.add(
+        log.window(0, 0).row("mine", "east", 4242).row("theirs", "east", theirs).commit(),
+        log.window(0, 0)
+            .with("query", "pacing_by_device")
+            .row(phone("mine"), Map.of("spend", exact(4242), "impressions", exact(1)))
+            .row(phone("theirs"), Map.of("spend", exact(theirs), "impressions", exact(1)))
+            .commit());
+  }
+
+  @AfterEach
+  void stop() {
+    served.close();
+  }
+
+  private static Map<String, String> phone(String campaign) {
+    return Map.of("campaign_id", campaign, "region", "east", "device", "phone");
+  }
+
+  private String[] bearer(Access access) {
+    return bearer(Tokens.sign(secret, PARTIES, access));
+  }
+
+  private static String[] bearer(String token) {
+    return new String[] {"Authorization", "Bearer " + token};
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "latest?",
+        "latest?format=csv",
+        "history?region=east",
+        "totals?",
+        "totals?by=region&format=csv",
+        "breakdown?by=device"
+      })
+  void aTokenSeesOnlyItsOwnCampaignsOnEveryEndpoint(String question) throws Exception {
+    String path = PACING + question;
+    String[] manager = bearer(new Access(true, MINE, false, tomorrowMs));
+    String[] operator = bearer(new Access(false, Map.of(), true, tomorrowMs));
+
+    assertThat(served.get(path, manager).text())
+        .contains("4242")
+        .doesNotContain("theirs", THEIR_SPEND, "\"events\"");
+    assertThat(served.get(path + "&campaign_id=theirs", manager).status()).isEqualTo(403);
+    assertThat(served.get(path + "&group.campaign_id=", manager).status()).isEqualTo(403);
+    assertThat(served.get(path, operator).status()).isEqualTo(403);
+    assertThat(served.get(path).status()).isEqualTo(401);
+  }
+
+  @Test
+  void aStreamIsScopedAndEndsWhenItsTokenDoes() throws Exception {
+    String[] brief = bearer(new Access(true, MINE, false, System.currentTimeMillis() + 4000));
+    assertThat(served.get(PACING + "stream?campaign_id=theirs", brief).status()).isEqualTo(403);
+    assertThat(served.get(PACING + "stream").status()).isEqualTo(401);
+
+    try (var stream = served.subscribe("", brief)) {
+      assertThat(stream.next().data().findValuesAsText("campaign_id")).containsExactly("mine");
+      assertThat(stream.next().data().get("error").asText()).isEqualTo("unauthorized");
+      assertThat(stream.next()).isNull();
+    }
+  }
+
+  @Test
+  void aQueryThatMixesTheTokensFieldIsClosedToIt() throws Exception {
+    String[] phones =
+        bearer(new Access(true, Map.of("device", Set.of("phone")), false, tomorrowMs));
+
+    assertThat(served.get(PACING + "totals", phones).status()).isEqualTo(403);
+    assertThat(served.get("/api/job", phones).json().at("/queries")).hasSize(1);
+  }
+
+  @Test
+  void aTokenWithAnEmptyListSeesNothing() throws Exception {
+    String[] none = bearer(new Access(true, Map.of("campaign_id", Set.of()), false, tomorrowMs));
+
+    assertThat(served.get(PACING + "latest", none).json().get("rows")).isEmpty();
+  }
+
+  @Test
+  void operatorViewsNeedTheirOwnScope() throws Exception {
+    String[] reader = bearer(new Access(true, Map.of(), false, tomorrowMs));
+    String[] operator = bearer(new Access(false, Map.of(), true, tomorrowMs));
+
+    for (String path : List.of("/api/cluster", "/metrics")) {
+      assertThat(served.get(path).status()).isEqualTo(401);
+      assertThat(served.get(path, reader).status()).isEqualTo(403);
+      assertThat(served.get(path, operator).status()).isEqualTo(200);
+    }
+    assertThat(served.send("POST", "/api/demo/burst", "", reader).text()).contains("weir:operate");
+    assertThat(served.send("POST", "/api/demo/burst", "", operator).text())
+        .as("a request that another site could have made")
+        .contains("X-Requested-With");
+  }
+
+  @Test
+  void refusesTokensThatAreForgedExpiredEndlessOrMeantForAnother() throws Exception {
+    Access all = new Access(true, Map.of(), true, tomorrowMs);
+    JWTClaimsSet claims = SignedJWT.parse(Tokens.sign(secret, PARTIES, all)).getJWTClaimsSet();
+    SignedJWT endless =
+        new SignedJWT(
+            new JWSHeader(JWSAlgorithm.HS256),
+            new JWTClaimsSet.Builder(claims).expirationTime(null).build());
+    endless.sign(new MACSigner("s".repeat(32)));
+
+    for (String token :
+        List.of(
+            "nonsense",
+            new PlainJWT(claims).serialize(),
+            endless.serialize(),
+            Tokens.sign(Files.writeString(folder.resolve("other"), "o".repeat(32)), PARTIES, all),
+            Tokens.sign(secret, new Tokens.Parties(Optional.of("kestrel"), "billing"), all),
+            Tokens.sign(secret, new Tokens.Parties(Optional.empty(), "weir"), all),
+            Tokens.sign(
+                secret,
+                PARTIES,
+                new Access(true, Map.of(), true, System.currentTimeMillis() - 1000)))) {
+      Served.Answer answer = served.get(PACING + "latest", bearer(token));
+      assertThat(answer.error()).as(token).isEqualTo("401 unauthorized");
+      assertThat(answer.text()).doesNotContain(token);
+    }
+  }
+
+  @Test
+  void acceptsAnIdentityProvidersSignatureButNotItsPublicKeyUsedAsASecret() throws Exception {
+    RSAKey key = new RSAKeyGenerator(2048).generate();
+    Path jwks = Files.writeString(folder.resolve("jwks"), new JWKSet(key).toString(true));
+    Access access = new Access(true, MINE, false, tomorrowMs / 1000 * 1000);
+    JWTClaimsSet claims = SignedJWT.parse(Tokens.sign(secret, PARTIES, access)).getJWTClaimsSet();
+    SignedJWT genuine = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims);
+    genuine.sign(new RSASSASigner(key));
+    SignedJWT confused = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+    confused.sign(new MACSigner(key.toPublicKey().getEncoded()));
+
+    Tokens tokens = Tokens.verifiedBy(jwks, PARTIES);
+
+    assertThat(tokens.verify(genuine.serialize())).contains(access);
+    assertThat(tokens.verify(confused.serialize())).isEmpty();
+  }
+
+  @Test
+  void refusesAPublicAddressWithoutAuthentication() {
+    assertThatThrownBy(() -> new Served(options("0.0.0.0", Optional.empty())))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining("--jwt-secret-file");
+  }
+
+  @Test
+  void withoutAuthenticationRefusesAPageThatPointsItsOwnNameAtLoopback() throws Exception {
+    try (Served open = Served.open(log);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), open.gateway.port())) {
+      String request = "GET /api/job HTTP/1.1\r\nHost: evil.example\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 403");
+    }
+  }
+
+  @Test
+  void servesHttpsAndNothingInTheClear() throws Exception {
+    Path keystore = folder.resolve("keys.p12");
+    List<String> keytool = new ArrayList<>();
+    keytool.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=weir"));
+    keytool.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", "hunter22"));
+    keytool.addAll(List.of("-keystore", keystore.toString()));
+    assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(KeyStore.getInstance(keystore.toFile(), "hunter22".toCharArray()));
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
+    Path password = Files.writeString(folder.resolve("password"), "hunter22\n");
+
+    try (Served https =
+        new Served(options("127.0.0.1", Optional.of(new Listener.Tls(keystore, password))))
+            .serve(log)) {
+      String url = https.gateway.url() + "/api/job";
+      assertThat(status(client, url)).isEqualTo(200);
+      assertThatThrownBy(() -> status(client, url.replace("https:", "http:")))
+          .isInstanceOf(IOException.class);
+    }
+    assertThatThrownBy(
+            () -> new Served(options("127.0.0.1", Optional.of(new Listener.Tls(keystore, secret)))))
+        .isInstanceOf(SetupException.class)
+        .hasMessageNotContaining("ssss");
+  }
+
+  private static int status(HttpClient client, String url) throws Exception {
+    var request = HttpRequest.newBuilder(URI.create(url)).build();
+    return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+
+  private static Gateway.Options options(String host, Optional<Listener.Tls> tls) {
+    return new Gateway.Options(
+        host, OptionalInt.of(0), tls, Optional.empty(), Optional.empty(), 1, 1);
+  }
+}

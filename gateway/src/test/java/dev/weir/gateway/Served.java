@@ -1,0 +1,149 @@
+package dev.weir.gateway;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.engine.kafka.Json;
+import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.http.Source;
+import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.Store;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A real gateway on a real port, whose store the test fills by hand; and a client for it. */
+final class Served implements AutoCloseable {
+
+  static final String PACING = "/api/queries/pacing/";
+
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  final AtomicBoolean current = new AtomicBoolean(true);
+  final Cluster cluster = new Cluster();
+  final Gateway gateway;
+  private Store store;
+
+  Served(Gateway.Options options) {
+    gateway = Gateway.start(options, meters);
+  }
+
+  static Served open(Log log) {
+    return new Served(Gateway.Options.local(0)).serve(log);
+  }
+
+  static Gateway.Options options(Tokens tokens, URI demo) {
+    return new Gateway.Options(
+        "127.0.0.1",
+        OptionalInt.of(0),
+        Optional.empty(),
+        Optional.ofNullable(tokens),
+        Optional.ofNullable(demo),
+        Long.MAX_VALUE,
+        1);
+  }
+
+  Served serve(Log log) {
+    return serve(log.store(Long.MAX_VALUE), Duration.ofMinutes(1));
+  }
+
+  Served serve(Store from, Duration patience) {
+    store = from;
+    gateway.serve(new Source(store, cluster, current::get), patience);
+    return this;
+  }
+
+  void add(Result... results) {
+    for (Result result : results) {
+      store.add(result);
+    }
+    gateway.wake();
+  }
+
+  record Answer(int status, String text, HttpResponse<String> response) {
+    JsonNode json() {
+      return parse(text);
+    }
+
+    String error() {
+      return status + " " + json().path("error").asText();
+    }
+  }
+
+  Answer get(String path, String... headers) throws IOException, InterruptedException {
+    return send("GET", path, "", headers);
+  }
+
+  Answer send(String method, String path, String body, String... headers)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create(gateway.url() + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    var response = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return new Answer(response.statusCode(), response.body(), response);
+  }
+
+  Stream subscribe(String query, String... headers) throws IOException {
+    var url = URI.create(gateway.url() + PACING + "stream?" + query).toURL();
+    var connection = (HttpURLConnection) url.openConnection();
+    connection.setReadTimeout(30_000);
+    for (int i = 0; i < headers.length; i += 2) {
+      connection.setRequestProperty(headers[i], headers[i + 1]);
+    }
+    var in = new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8);
+    return new Stream(connection, new BufferedReader(in));
+  }
+
+  record Event(String name, String id, JsonNode data) {}
+
+  record Stream(HttpURLConnection connection, BufferedReader lines) implements AutoCloseable {
+
+    /** The next event, or null once the server has ended the stream. */
+    Event next() throws IOException {
+      Map<String, String> fields = new HashMap<>();
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        if (line.isEmpty() && !fields.isEmpty()) {
+          return new Event(
+              fields.get("event"), fields.get("id"), parse(fields.getOrDefault("data", "{}")));
+        }
+        String[] parts = line.split(": ", 2);
+        if (parts.length == 2) {
+          fields.put(parts[0], parts[1]);
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void close() {
+      connection.disconnect();
+    }
+  }
+
+  static JsonNode parse(String json) {
+    return Json.read(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+  }
+}

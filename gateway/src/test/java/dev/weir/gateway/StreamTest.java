@@ -1,0 +1,131 @@
+package dev.weir.gateway;
+
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static dev.weir.gateway.Served.PACING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.gateway.store.Result;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class StreamTest {
+
+  private final Log log = new Log(2);
+
+  private Result[] window(int nth) {
+    return new Result[] {
+      log.window(nth, 0).row("c1", "east", nth).row("c2", "east", nth).commit(),
+      log.window(nth, 1).row("c1", "west", nth).commit()
+    };
+  }
+
+  private static long nth(Served.Event event) {
+    return (event.data().get("window_start").asLong() - START) / WINDOW;
+  }
+
+  @Test
+  void beginsWithTheLatestWindowAndSendsOnlyTheRowsAskedFor() throws Exception {
+    try (Served served = Served.open(log)) {
+      served.add(window(0));
+      served.add(window(1));
+      try (var stream = served.subscribe("campaign_id=c1")) {
+        assertThat(nth(stream.next())).isEqualTo(1);
+
+        served.add(window(2));
+
+        Served.Event event = stream.next();
+        assertThat(nth(event)).isEqualTo(2);
+        assertThat(event.data().findValuesAsText("campaign_id")).containsExactly("c1", "c1");
+      }
+    }
+  }
+
+  @Test
+  void resumesOnAnotherGatewayEvenOneThatIsBehind() throws Exception {
+    try (Served first = Served.open(log);
+        Served second = Served.open(log)) {
+      Result[] one = window(1);
+      Result[] zero = window(0);
+      Result[] two = window(2);
+      first.add(one);
+      String id;
+      try (var stream = first.subscribe("")) {
+        id = stream.next().id();
+      }
+
+      try (var stream = second.subscribe("", "Last-Event-ID", id)) {
+        assertThat(stream.next().id()).isEqualTo(id);
+        second.add(one[1], zero[1], two[1], one[0], zero[0], two[0]);
+
+        assertThat(nth(stream.next())).isEqualTo(0);
+        assertThat(nth(stream.next())).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void refusesAnIdAfterWhichItWouldLeaveAGap() throws Exception {
+    try (Served small =
+        new Served(Gateway.Options.local(0)).serve(log.store(1), Duration.ofMinutes(1))) {
+      String id;
+      try (var stream = small.subscribe("")) {
+        id = stream.next().id();
+      }
+      for (int nth = 0; nth < 3; nth++) {
+        small.add(window(nth));
+      }
+
+      String path = PACING + "stream";
+      assertThat(small.get(path, "Last-Event-ID", id).error()).isEqualTo("410 too_old");
+      assertThat(small.get(path, "Last-Event-ID", "zz:9.9").text()).contains("another job");
+      assertThat(small.get(path, "Last-Event-ID", id + ".4").error()).isEqualTo("400 bad_request");
+    }
+  }
+
+  @Test
+  void dropsAClientThatDoesNotReadWhileOthersCarryOn() throws Exception {
+    try (Served served =
+            new Served(Gateway.Options.local(0))
+                .serve(log.store(Long.MAX_VALUE), Duration.ofSeconds(2));
+        Socket stalled = new Socket(InetAddress.getLoopbackAddress(), served.gateway.port());
+        var healthy = served.subscribe("campaign_id=c7")) {
+      String request = "GET " + PACING + "stream HTTP/1.1\r\nHost: localhost\r\n\r\n";
+      stalled.getOutputStream().write(request.getBytes(UTF_8));
+      var subscribers = served.meters.get("weir.gateway.subscribers").gauge();
+      await().until(() -> subscribers.value() == 2);
+      healthy.next();
+
+      for (int nth = 0; nth < 4; nth++) {
+        Log.Draft large = log.window(nth, 0);
+        for (int campaign = 0; campaign < 6000; campaign++) {
+          large.row("c" + campaign, "east", 1);
+        }
+        served.add(large.commit(), log.window(nth, 1).commit());
+        assertThat(nth(healthy.next())).isEqualTo(nth);
+      }
+
+      await().atMost(Duration.ofSeconds(20)).until(() -> subscribers.value() == 1);
+      assertThat(served.meters.counter("weir.gateway.subscribers.dropped").count()).isEqualTo(1);
+      served.add(window(4));
+      assertThat(nth(healthy.next())).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void endsStreamsWhenTheGatewayFallsBehind() throws Exception {
+    try (Served served = Served.open(log);
+        var stream = served.subscribe("")) {
+      stream.next();
+
+      served.current.set(false);
+
+      assertThat(stream.next().data().get("error").asText()).isEqualTo("catching_up");
+      assertThat(stream.next()).isNull();
+    }
+  }
+}
