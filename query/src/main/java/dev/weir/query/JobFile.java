@@ -78,17 +78,26 @@ public final class JobFile {
     }
 
     Optional<Character> keySeparator = file.find("key").map(JobFile::keySeparator);
-    return new Job(
-        file.find("namespace").map(JobFile::topicName).orElse("weir"),
-        topic,
-        schema.fields(),
-        strata(file, schema, queries.get(0)),
-        keySeparator,
-        windowMs,
-        List.copyOf(queries),
-        file.find("shards").map(shards -> shards.count(1024)).orElse(0),
-        file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
-        file.find("peek").map(Setting::flag).orElse(true));
+    Job job =
+        new Job(
+            file.find("namespace").map(JobFile::topicName).orElse("weir"),
+            topic,
+            schema.fields(),
+            strata(file, schema, queries.get(0)),
+            keySeparator,
+            windowMs,
+            List.copyOf(queries),
+            file.find("shards").map(shards -> shards.count(1024)).orElse(0),
+            file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
+            file.find("peek").map(Setting::flag).orElse(true));
+    for (int field : job.summedFields()) {
+      if (job.strata().contains(field)) {
+        throw file.wrong(
+            "%s is both summed and part of the stratum. Give a `key` or `strata` without it.",
+            schema.names().get(field));
+      }
+    }
+    return job;
   }
 
   private static String topicName(Setting setting) {

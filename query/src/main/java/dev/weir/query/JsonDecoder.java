@@ -5,77 +5,100 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
+import dev.weir.query.json.KeyReader;
+import dev.weir.query.json.NameSearch;
 import dev.weir.query.json.Validator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** Reads events that are JSON objects. One thread owns an instance. */
+/**
+ * Reads events that are JSON objects. A decode checks every byte with a {@link Validator}; a peek
+ * goes straight to the members that it wants with a {@link NameSearch}. Both hand the values that
+ * they find to the same {@link FieldReader}s, so they cannot disagree about what a value means. One
+ * thread owns an instance.
+ */
 public final class JsonDecoder implements Decoder {
 
-  private final Job job;
   private final List<Field> fields;
+  private final FieldReader[] readers;
   private final int[] strata;
   private final int[] summed;
-  private final FieldReader[] readers;
+  private final boolean peeksSizes;
+
+  /** Null if the job reads no keys. */
+  private final KeyReader keys;
+
   private final Validator validator;
+  private final NameSearch sizeSearch;
+  private final NameSearch sizeAndStratumSearch;
+
+  // Made in advance, so that a flood of invalid events allocates nothing either.
   private final String[] missing;
   private final String[] illegal;
-  private final Event scratch;
 
   public JsonDecoder(Job job) {
-    this.job = job;
     fields = job.fields();
+    readers = new FieldReader[fields.size()];
+    Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
     strata = job.strata().stream().mapToInt(Integer::intValue).toArray();
     summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
-    readers = new FieldReader[fields.size()];
-    java.util.Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
+    peeksSizes = job.peek() && summed.length > 0;
+
+    List<FieldReader> keyParts = job.strata().stream().map(field -> readers[field]).toList();
+    keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
     validator = new Validator(fields);
-    missing = fields.stream().map(f -> f.name() + " is missing").toArray(String[]::new);
+    sizeSearch = searchFor(IntStream.of(summed));
+    sizeAndStratumSearch = searchFor(IntStream.concat(IntStream.of(summed), IntStream.of(strata)));
+
+    missing = fields.stream().map(field -> field.name() + " is missing").toArray(String[]::new);
     illegal =
         fields.stream()
-            .map(f -> f.name() + " is ill-formed or out of range")
+            .map(field -> field.name() + " is ill-formed or out of range")
             .toArray(String[]::new);
-    scratch = new Event(fields.size());
+  }
+
+  private NameSearch searchFor(IntStream wanted) {
+    return new NameSearch(wanted.mapToObj(field -> fields.get(field).name()).toList());
   }
 
   @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
-    if (job.keySeparator().isEmpty() || length <= 0) {
-      return false;
-    }
-    char separator = job.keySeparator().get();
-    int end = start + length;
-    int at = start;
-    for (int field : strata) {
-      int stop = at;
-      while (stop < end && buffer[stop] != separator) {
-        stop++;
-      }
-      if (!readers[field].readBare(buffer, at, stop, false, into)) {
-        return false;
-      }
-      at = stop + 1;
-    }
-    return at == end + 1;
+    return keys != null && length > 0 && keys.read(buffer, start, start + length, into);
   }
 
   @Override
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
-    boolean valid = job.peek() && decode(buffer, start, length, scratch) == null;
-    for (int field : summed) {
-      into.setNumber(
-          field, valid ? scratch.number(field) : job.peek() ? 0 : fields.get(field).max());
+    if (peeksSizes) {
+      sizeSearch.search(buffer, start, start + length);
     }
+    setSizes(sizeSearch, buffer, start + length, into);
   }
 
   @Override
   public boolean peek(byte[] buffer, int start, int length, Event into) {
-    if (decode(buffer, start, length, into) != null) {
-      return false;
-    }
-    for (int field : summed) {
-      into.setNumber(field, job.peek() ? into.number(field) : fields.get(field).max());
+    int end = start + length;
+    sizeAndStratumSearch.search(buffer, start, end);
+    setSizes(sizeAndStratumSearch, buffer, end, into);
+    for (int i = 0; i < strata.length; i++) {
+      int at = sizeAndStratumSearch.valueStart(summed.length + i);
+      if (at == NameSearch.ABSENT || !readers[strata[i]].readJson(buffer, at, end, into)) {
+        return false;
+      }
     }
     return true;
+  }
+
+  private void setSizes(NameSearch search, byte[] buffer, int end, Event into) {
+    for (int i = 0; i < summed.length; i++) {
+      int field = summed[i];
+      int at = search.valueStart(i);
+      if (!peeksSizes) {
+        into.setNumber(field, fields.get(field).max());
+      } else if (at == NameSearch.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
+        into.setNumber(field, 0); // The field is null or the event invalid: it adds nothing.
+      }
+    }
   }
 
   @Override

@@ -1,51 +1,60 @@
 package dev.weir.query.json;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import dev.weir.core.job.Field;
 import java.util.List;
 
-/** Finds which of a job's fields a member's name stands for. Field names are printable ASCII. */
+/**
+ * Tells which of up to 64 names a JSON string spells. No name has a character that must be escaped.
+ */
 final class FieldNames {
 
   static final int NONE = -1;
 
-  private final byte[][] names;
+  /** Each name with its closing quote. */
+  private final Literal[] names;
 
-  /** For each first byte of a spelling, a bit for each field that it could begin. */
-  private final long[] byFirstByte = new long[256];
+  /** For a hash of a string's first two bytes, a bit for each name that it could spell. */
+  private final long[] candidates = new long[256];
 
-  FieldNames(List<Field> fields) {
-    names = fields.stream().map(field -> field.name().getBytes(US_ASCII)).toArray(byte[][]::new);
-    for (int field = 0; field < names.length; field++) {
-      byFirstByte[names[field][0]] |= 1L << field;
-      byFirstByte['\\'] |= 1L << field;
+  FieldNames(List<String> plainNames) {
+    names = plainNames.stream().map(name -> new Literal(name + '"')).toArray(Literal[]::new);
+    for (int i = 0; i < names.length; i++) {
+      candidates[hash(names[i].byteAt(0), names[i].byteAt(1))] |= 1L << i;
+      candidates[hash(names[i].byteAt(0), '\\')] |= 1L << i;
+      candidates[hash('\\', 'u')] |= 1L << i;
     }
   }
 
-  /** The field named by the string whose opening quote is at a position, or {@link #NONE}. */
+  /** The index of the name that the string at an opening quote spells, or {@link #NONE}. */
   int find(byte[] buffer, int quote, int end) {
-    for (long left = byFirstByte[buffer[quote + 1] & 0xFF]; left != 0; left &= left - 1) {
-      int field = Long.numberOfTrailingZeros(left);
-      if (match(names[field], buffer, quote, end) != Tokens.BAD) {
-        return field;
+    int start = quote + 1;
+    for (long left = candidates[hash(buffer[start], buffer[start + 1])];
+        left != 0;
+        left &= left - 1) {
+      int index = Long.numberOfTrailingZeros(left);
+      if (names[index].isAt(buffer, start, end) || isEscapedAt(names[index], buffer, start, end)) {
+        return index;
       }
     }
     return NONE;
   }
 
-  /** The position after a string that spells a name, with or without escapes; or else BAD. */
-  static int match(byte[] name, byte[] buffer, int quote, int end) {
-    int at = quote + 1;
-    for (byte letter : name) {
-      if (at < end && buffer[at] == letter) {
+  private static boolean isEscapedAt(Literal name, byte[] buffer, int start, int end) {
+    int at = start;
+    for (int i = 0; i < name.length() - 1; i++) {
+      if (at < end && buffer[at] == name.byteAt(i)) {
         at++;
-      } else if (at < end && buffer[at] == '\\' && Escapes.unit(buffer, at, end) == letter) {
+      } else if (at < end
+          && buffer[at] == '\\'
+          && Escapes.unit(buffer, at, end) == name.byteAt(i)) {
         at += Escapes.length(buffer, at);
       } else {
-        return Tokens.BAD;
+        return false;
       }
     }
-    return at < end && buffer[at] == '"' ? at + 1 : Tokens.BAD;
+    return at < end && buffer[at] == '"';
+  }
+
+  private static int hash(int first, int second) {
+    return (first * 31 + second) & 0xFF;
   }
 }

@@ -1,11 +1,8 @@
 package dev.weir.query.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
-import java.util.Arrays;
 
 /**
  * Sets one field of an {@link Event} from raw bytes, if they hold a legal value for it. Nothing is
@@ -15,15 +12,15 @@ public final class FieldReader {
 
   private final int index;
   private final Field field;
-  private final byte[][] values;
+  private final Literal[] values;
 
-  /** Holds text that had escapes. It grows to the longest such text and is then reused. */
+  /** Holds text that is not plain ASCII. It grows to the longest such text and is then reused. */
   private byte[] unescaped = new byte[64];
 
   public FieldReader(int index, Field field) {
     this.index = index;
     this.field = field;
-    this.values = field.values().stream().map(v -> v.getBytes(UTF_8)).toArray(byte[][]::new);
+    this.values = field.values().stream().map(Literal::new).toArray(Literal[]::new);
   }
 
   /** Reads the JSON value that begins at a position, in an event that stops at {@code end}. */
@@ -31,50 +28,54 @@ public final class FieldReader {
     if (at >= end) {
       return false;
     }
-    if (field.type() == Field.Type.TEXT) {
-      return buffer[at] == '"' && readString(buffer, at, end, into);
-    }
-    int after = Tokens.integer(buffer, at, end);
-    if (after == Tokens.BAD || after == end) {
-      return false;
-    }
-    boolean whole = buffer[after] != '.' && buffer[after] != 'e' && buffer[after] != 'E';
-    return whole && setInteger(buffer, at, after, into);
+    return field.type() == Field.Type.TEXT
+        ? readString(buffer, at, end, into)
+        : readNumber(buffer, at, end, into);
   }
 
-  /** Reads a part of a key, which has no quotes or escapes. */
-  public boolean readBare(byte[] buffer, int start, int end, boolean ascii, Event into) {
+  /** Reads a part of a key, which is valid UTF-8 with no quotes or escapes. */
+  boolean readBare(byte[] buffer, int start, int end, Event into) {
     if (field.type() == Field.Type.TEXT) {
-      return (ascii || Utf8.isValid(buffer, start, end)) && setText(buffer, start, end, into);
+      return setText(buffer, start, end, into);
     }
     return Tokens.integer(buffer, start, end) == end && setInteger(buffer, start, end, into);
   }
 
   private boolean readString(byte[] buffer, int quote, int end, Event into) {
+    if (buffer[quote] != '"') {
+      return false;
+    }
+    int start = quote + 1;
+    int stop = Tokens.plainText(buffer, start, end);
+    if (stop < end && buffer[stop] == '"') {
+      return setText(buffer, start, stop, into);
+    }
     int after = Tokens.string(buffer, quote, end);
     if (after == Tokens.BAD) {
       return false;
     }
-    int start = quote + 1;
-    int stop = after - 1;
-    if (!hasBackslash(buffer, start, stop)) {
-      return setText(buffer, start, stop, into);
-    }
-    int room = stop - start + Decoder.PADDING;
+    int room = after - start + Decoder.PADDING;
     if (unescaped.length < room) {
       unescaped = new byte[Math.max(room, 2 * unescaped.length)];
     }
-    return setText(unescaped, 0, Escapes.unescape(buffer, start, stop, unescaped), into);
+    return setText(unescaped, 0, Escapes.unescape(buffer, start, after - 1, unescaped), into);
   }
 
-  private static boolean hasBackslash(byte[] buffer, int start, int end) {
-    for (int at = start; at < end; at += Long.BYTES) {
-      long marks = Words.firstEqual(Words.load(buffer, at), '\\');
-      if (marks != 0) {
-        return at + Words.first(marks) < end;
-      }
+  private boolean readNumber(byte[] buffer, int start, int end, Event into) {
+    long word = Words.load(buffer, start);
+    int digits = Words.leadingDigits(word);
+    // The usual case needs no loop, whose length the processor would often guess wrong.
+    boolean usual = digits > 0 && digits < Long.BYTES;
+    int after = usual ? start + digits : Tokens.integer(buffer, start, end);
+    if (after == Tokens.BAD
+        || after >= end
+        || buffer[after] == '.'
+        || (buffer[after] | ' ') == 'e') {
+      return false;
     }
-    return false;
+    return usual
+        ? setNumber(Words.decimal(word, digits), into)
+        : setInteger(buffer, start, after, into);
   }
 
   private boolean setText(byte[] buffer, int start, int end, Event into) {
@@ -86,8 +87,8 @@ public final class FieldReader {
   }
 
   private boolean isListed(byte[] buffer, int start, int end) {
-    for (byte[] value : values) {
-      if (Arrays.equals(value, 0, value.length, buffer, start, end)) {
+    for (Literal value : values) {
+      if (value.length() == end - start && value.isAt(buffer, start, end)) {
         return true;
       }
     }
@@ -106,7 +107,11 @@ public final class FieldReader {
     }
     long value = negative ? -magnitude : magnitude;
     boolean overflowed = negative ? value > 0 : value < 0;
-    if (overflowed || value < field.min() || value > field.max()) {
+    return !overflowed && setNumber(value, into);
+  }
+
+  private boolean setNumber(long value, Event into) {
+    if (value < field.min() || value > field.max()) {
       return false;
     }
     into.setNumber(index, value);

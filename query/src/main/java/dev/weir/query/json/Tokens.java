@@ -34,26 +34,38 @@ final class Tokens {
   }
 
   static int string(byte[] buffer, int start, int end) {
-    int at = start + 1;
-    while (at < end) {
-      long word = Words.load(buffer, at);
-      long controlOrNotAscii = ((word - Words.ONES * ' ') | word) & Words.HIGHS;
-      long special = Words.firstEqual(word, '"') | Words.firstEqual(word, '\\') | controlOrNotAscii;
-      if (special == 0) {
-        at += Long.BYTES;
-        continue;
-      }
-      at += Words.first(special);
-      if (buffer[at] == '"') {
-        return at < end ? at + 1 : BAD;
-      }
+    int at = plainText(buffer, start + 1, end);
+    while (at < end && buffer[at] != '"') {
       int length = specialLength(buffer, at, end);
       if (length < 0) {
         return BAD;
       }
-      at += length;
+      at = plainText(buffer, at + length, end);
     }
-    return BAD;
+    return at < end ? at + 1 : BAD;
+  }
+
+  /** Passes ASCII that stands for itself inside a string. It may stop beyond the end. */
+  static int plainText(byte[] buffer, int start, int end) {
+    for (int at = start; ; at += Long.BYTES) {
+      long special = firstSpecial(Words.load(buffer, at));
+      if (special != 0 || at >= end) {
+        return at + Words.first(special);
+      }
+    }
+  }
+
+  private static long firstSpecial(long word) {
+    // Flipping one bit puts the quote next to the control characters, so one test finds them all.
+    long quoteOrControl = (word ^ (Words.ONES * 2)) - Words.ONES * 0x21;
+    long backslash = (word ^ (Words.ONES * '\\')) - Words.ONES;
+    return (quoteOrControl | backslash | word) & Words.HIGHS;
+  }
+
+  /** Passes a comma or a colon, and any space around it. */
+  static int sign(char sign, byte[] buffer, int start, int end) {
+    int at = skipSpace(buffer, start, end);
+    return at < end && buffer[at] == sign ? skipSpace(buffer, at + 1, end) : BAD;
   }
 
   private static int specialLength(byte[] buffer, int at, int end) {
@@ -83,10 +95,10 @@ final class Tokens {
 
   private static int digits(byte[] buffer, int start, int end) {
     int at = start;
-    while (at < end && buffer[at] >= '0' && buffer[at] <= '9') {
-      at++;
+    for (int run = Long.BYTES; run == Long.BYTES && at < end; at += run) {
+      run = Words.leadingDigits(Words.load(buffer, at));
     }
-    return at > start ? at : BAD;
+    return at > start ? Math.min(at, end) : BAD;
   }
 
   private static int literal(String text, byte[] buffer, int at, int end) {

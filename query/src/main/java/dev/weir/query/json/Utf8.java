@@ -29,7 +29,8 @@ final class Utf8 {
 
   static boolean isValid(byte[] buffer, int start, int end) {
     for (int at = start; at < end; ) {
-      int length = buffer[at] >= 0 ? 1 : sequenceLength(buffer, at, end);
+      int ascii = Words.first(Words.load(buffer, at) & Words.HIGHS);
+      int length = ascii > 0 ? ascii : sequenceLength(buffer, at, end);
       if (length < 0) {
         return false;
       }

@@ -22,7 +22,7 @@ public final class Validator {
   private final byte[] closers = new byte[MAX_DEPTH];
 
   public Validator(List<Field> fields) {
-    names = new FieldNames(fields);
+    names = new FieldNames(fields.stream().map(Field::name).toList());
     valueStarts = new int[fields.size()];
   }
 
@@ -62,7 +62,7 @@ public final class Validator {
         needsComma = true;
       }
       if (needsComma) {
-        at = after(',', buffer, at, end);
+        at = Tokens.sign(',', buffer, at, end);
       }
       if (at != Tokens.BAD && closers[depth - 1] == '}') {
         at = name(buffer, at, end, depth == 1);
@@ -79,15 +79,11 @@ public final class Validator {
     if (at == Tokens.BAD) {
       return Tokens.BAD;
     }
-    at = after(':', buffer, Tokens.skipSpace(buffer, at, end), end);
+    at = Tokens.sign(':', buffer, at, end);
     int field = topLevel ? names.find(buffer, quote, end) : FieldNames.NONE;
     if (field != FieldNames.NONE) {
       valueStarts[field] = at;
     }
     return at;
-  }
-
-  private static int after(char sign, byte[] buffer, int at, int end) {
-    return at < end && buffer[at] == sign ? Tokens.skipSpace(buffer, at + 1, end) : Tokens.BAD;
   }
 }

@@ -1,0 +1,47 @@
+package dev.weir.query.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Fixed text that is compared with a buffer sixteen bytes at a time. */
+final class Literal {
+
+  private static final int HEAD = 2 * Long.BYTES;
+
+  private final byte[] bytes;
+  private final long firstWord;
+  private final long secondWord;
+  private final long firstMask;
+  private final long secondMask;
+  private final int length;
+
+  Literal(String text) {
+    bytes = text.getBytes(UTF_8);
+    byte[] head = Arrays.copyOf(bytes, HEAD);
+    firstWord = Words.load(head, 0);
+    secondWord = Words.load(head, Long.BYTES);
+    length = bytes.length;
+    Arrays.fill(head, 0, Math.min(length, HEAD), (byte) 0xFF);
+    firstMask = Words.load(head, 0);
+    secondMask = Words.load(head, Long.BYTES);
+  }
+
+  int length() {
+    return length;
+  }
+
+  byte byteAt(int index) {
+    return bytes[index];
+  }
+
+  /** Whether the text is at a position, and stops by {@code end}. */
+  boolean isAt(byte[] buffer, int at, int end) {
+    long differences =
+        ((Words.load(buffer, at) ^ firstWord) & firstMask)
+            | ((Words.load(buffer, at + Long.BYTES) ^ secondWord) & secondMask);
+    return differences == 0
+        && at + length <= end
+        && (length <= HEAD || Arrays.equals(bytes, HEAD, length, buffer, at + HEAD, at + length));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.weir.query.json;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds where some top-level members' values begin, while skipping most of an event's bytes.
+ *
+ * <p><b>Finding names.</b> With its quotes and the byte on either side, a name of n letters is at
+ * least n + 4 bytes long, so one of the 4-byte probes made every n + 1 bytes falls wholly inside
+ * it. A table holds every gram that such a probe can see, in every spelling that escapes allow, and
+ * how far back the opening quote then is. Only the few probes that hit are examined.
+ *
+ * <p><b>Choosing among them.</b> The first member with a name is taken on trust, as no later one
+ * usually comes. If one does, the braces between the two tell whether it lies deeper inside the
+ * first one's object. If so the first stays, and otherwise it gives way. So a top-level member
+ * displaces every earlier one, and only another top-level member can displace it.
+ *
+ * <p>For valid JSON, then, the answer is the last top-level member of that name if there is one,
+ * and otherwise perhaps a nested one. For other bytes it is arbitrary, but takes linear time. One
+ * thread owns an instance. {@code journal/peek.md} has the measurements.
+ */
+public final class NameSearch {
+
+  public static final int ABSENT = -1;
+
+  private static final int SLOT_BITS = 15;
+  private static final int CLOSED = -1;
+
+  private final FieldNames names;
+
+  /** Each name as it is nearly always written: unescaped, and straight before its colon. */
+  private final Literal[] usualSpellings;
+
+  private final int stride;
+
+  /**
+   * A bit for each slot that some gram hashes to. Every probe reads it, so it has to stay in cache:
+   * with a byte for each slot, a search took up to twice as long.
+   */
+  private final long[] occupied = new long[(1 << SLOT_BITS) / Long.SIZE];
+
+  /** For each slot, a bit for each offset that its grams can have. */
+  private final char[] offsets = new char[1 << SLOT_BITS];
+
+  /** For each slot, one of the names that its grams come from. */
+  private final byte[] likelyNames = new byte[1 << SLOT_BITS];
+
+  private final int[] valueStarts;
+
+  /** For each name, how far the braces after its chosen member are counted, and their balance. */
+  private final int[] countedTo;
+
+  private final int[] depths;
+
+  public NameSearch(List<String> wanted) {
+    names = new FieldNames(wanted);
+    stride = wanted.stream().mapToInt(Grams::count).reduce(Character.SIZE, Math::min);
+    usualSpellings =
+        wanted.stream().map(name -> new Literal('"' + name + "\":")).toArray(Literal[]::new);
+    for (int name = 0; name < wanted.size(); name++) {
+      for (Grams.Gram gram : Grams.of(wanted.get(name), stride)) {
+        int slot = slot(gram.bytes());
+        occupied[slot / Long.SIZE] |= 1L << slot;
+        offsets[slot] |= (char) (1 << gram.offset());
+        likelyNames[slot] = (byte) name;
+      }
+    }
+    valueStarts = new int[wanted.size()];
+    countedTo = new int[wanted.size()];
+    depths = new int[wanted.size()];
+  }
+
+  /** Where the value for the name at an index begins in the event just searched, or ABSENT. */
+  public int valueStart(int name) {
+    return valueStarts[name];
+  }
+
+  public void search(byte[] buffer, int start, int end) {
+    Arrays.fill(valueStarts, ABSENT);
+    for (int probe = start + stride - 1; probe < end; probe += stride) {
+      int slot = slot(Words.loadInt(buffer, probe));
+      if (((occupied[slot >>> 6] >>> slot) & 1) != 0) {
+        examine(slot, buffer, probe, end);
+      }
+    }
+  }
+
+  private static int slot(int gram) {
+    return (gram * 0x9E3779B1) >>> (Integer.SIZE - SLOT_BITS);
+  }
+
+  private void examine(int slot, byte[] buffer, int probe, int end) {
+    for (int left = offsets[slot]; left != 0; left &= left - 1) {
+      int quote = probe + 1 - Integer.numberOfTrailingZeros(left);
+      // A closing quote is never followed by a name, so an unescaped quote here opens a string.
+      if (buffer[quote] != '"' || buffer[quote - 1] == '\\') {
+        continue;
+      }
+      Literal usual = usualSpellings[likelyNames[slot]];
+      if (usual.isAt(buffer, quote, end)) { // A short cut, worth a tenth of a peek's time.
+        offer(likelyNames[slot], buffer, Tokens.skipSpace(buffer, quote + usual.length(), end));
+      } else {
+        offerAnySpelling(buffer, quote, end);
+      }
+    }
+  }
+
+  private void offerAnySpelling(byte[] buffer, int quote, int end) {
+    int name = names.find(buffer, quote, end);
+    if (name != FieldNames.NONE) {
+      int valueStart = Tokens.sign(':', buffer, Tokens.string(buffer, quote, end), end);
+      if (valueStart != Tokens.BAD) {
+        offer(name, buffer, valueStart);
+      }
+    }
+  }
+
+  private void offer(int name, byte[] buffer, int valueStart) {
+    int depth =
+        valueStarts[name] == ABSENT
+            ? 0
+            : depthAt(buffer, countedTo[name], valueStart, depths[name]);
+    if (depth <= 0) {
+      valueStarts[name] = valueStart;
+    }
+    countedTo[name] = valueStart;
+    depths[name] = Math.max(depth, 0);
+  }
+
+  /**
+   * Carries a count of open braces from one position outside strings to another. Arrays need no
+   * counting, as a name inside one is also inside braces.
+   *
+   * @return {@link #CLOSED} as soon as the count falls below zero
+   */
+  private static int depthAt(byte[] buffer, int from, int to, int depthAtFrom) {
+    int depth = depthAtFrom;
+    long quotes = 0; // Has an odd number of bits inside a string.
+    for (int at = from; at < to && depth != CLOSED; ) {
+      long word = Words.load(buffer, at);
+      long marks =
+          Words.firstEqual(word, '{') | Words.firstEqual(word, '}') | Words.firstEqual(word, '\\');
+      quotes ^= Words.allEqual(word, '"') & (marks - 1) & ~marks;
+      if (marks == 0) {
+        at += Long.BYTES;
+        continue;
+      }
+      at += Words.first(marks);
+      if (at < to && Long.bitCount(quotes) % 2 == 0) {
+        depth += buffer[at] == '{' ? 1 : -1;
+      }
+      at += buffer[at] == '\\' ? 2 : 1;
+    }
+    return depth;
+  }
+}

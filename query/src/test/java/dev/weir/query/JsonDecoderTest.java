@@ -1,0 +1,161 @@
+package dev.weir.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import java.lang.management.ManagementFactory;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonDecoderTest {
+
+  private static final int REGION = 1;
+  private static final int COST = 3;
+  private static final String STRATUM = "'type':'click','campaign_id':'c1','region':'eu'";
+
+  private final Job job = JobFile.parse(JobFile.defaultText());
+  private final JsonDecoder decoder = new JsonDecoder(job);
+  private final Event event = new Event(job.fields().size());
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          'cost_micros':1000000                                   | 1000000
+          'cost_micros' :  -0                                     | 0
+          'cost_micros':1,'cost_micros':900                       | 900
+          'cost_micros':'bad','cost_micros':900                   | 900
+          'cost_micros':1,'\\u0063ost\\u005Fmicros':900           | 900
+          'bid':{'cost_micros':1},'cost_micros':900               | 900
+          'cost_micros':900,'bids':[{'cost_micros':1}]            | 900
+          'cost_micros':900,'a':{'b':'}','cost_micros':1}         | 900
+          'cost_micros':1,'a':'{\\\\','cost_micros':900           | 900
+          'cost_micros':900,'a\\'cost_micros':1,'b':'cost_micros' | 900
+          """)
+  void everyLookFindsTheLastTopLevelCost(String members, long cost) {
+    Slice slice = event(members);
+
+    assertThat(decode(slice)).isNull();
+    assertThat(event.number(COST)).isEqualTo(cost);
+    assertThat(size(decoder, slice)).isEqualTo(cost);
+    event.clear();
+    assertThat(decoder.peek(slice.buffer(), 0, slice.length(), event)).isTrue();
+    assertThat(event.number(COST)).isEqualTo(cost);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          'a':{'cost_micros':1}           | cost_micros is missing
+          'cost_micros':1000001           | cost_micros is ill-formed or out of range
+          'cost_micros':1.0               | cost_micros is ill-formed or out of range
+          'cost_micros':1,'type':'view'   | type is ill-formed or out of range
+          'cost_micros':1,'region':''     | region is ill-formed or out of range
+          'cost_micros':01                | malformed JSON
+          'cost_micros':1,                | malformed JSON
+          'cost_micros':1,'a':[1}         | malformed JSON
+          'cost_micros':1,'a':'\\q'       | malformed string or UTF-8
+          'cost_micros':1}{               | more after the JSON object
+          """)
+  void anInvalidEventIsGivenItsReason(String members, String reason) {
+    assertThat(decode(event(members))).isEqualTo(reason);
+  }
+
+  @Test
+  void nestingIsLimitedToAThousandLevels() {
+    assertThat(decode(nested(999))).isNull();
+    assertThat(decode(nested(1000))).isEqualTo("nested too deeply");
+    assertThat(decode(nested(1_000_000))).isEqualTo("nested too deeply");
+  }
+
+  @Test
+  void longEscapedTextIsReadWhole() {
+    assertThat(decode(event("'cost_micros':1,'region':'" + "\\u00e9".repeat(5000) + "'"))).isNull();
+    assertThat(event.text(REGION)).isEqualTo("é".repeat(5000));
+  }
+
+  @Test
+  @Timeout(60) // Rescanning from the first for each decoy would take an hour.
+  void aMillionDecoysDoNotStallThePeek() {
+    Slice slice = event("'cost_micros':900" + ",'a':{'cost_micros':1}".repeat(1_000_000));
+    assertThat(size(decoder, slice)).isEqualTo(900);
+  }
+
+  @Test
+  void withThePeekOffASizeIsTheCap() {
+    JsonDecoder capped = new JsonDecoder(JobFile.parse(JobFile.defaultText() + "peek: false\n"));
+    Slice slice = event("'cost_micros':5");
+
+    assertThat(size(capped, slice)).isEqualTo(1_000_000);
+    event.clear();
+    assertThat(capped.peek(slice.buffer(), 0, slice.length(), event)).isTrue();
+    assertThat(event.number(COST)).isEqualTo(1_000_000);
+    assertThat(event.text(REGION)).isEqualTo("eu");
+  }
+
+  @Test
+  void aJobWithoutAKeyReadsNone() {
+    Job unkeyed = JobFile.parse(JobFile.defaultText().replaceAll("(?m)^key:.*", ""));
+    Slice key = Slice.of("c1|eu|click");
+
+    assertThat(decoder.readKey(key.buffer(), 0, key.length(), event)).isTrue();
+    assertThat(new JsonDecoder(unkeyed).readKey(key.buffer(), 0, key.length(), event)).isFalse();
+  }
+
+  @Test
+  void readingAllocatesNothing() {
+    Random random = new Random(1);
+    Mischief mischief = new Mischief(job, random);
+    Slice[] slices =
+        Stream.generate(() -> random.nextBoolean() ? mischief.event() : mischief.key())
+            .limit(20_000)
+            .map(bytes -> Slice.among(bytes, random))
+            .toArray(Slice[]::new);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    readEveryWay(slices); // Links the call sites and grows the buffers for escaped text.
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    readEveryWay(slices);
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(allocatedBytes / (double) slices.length).isLessThan(0.5); // An object is 16.
+  }
+
+  private void readEveryWay(Slice[] slices) {
+    for (Slice slice : slices) {
+      decoder.readKey(slice.buffer(), slice.start(), slice.length(), event);
+      decoder.peekSizes(slice.buffer(), slice.start(), slice.length(), event);
+      decoder.peek(slice.buffer(), slice.start(), slice.length(), event);
+      decode(slice);
+    }
+  }
+
+  private static Slice event(String members) {
+    return Slice.of(("{" + STRATUM + "," + members + "}").replace('\'', '"'));
+  }
+
+  private static Slice nested(int arrays) {
+    return event("'cost_micros':1,'a':" + "[".repeat(arrays) + "]".repeat(arrays));
+  }
+
+  private String decode(Slice slice) {
+    return decoder.decode(slice.buffer(), slice.start(), slice.length(), event);
+  }
+
+  private long size(JsonDecoder by, Slice slice) {
+    event.clear();
+    by.peekSizes(slice.buffer(), slice.start(), slice.length(), event);
+    return event.number(COST);
+  }
+}

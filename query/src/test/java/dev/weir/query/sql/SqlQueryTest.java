@@ -1,0 +1,210 @@
+package dev.weir.query.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SqlQueryTest {
+
+  private static final int SITE = 0;
+  private static final int N = 1;
+  private static final String WINDOW = " GROUP BY TUMBLE(INTERVAL '10' SECOND)";
+  private static final Schema SCHEMA =
+      new Schema(
+          "web.logs",
+          List.of(
+              Field.text("site").asOptional(),
+              Field.integer("n", 0, 100).asOptional(),
+              Field.text("cache", "hit", "miss")));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT site, COUNT(*) c FROM web.logs GROUP BY TUMBLE(INTERVAL '2' MINUTE), site;",
+        "select count(1) as c from \"web.logs\" group by `site`, tumble(interval '120 seconds')",
+        "SELECT TUMBLE_START(ts, INTERVAL '2' MINUTE) AS t, COUNT(*) AS \"c\" FROM web.logs"
+            + " GROUP BY site, TUMBLE(ts, INTERVAL '2' MINUTE)",
+        "SELECT window_start, site, COUNT(*) c"
+            + " FROM TABLE(TUMBLE(TABLE web.logs, DESCRIPTOR(ts), INTERVAL '2' MINUTES))"
+            + " GROUP BY window_start, window_end, site"
+      })
+  void spellingsOfOneQueryMeanTheSame(String sql) {
+    Measure count = Measure.of("c", Aggregate.count(Condition.ALWAYS));
+    assertThat(SqlQuery.parse(sql, SCHEMA))
+        .isEqualTo(new SqlQuery(120_000, List.of(SITE), Condition.ALWAYS, List.of(count)));
+  }
+
+  @Test
+  void anAverageIsASumOverTheCountOfItsValues() {
+    Condition filter = new Condition.TextIn(SITE, List.of("a"), false);
+    Condition counted = new Condition.All(List.of(filter, new Condition.Present(N, false)));
+
+    assertThat(measure("AVG(n) FILTER (WHERE site = 'a')"))
+        .isEqualTo(Measure.ratio("m", new Aggregate(N, filter), Aggregate.count(counted)));
+    assertThat(measure("AVG(n)")).isEqualTo(measure("SUM(n) / COUNT(n)"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1000 * SUM(n) / COUNT(*), 1000",
+    "(SUM(n) / 4) / (COUNT(*) / 1e3), 250",
+    "SUM(n) / (2.0 * COUNT(*)), 0.5",
+    "CAST(SUM(n) AS DOUBLE) / COUNT(*), 1"
+  })
+  void constantsGatherIntoOneScale(String expression, double scale) {
+    Aggregate sum = new Aggregate(N, Condition.ALWAYS);
+    assertThat(measure(expression))
+        .isEqualTo(new Measure("m", sum, Optional.of(Aggregate.count(Condition.ALWAYS)), scale));
+  }
+
+  /** The events are (a, 4), (b, 5), (it's, 6) and (null, null); each has a T or an F. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          n = 5                                       | FTFF
+          n <> 5                                      | TFTF
+          n < 5                                       | TFFF
+          n <= 5                                      | TTFF
+          n > 5                                       | FFTF
+          n >= 5                                      | FTTF
+          5 < n                                       | FFTF
+          5 >= n                                      | TTFF
+          n > -5                                      | TTTF
+          n > 9223372036854775807                     | FFFF
+          NOT n > 5                                   | TTFF
+          n BETWEEN 5 AND 6                           | FTTF
+          n NOT BETWEEN 5 AND 6                       | TFFF
+          n IN (4, 6)                                 | TFTF
+          n NOT IN (4, 6)                             | FTFF
+          n IS NULL                                   | FFFT
+          NOT (n IS NOT NULL)                         | FFFT
+          site = 'it''s'                              | FFTF
+          site != 'a'                                 | FTTF
+          site NOT IN ('a')                           | FTTF
+          site IN ('a', 'b') AND n > 4                | FTFF
+          NOT site IN ('a') AND n = 5                 | FTFF
+          n = 6 OR n > 3 AND site IN ('a') OR n = 5   | TTTF
+          NOT (site = 'a' OR n = 5)                   | FFTF
+          NOT (site = 'a' AND n = 5)                  | TTTF
+          ((n = 4 OR (n = 5)) AND (NOT (site = 'a'))) | FTFF
+          """)
+  void conditionsFollowSqlNullsIncluded(String clause, String expected) {
+    String sql = "SELECT COUNT(*) FILTER (WHERE %1$s) c FROM web.logs WHERE %1$s".formatted(clause);
+    SqlQuery query = SqlQuery.parse(sql + WINDOW, SCHEMA);
+    StringBuilder actual = new StringBuilder();
+    for (Event event : List.of(event("a", 4), event("b", 5), event("it's", 6), new Event(3))) {
+      actual.append(query.where().test(event) ? 'T' : 'F');
+    }
+    assertThat(actual).hasToString(expected);
+    assertThat(query.measures().get(0).numerator().filter()).isEqualTo(query.where());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          MAX(n) m                                     | MAX cannot be bounded
+          COUNT(DISTINCT site) m                       | Remove DISTINCT
+          SUM(DISTINCT n) FILTER (WHERE n > 1) m       | Remove DISTINCT
+          DISTINCT COUNT(*) m                          | SELECT DISTINCT cannot
+          SUM(n) OVER () m                             | cannot bound
+          SUM(n) FILTER (WHERE n > 1) OVER () m        | cannot bound
+          SUM(n, n) m                                  | cannot bound
+          COUNT() m                                    | cannot bound
+          SUM(n) - COUNT(*) m                          | cannot bound
+          SUM(n) * COUNT(*) m                          | cannot bound
+          AVG(n) / COUNT(*) m                          | cannot bound
+          1 / COUNT(*) m                               | cannot bound
+          CAST(SUM(n) AS INT) m                        | cannot bound
+          *                                            | cannot bound
+          -1 * SUM(n) m                                | positive number
+          SUM(n) / 0 m                                 | positive number
+          SUM(n * 2) m                                 | is not a field
+          SUM(site) m                                  | text and cannot be summed
+          SUM(bytes) m                                 | The choices are: site, n, cache.
+          SUM(n)                                       | Give it one with AS
+          SUM(n) m, COUNT(*) m                         | a name of its own
+          site, COUNT(*) m                             | Add it to GROUP BY
+          window_start                                 | measures nothing
+          COUNT(* m                                    | syntax error
+          COUNT(*) FILTER (WHERE site = 'a) m          | SQL has
+          COUNT(*) FILTER (WHERE cache = 'hits') m     | Did you mean 'hit'?
+          COUNT(*) FILTER (WHERE cache = "hit") m      | single quotes
+          COUNT(*) FILTER (WHERE n = '5') m            | whole number without quotes
+          COUNT(*) FILTER (WHERE n < 1.5) m            | whole number
+          COUNT(*) FILTER (WHERE n = NULL) m           | IS NULL
+          COUNT(*) FILTER (WHERE site < 'b') m         | Use =, <> or IN
+          COUNT(*) FILTER (WHERE site LIKE 'a%') m     | not a supported condition
+          COUNT(*) FILTER (WHERE n IN (SELECT 1)) m    | not a supported condition
+          """)
+  void aSelectListThatCannotBeHonouredIsRefused(String items, String explanation) {
+    assertRefused("SELECT " + items + " FROM web.logs" + WINDOW, explanation);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          web.logs JOIN b ON n = x %s                  | Join upstream
+          web.logs, b %s                               | Join upstream
+          other %s                                     | Write FROM "web.logs"
+          (SELECT * FROM web.logs) %s                  | no alias or subquery
+          web.logs TABLESAMPLE SYSTEM (1) %s           | no alias or subquery
+          web.logs %s HAVING COUNT(*) > 1              | filter the results
+          web.logs %s ORDER BY m                       | Remove the rest
+          web.logs %s LIMIT 5                          | Remove the rest
+          web.logs %s WITH ROLLUP                      | Remove the rest
+          web.logs %s UNION SELECT 1                   | one plain SELECT
+          web.logs %s; SELECT 1                        | one plain SELECT
+          web.logs %s, UPPER(site)                     | is not a field
+          web.logs %s, TUMBLE(INTERVAL '1' SECOND)     | exactly one window
+          web.logs GROUP BY site                       | exactly one window
+          web.logs                                     | exactly one window
+          web.logs GROUP BY TUMBLE()                   | not a tumbling window
+          web.logs GROUP BY TUMBLE(10)                 | not a window length
+          web.logs GROUP BY TUMBLE(INTERVAL '0' HOUR)  | not a window length
+          web.logs GROUP BY TUMBLE(INTERVAL '1' MONTH) | not a window length
+          web.logs GROUP BY TUMBLE(n, INTERVAL 1 HOUR) | the log's clock
+          web.logs GROUP BY HOP(ts, INTERVAL 1 HOUR)   | not a tumbling window
+          """)
+  void aClauseThatCannotBeHonouredIsRefused(String rest, String explanation) {
+    assertRefused("SELECT COUNT(*) m FROM " + rest.replace("%s", WINDOW), explanation);
+  }
+
+  private static void assertRefused(String sql, String explanation) {
+    assertThatThrownBy(() -> SqlQuery.parse(sql, SCHEMA))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining(explanation);
+  }
+
+  private static Measure measure(String expression) {
+    String sql = "SELECT " + expression + " AS m FROM web.logs" + WINDOW;
+    return SqlQuery.parse(sql, SCHEMA).measures().get(0);
+  }
+
+  private static Event event(String site, long n) {
+    Event event = new Event(SCHEMA.fields().size());
+    event.setText(SITE, site.getBytes(UTF_8), 0, site.length());
+    event.setNumber(N, n);
+    return event;
+  }
+}
