@@ -85,6 +85,23 @@ class ArchitectureTest {
             + "|.*RandomGenerator\\.(getDefault|of)\\(.*");
   }
 
+  @Test
+  void theVerifierTakesTheJobAsDataAndSharesNoLogicWithTheEngine() {
+    Pattern shared =
+        Pattern.compile(
+            "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event|Decoder|Layout|Stratum)|query\\.(?!JobFile)"
+                + "|engine\\.(?!Charter|kafka\\.(Json|KafkaSettings|Topics)\\.)).*|.*Condition.*\\.test\\(.*");
+    noClasses()
+        .that()
+        .resideInAPackage("dev.weir.lab.verify..")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it is the engine's logic",
+                access -> shared.matcher(access.getTarget().getFullName()).matches()))
+        .check(WEIR);
+  }
+
   private static void coreNeverUses(String members) {
     Pattern pattern = Pattern.compile(members);
     DescribedPredicate<JavaAccess<?>> forbidden =

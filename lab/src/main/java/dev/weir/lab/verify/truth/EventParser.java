@@ -10,23 +10,21 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/**
- * The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. One thread owns
- * an instance.
- */
+/** The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. */
 public final class EventParser {
 
   private static final int DEEPEST_NESTING = 1000;
   private static final Pattern JSON_INTEGER = Pattern.compile("-?(0|[1-9][0-9]{0,18})");
-  private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
+
+  /** Matches each escape in turn, a surrogate pair as one, and half of a pair as group 1. */
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "\\\\u(?i:d[89ab]..)\\\\u(?i:d[c-f]..)|(\\\\u(?i:d[89a-f][0-9a-f]{2}))|\\\\.");
 
   private final JsonFactory json =
       JsonFactory.builder()
@@ -43,8 +41,6 @@ public final class EventParser {
 
   private final Job job;
   private final Map<String, Integer> indexByName = new HashMap<>();
-  private final CharsetDecoder utf8 = UTF_8.newDecoder();
-  private CharBuffer text = CharBuffer.allocate(4096);
 
   public EventParser(Job job) {
     this.job = job;
@@ -68,26 +64,26 @@ public final class EventParser {
 
   /** The fields that a key gives, or null if it is not well formed. */
   private Object[] readKey(byte[] key) {
-    if (job.keySeparator().isEmpty() || !decode(key)) {
+    String text = decode(key);
+    if (text == null || job.keySeparator().isEmpty()) {
       return null;
     }
     String separator = job.keySeparator().get().toString();
-    String rest = text.toString();
     Object[] fields = new Object[job.fields().size()];
     int start = 0;
     for (int index : job.strata()) {
-      if (start > rest.length()) {
+      if (start > text.length()) {
         return null;
       }
-      int found = rest.indexOf(separator, start);
-      int end = found < 0 ? rest.length() : found;
-      fields[index] = keyPart(job.fields().get(index), rest.substring(start, end));
+      int found = text.indexOf(separator, start);
+      int end = found < 0 ? text.length() : found;
+      fields[index] = keyPart(job.fields().get(index), text.substring(start, end));
       if (fields[index] == null) {
         return null;
       }
       start = end + 1;
     }
-    return start > rest.length() ? fields : null;
+    return start > text.length() ? fields : null;
   }
 
   private static Object keyPart(Field field, String part) {
@@ -103,11 +99,12 @@ public final class EventParser {
 
   /** The fields of a value, or null if it is invalid. */
   private Object[] readValue(byte[] value) {
-    if (!decode(value)) {
+    String text = decode(value);
+    if (text == null) {
       return null;
     }
     Object[] fields = new Object[job.fields().size()];
-    try (JsonParser parser = json.createParser(text.array(), 0, text.limit())) {
+    try (JsonParser parser = json.createParser(withoutHalfPairs(text))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return null;
       }
@@ -127,9 +124,7 @@ public final class EventParser {
 
   private static Object member(Field field, JsonParser parser) throws IOException {
     if (field.type() == Field.Type.TEXT) {
-      return parser.hasToken(JsonToken.VALUE_STRING)
-          ? legalText(field, wellFormed(parser.getText()))
-          : null;
+      return parser.hasToken(JsonToken.VALUE_STRING) ? legalText(field, parser.getText()) : null;
     }
     boolean fitsLong =
         parser.hasToken(JsonToken.VALUE_NUMBER_INT)
@@ -137,14 +132,15 @@ public final class EventParser {
     return fitsLong ? legalNumber(field, parser.getLongValue()) : null;
   }
 
-  /** An escape can spell half of a surrogate pair, which stands for the replacement character. */
-  private static String wellFormed(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))) {
-        return HALF_A_PAIR.matcher(text).replaceAll("\uFFFD");
-      }
+  /**
+   * Half of a surrogate pair is legal JSON, and stands for the replacement character. Jackson would
+   * keep it in a value and refuse it in a name.
+   */
+  private static String withoutHalfPairs(String text) {
+    if (!text.contains("\\u")) {
+      return text;
     }
-    return text;
+    return ESCAPE.matcher(text).replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD");
   }
 
   private static String legalText(Field field, String text) {
@@ -165,16 +161,13 @@ public final class EventParser {
     return true;
   }
 
-  /** Fills {@link #text}, if the bytes are there and are strictly UTF-8. */
-  private boolean decode(byte[] bytes) {
+  /** The text of some bytes, or null if there are none or they are not strictly UTF-8. */
+  private static String decode(byte[] bytes) {
     if (bytes == null) {
-      return false;
+      return null;
     }
-    if (text.capacity() < bytes.length) {
-      text = CharBuffer.allocate(2 * bytes.length);
-    }
-    boolean failed = utf8.reset().decode(ByteBuffer.wrap(bytes), text.clear(), true).isError();
-    text.flip();
-    return !failed;
+    // Bad bytes become the replacement character, which does not encode back to them.
+    String text = new String(bytes, UTF_8);
+    return text.indexOf('\uFFFD') < 0 || Arrays.equals(text.getBytes(UTF_8), bytes) ? text : null;
   }
 }

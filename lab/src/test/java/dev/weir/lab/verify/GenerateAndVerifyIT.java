@@ -1,0 +1,221 @@
+package dev.weir.lab.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.core.job.Job;
+import dev.weir.engine.kafka.Json;
+import dev.weir.lab.Lab;
+import dev.weir.lab.Part;
+import dev.weir.lab.generate.InputTopic;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.audit.Delivery;
+import dev.weir.lab.verify.truth.Census;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Both commands against a real broker, with one-second windows and results written by hand. */
+class GenerateAndVerifyIT {
+
+  private static final String HOSTILE = "transactional,broken,decoys,escapes,mixed-keys";
+
+  @TempDir private static Path folder;
+  private static LocalKafka kafka;
+
+  private record Outcome(int exitCode, String out, String err) {
+    List<JsonNode> lines() {
+      return out.lines()
+          .map(l -> Json.read(l.getBytes(StandardCharsets.UTF_8), JsonNode.class))
+          .toList();
+    }
+  }
+
+  @BeforeAll
+  static void startKafka() {
+    kafka = LocalKafka.in(folder).start();
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    kafka.close();
+  }
+
+  @Test
+  void partsOfBothCommandsAddUpToEveryCommittedEvent() throws Exception {
+    Path job = jobFile("parts");
+    for (int part = 0; part < 2; part++) {
+      Outcome sent =
+          weir(
+              "generate --topic parts --rate 3000 --partitions 3 --duration 3 --seed 5 --threads 2"
+                  + " --max-lag 60 --scenario %s --part %d/2 --acks %s.acks%d",
+              HOSTILE, part, job, part);
+      assertThat(sent.lines().stream().map(line -> line.get("kind").asText()))
+          .containsExactly("start", "burst_start", "burst_end", "summary");
+    }
+    publish(job, record -> {});
+
+    for (int part = 0; part < 2; part++) {
+      String save = "verify --job %1$s --acks %1$s.acks0 %1$s.acks1 --part %2$d/2 --save %1$s.%2$d";
+      assertThat(weir(save, job, part).exitCode()).isZero();
+    }
+    Outcome verdict = weir("verify --job %1$s --merge %1$s.0 %1$s.1 --json", job);
+
+    Traffic traffic =
+        new Traffic(
+            new Load(3_000, 1, 4, 3),
+            Bursts.of(Set.of(), 3_000),
+            Set.of(Scenario.TRANSACTIONAL),
+            5);
+    long committed =
+        LongStream.range(0, 3_000)
+            .filter(ms -> !traffic.isAborted(ms))
+            .map(ms -> traffic.eventsBefore(ms + 1) - traffic.eventsBefore(ms))
+            .sum();
+    assertThat(committed).as("some are aborted").isLessThan(traffic.eventsBefore(3_000));
+    assertThat(verdict.exitCode()).as(verdict.out()).isZero();
+    assertThat(verdict.lines().get(0).at("/queries/0/events").asLong()).isEqualTo(committed);
+    assertThat(verdict.lines().get(0).at("/acks/saved").asLong()).isEqualTo(committed);
+    assertThat(weir("verify --job %1$s --merge %1$s.0", job).err()).contains("do not cover");
+  }
+
+  @Test
+  void aWrongAnswerFailsUnlessRetentionHasTakenItsInput() throws Exception {
+    Path job = jobFile("lie");
+    weir("generate --topic lie --rate 1000 --partitions 1 --duration 4 --max-lag 60");
+    long first = census(job).windows().firstKey();
+    publish(
+        job,
+        record -> {
+          if (record.get("window_start").asLong() == first && record.has("measures")) {
+            record.withObject("/measures/spend").put("estimate", 1).put("low", 1).put("high", 1);
+          }
+        });
+
+    Outcome caught = weir("verify --job %s", job);
+    assertThat(caught.exitCode()).isEqualTo(1);
+    assertThat(caught.out()).contains("FAIL: [EXACT_IS_WRONG]");
+
+    try (var admin = kafka.settings().admin()) {
+      var oneRecord = Map.of(new TopicPartition("lie", 0), RecordsToDelete.beforeOffset(1));
+      admin.deleteRecords(oneRecord).all().get();
+    }
+    assertThat(weir("verify --job %s", job).out()).contains("retention may have deleted", "PASS");
+  }
+
+  @Test
+  void timesAResultByItsCommitAndNotByItsRecords() throws Exception {
+    Job job = JobFile.parse(Files.readString(jobFile("slow")));
+    new InputTopic("slow.results", 1, 0, 0).ensure(kafka.settings());
+    long beforeCommitMs;
+    try (var producer = transactionalProducer("slow")) {
+      producer.beginTransaction();
+      long appendedMs =
+          producer.send(new ProducerRecord<>("slow.results", new byte[0])).get().timestamp();
+      beforeCommitMs = await().until(System::currentTimeMillis, now -> now > appendedMs + 200);
+      producer.commitTransaction();
+    }
+
+    List<Delivery> seen = new ArrayList<>();
+    try (ResultLog results = new ResultLog(kafka.settings(), job, "slow.results")) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () -> {
+                results.catchUp(seen::add);
+                assertThat(seen).hasSize(1);
+              });
+    }
+    assertThat(seen.get(0).appendedMs()).isLessThan(beforeCommitMs);
+    assertThat(seen.get(0).committedMs()).isGreaterThanOrEqualTo(beforeCommitMs);
+  }
+
+  @Test
+  void generateFailsLoudlyWhenItCannotKeepItsSchedule() {
+    Outcome outcome = weir("generate --topic fast --rate 1e8 --threads 1 --max-lag 0.2");
+
+    assertThat(outcome.exitCode()).isEqualTo(1);
+    assertThat(outcome.err()).contains("behind its schedule");
+  }
+
+  private static Path jobFile(String name) throws IOException {
+    String text =
+        JobFile.defaultText()
+            .replace("topic: impressions", "topic: " + name + "\nnamespace: " + name)
+            .replace("FROM impressions", "FROM " + name)
+            .replace("'10' SECOND", "'1' SECOND")
+            .replace("deadline: 2s", "deadline: 500ms");
+    return Files.writeString(folder.resolve(name + ".yaml"), text);
+  }
+
+  private static Census census(Path jobFile) throws Exception {
+    Job job = JobFile.parse(Files.readString(jobFile));
+    return new Verifier(kafka.settings(), job, Verifier.Options.EVERYTHING)
+        .census(Part.WHOLE, List.of(), 2);
+  }
+
+  /** Publishes exact results, marked late as they are, after one transaction that is aborted. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any of its sends did.
+  private static void publish(Path jobFile, Consumer<ObjectNode> edit) throws Exception {
+    Job job = JobFile.parse(Files.readString(jobFile));
+    Census census = census(jobFile);
+    String topic = job.namespace() + ".results";
+    new InputTopic(topic, 1, 0, 0).ensure(kafka.settings());
+    try (var producer = transactionalProducer(topic)) {
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, new byte[0])).get();
+      producer.abortTransaction();
+      for (long start : census.span().windows(job.windowMs())) {
+        producer.beginTransaction();
+        for (ObjectNode record : new ExactResults(job, 1).shard(start, 0, census.window(start))) {
+          edit.accept(record.put("late", true));
+          producer.send(new ProducerRecord<>(topic, Json.write(record)));
+        }
+        producer.commitTransaction();
+      }
+    }
+  }
+
+  private static Producer<byte[], byte[]> transactionalProducer(String id) {
+    Producer<byte[], byte[]> producer = kafka.settings().producer(Map.of("transactional.id", id));
+    producer.initTransactions();
+    return producer;
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static Outcome weir(String command, Object... values) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitCode =
+        Lab.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute((command.formatted(values) + " --bootstrap " + kafka.bootstrap()).split(" "));
+    return new Outcome(exitCode, out.toString(), err.toString());
+  }
+}

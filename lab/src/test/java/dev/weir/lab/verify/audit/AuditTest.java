@@ -1,0 +1,309 @@
+package dev.weir.lab.verify.audit;
+
+import static dev.weir.lab.verify.ExactResults.flag;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.lab.verify.audit.Run.Commit;
+import dev.weir.lab.verify.truth.AckTally;
+import dev.weir.lab.verify.truth.ParsedEvent;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class AuditTest {
+
+  record Lie(String name, Breach breach, Consumer<Run> tell) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  private final Run run = new Run();
+
+  static Stream<Lie> lies() {
+    return Stream.of(liesOfShape(), liesOfValue(), liesOfCount(), liesOfFlag()).flatMap(l -> l);
+  }
+
+  private static Stream<Lie> liesOfShape() {
+    return Stream.of(
+        new Lie("a window skipped", Breach.NO_RESULT, run -> run.commits.subList(2, 4).clear()),
+        new Lie("a shard skipped", Breach.NO_RESULT, run -> run.commits.remove(11)),
+        new Lie(
+            "a window record twice",
+            Breach.REPEATED_RESULT,
+            run -> run.commits.add(new Commit(10_000, List.of(run.commits.get(1).closing())))),
+        new Lie("another number of shards", Breach.SHARDS, run -> second(run).put("shards", 3)),
+        new Lie("a row too few", Breach.ROW_COUNT, run -> bump(run.first().closing(), "rows", 1)),
+        new Lie(
+            "a group in two shards",
+            Breach.REPEATED_GROUP,
+            run -> {
+              run.commits.get(1).records.add(0, run.first().row().deepCopy().put("shard", 1));
+              bump(second(run), "rows", 1);
+            }),
+        new Lie(
+            "a row ahead of its window record",
+            Breach.NOT_ATOMIC,
+            run -> run.commits.add(new Commit(10_000, List.of(run.first().records.remove(0))))),
+        new Lie("no confidence", Breach.MALFORMED, run -> stray(run).remove("confidence")),
+        new Lie("a window off the epoch", Breach.MALFORMED, r -> stray(r).put("window_start", 1)),
+        new Lie("no input left", Breach.NOTHING_CHECKED, run -> run.intactFromMs = 60_000),
+        new Lie("a lost event", Breach.LOST_EVENT, run -> run.acks = new AckTally(9, 1, 0)));
+  }
+
+  private static Stream<Lie> liesOfValue() {
+    return Stream.of(
+        new Lie(
+            "an exact sum off by one",
+            Breach.EXACT_IS_WRONG,
+            run -> estimate(run.first().row(), "spend", value(run.first().row(), "spend") + 1, 0)),
+        new Lie(
+            "an exact ratio off in its fourth digit",
+            Breach.EXACT_IS_WRONG,
+            run -> estimate(run.first().row(), "ctr", 0.2501, 0)),
+        new Lie(
+            "a ratio called undefined",
+            Breach.EXACT_IS_WRONG,
+            run ->
+                bound(run.first().row(), "ctr").putNull("estimate").putNull("low").putNull("high")),
+        new Lie(
+            "an invented group",
+            Breach.EXACT_IS_WRONG,
+            run -> {
+              ObjectNode row = run.first().row().deepCopy();
+              row.withObject("/group").put("region", "atlantis");
+              run.first().records.add(0, row);
+              bump(run.first().closing(), "rows", 1);
+            }),
+        new Lie(
+            "an estimate outside its bound",
+            Breach.ESTIMATE_OUTSIDE_BOUND,
+            run -> bound(run.first().row(), "spend").put("estimate", 1)),
+        new Lie("a group left out", Breach.UNLISTED, run -> dropRow(run.first())),
+        new Lie(
+            "unlisted bounds that are always too low",
+            Breach.COVERAGE,
+            run -> run.commits.forEach(commit -> allowUnlisted(dropRow(commit), 10))),
+        new Lie("bounds half as wide as the noise needs", Breach.COVERAGE, r -> sample(r, 0.98)),
+        new Lie(
+            "a lost partial scaled up in one window",
+            Breach.COVERAGE,
+            run -> run.rows().limit(100).forEach(row -> skew(row, 1.02, 0.009))),
+        new Lie(
+            "flagged bounds that are wide and still wrong",
+            Breach.COVERAGE,
+            run -> run.rows().forEach(row -> skew(flag(row, "accuracy"), 0.5, 0.2))),
+        new Lie(
+            "open bounds whose floor is too high",
+            Breach.COVERAGE,
+            run -> run.rows().forEach(r -> skew(flag(r, "accuracy"), 2, 0.1).putNull("high"))));
+  }
+
+  private static Stream<Lie> liesOfCount() {
+    return Stream.of(
+        new Lie(
+            "an event too many", Breach.EVENT_COUNT, r -> bump(r.first().closing(), "events", 1)),
+        new Lie(
+            "an event too few", Breach.EVENT_COUNT, r -> bump(r.first().closing(), "events", -1)),
+        new Lie("events in shard 1", Breach.EVENT_COUNT, run -> second(run).put("events", 500)),
+        new Lie(
+            "more decoded than there were",
+            Breach.EVENT_COUNT,
+            run -> bump(run.first().closing(), "events_decoded", 1)),
+        new Lie(
+            "invented invalid events",
+            Breach.EVENT_COUNT,
+            run -> flag(second(run), "invalid_input").put("events_invalid", 1)),
+        new Lie(
+            "an invalid event decoded and not counted",
+            Breach.EVENT_COUNT,
+            run -> bump(addInvalid(run), "events_decoded", 1)));
+  }
+
+  private static Stream<Lie> liesOfFlag() {
+    return Stream.of(
+        new Lie("less confidence", Breach.CONFIDENCE, r -> r.first().row().put("confidence", 0.5)),
+        new Lie("no reason", Breach.DEGRADED_FLAG, run -> run.first().row().put("degraded", true)),
+        new Lie(
+            "a reason but not degraded",
+            Breach.DEGRADED_FLAG,
+            run -> flag(second(run), "accuracy").put("degraded", false)),
+        new Lie("a wide bound", Breach.UNFLAGGED_WIDTH, run -> skew(run.first().row(), 1, 0.0101)),
+        new Lie(
+            "an open bound",
+            Breach.UNFLAGGED_WIDTH,
+            run -> bound(run.first().row(), "spend").putNull("high")),
+        new Lie("missing events", Breach.MISSING_FLAG, run -> second(run).put("events_missing", 3)),
+        new Lie(
+            "missing events flagged on the window alone",
+            Breach.MISSING_FLAG,
+            run -> flag(second(run), "missing_input").putNull("events_missing")),
+        new Lie(
+            "invalid events",
+            Breach.UNFLAGGED_INVALID,
+            run -> addInvalid(run).put("events_invalid", 1)),
+        new Lie("written late", Breach.UNMARKED_LATE, run -> run.first().appendedMs = 2_001),
+        new Lie("late with unmarked rows", Breach.UNMARKED_LATE, r -> second(r).put("late", true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("lies")
+  void catches(Lie lie) {
+    lie.tell().accept(run);
+
+    assertThat(run.audit().breaches()).containsExactly(lie.breach());
+    assertThat(run.audit().passed()).isFalse();
+  }
+
+  @Test
+  void everyBreachHasALieThatProvesIt() {
+    assertThat(lies().map(Lie::breach)).contains(Breach.values());
+  }
+
+  @Test
+  void passesExactResults() {
+    Report report = run.audit();
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.queries())
+        .containsExactly(new Report.Summary("pacing", 6, 3_000, 3_000, 1, 1, 0, 0, 0, 0, 310));
+  }
+
+  @Test
+  void passesBoundsThatMissAtTheirStatedRate() {
+    sample(run, 1.96);
+    Report report = run.audit();
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.coverage())
+        .isNotEmpty()
+        .allSatisfy(slice -> assertThat(slice.covered()).isBetween(0.92, 0.98));
+  }
+
+  @Test
+  void passesAnHonestAdmissionOfMissingInput() {
+    allowUnlisted(dropRow(run.first()), 1_000);
+    run.first().records.forEach(record -> flag(record, "missing_input"));
+    run.first().closing().putNull("events_missing").put("events", 400).put("events_decoded", 400);
+
+    assertThat(run.audit().violations()).isEmpty();
+    assertThat(run.audit().windows().get(0).goodByGroup()).isEqualTo(0.99);
+  }
+
+  @Test
+  void letsEventsBeAnUpperBoundOnTransactionalInput() {
+    run.truth.get(0L).addOtherOffsets(20);
+    bump(run.first().closing(), "events", 20);
+
+    assertThat(run.audit().violations()).isEmpty();
+  }
+
+  @Test
+  void lateResultsPassButAreNotGood() {
+    run.commits.subList(0, 2).forEach(commit -> commit.appendedMs = commit.committedMs = 5_000);
+    run.commits.subList(0, 2).forEach(c -> c.records.forEach(record -> record.put("late", true)));
+    run.commits.subList(2, 4).forEach(commit -> commit.committedMs = 2_001);
+    Report report = run.audit();
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.windows().subList(0, 3).stream().map(Report.Window::timing))
+        .containsExactly(Report.Timing.LATE, Report.Timing.LATE_UNMARKED, Report.Timing.ON_TIME);
+    assertThat(report.queries().get(0).goodByGroup()).isCloseTo(4 / 6.0, within(1e-9));
+  }
+
+  @Test
+  void weighsGoodAnswersBySpendAsWellAsByGroup() {
+    run.rows()
+        .filter(row -> value(row, "spend") >= 750)
+        .forEach(row -> skew(flag(row, "accuracy"), 1, 0.05));
+    Report.Summary summary = run.audit().queries().get(0);
+
+    assertThat(summary.goodByGroup()).isEqualTo(0.5);
+    assertThat(summary.goodBySpend()).isCloseTo(124.5 / (124.5 + 174.5), within(1e-9));
+  }
+
+  @Test
+  void skipsValuesButNotGapsWhereRetentionTookTheInput() {
+    run.intactFromMs = 20_000;
+    run.truth.headMap(20_000L).clear();
+    assertThat(run.audit().violations()).isEmpty();
+    assertThat(run.audit().windowsExpired()).isEqualTo(2);
+
+    run.commits.remove(0);
+    assertThat(run.audit().breaches()).containsExactly(Breach.NO_RESULT);
+  }
+
+  @Test
+  void valuesAloneForgiveGapsAndLatenessButNotAWrongAnswer() {
+    run.commits.remove(5);
+    run.first().appendedMs = 60_000;
+    assertThat(run.audit(Audit.Scope.VALUES).violations()).isEmpty();
+
+    skew(run.first().row(), 2, 0);
+    assertThat(run.audit(Audit.Scope.VALUES).breaches()).containsExactly(Breach.EXACT_IS_WRONG);
+  }
+
+  /** Adds normal noise to every spend, with arms of {@code z} standard deviations. */
+  private static void sample(Run run, double z) {
+    SplittableRandom random = new SplittableRandom(1);
+    run.rows().forEach(row -> skew(row, 1 + 0.004 * random.nextGaussian(), 0.004 * z));
+  }
+
+  private static ObjectNode skew(ObjectNode row, double factor, double arm) {
+    return estimate(row, "spend", factor * value(row, "spend"), arm);
+  }
+
+  private static ObjectNode estimate(ObjectNode row, String measure, double value, double arm) {
+    return bound(row, measure)
+        .put("estimate", value)
+        .put("low", value * (1 - arm))
+        .put("high", value * (1 + arm));
+  }
+
+  private static Commit dropRow(Commit commit) {
+    commit.records.remove(0);
+    bump(commit.closing(), "rows", -1);
+    return commit;
+  }
+
+  private static void allowUnlisted(Commit commit, double high) {
+    commit.closing().get("unlisted").forEach(bound -> ((ObjectNode) bound).put("high", high));
+  }
+
+  /** Adds an invalid event to the first window, and returns the record that counts it. */
+  private static ObjectNode addInvalid(Run run) {
+    run.truth.get(0L).add(Run.JOB, ParsedEvent.NOTHING);
+    return bump(run.first().closing(), "events", 1);
+  }
+
+  /** Publishes one more row, in a transaction of its own. */
+  private static ObjectNode stray(Run run) {
+    ObjectNode row = run.first().row().deepCopy();
+    run.commits.add(new Commit(10_000, List.of(row)));
+    return row;
+  }
+
+  /** The window record of shard 1 in the first window. */
+  private static ObjectNode second(Run run) {
+    return run.commits.get(1).closing();
+  }
+
+  private static ObjectNode bump(ObjectNode record, String name, long by) {
+    return record.put(name, record.get(name).asLong() + by);
+  }
+
+  private static ObjectNode bound(ObjectNode row, String measure) {
+    return row.withObject("/measures/" + measure);
+  }
+
+  private static double value(ObjectNode row, String measure) {
+    return bound(row, measure).get("estimate").asDouble();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.weir.lab.verify.audit;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.core.job.Job;
+import dev.weir.engine.kafka.Json;
+import dev.weir.lab.verify.ExactResults;
+import dev.weir.lab.verify.truth.AckTally;
+import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.ParsedEvent;
+import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowTruth;
+import dev.weir.query.JobFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A small run of the pacing job in two shards, with honest and exact results that a test can edit.
+ * Campaign {@code i} has four impressions and a click, at {@code 100 + i} micros each.
+ */
+final class Run {
+
+  static final int CAMPAIGNS = 100;
+  static final int WINDOWS = 6;
+  static final Job JOB = JobFile.parse(JobFile.defaultText());
+
+  /** One transaction, with times that count from the end of its window. */
+  static final class Commit {
+    final long windowEndMs;
+    final List<ObjectNode> records;
+    long appendedMs = 300;
+    long committedMs = 310;
+
+    Commit(long windowEndMs, List<ObjectNode> records) {
+      this.windowEndMs = windowEndMs;
+      this.records = records;
+    }
+
+    ObjectNode row() {
+      return records.get(0);
+    }
+
+    ObjectNode closing() {
+      return records.get(records.size() - 1);
+    }
+  }
+
+  /** Two for each window, in order. */
+  final List<Commit> commits = new ArrayList<>();
+
+  final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
+  long intactFromMs;
+  AckTally acks = AckTally.NONE;
+
+  private final Span span = new Span(0, WINDOWS * JOB.windowMs());
+
+  Run() {
+    ExactResults results = new ExactResults(JOB, 2);
+    for (long start : span.windows(JOB.windowMs())) {
+      WindowTruth window = new WindowTruth();
+      for (int i = 0; i < 5 * CAMPAIGNS; i++) {
+        String type = i % 5 == 0 ? "click" : "impression";
+        window.add(JOB, new ParsedEvent(List.of("c" + i / 5, "r", type, 100L + i / 5), true));
+      }
+      truth.put(start, window);
+      for (int shard = 0; shard < 2; shard++) {
+        commits.add(new Commit(start + JOB.windowMs(), results.shard(start, shard, window)));
+      }
+    }
+  }
+
+  /** Shard 0 of the first window. */
+  Commit first() {
+    return commits.get(0);
+  }
+
+  Stream<ObjectNode> rows() {
+    return commits.stream().flatMap(c -> c.records.stream()).filter(r -> r.has("measures"));
+  }
+
+  Report audit() {
+    return audit(Audit.Scope.EVERYTHING);
+  }
+
+  Report audit(Audit.Scope scope) {
+    Audit audit = new Audit(JOB, OptionalInt.of(2), scope);
+    ResultParser parser = new ResultParser(JOB);
+    for (Commit commit : commits) {
+      for (ObjectNode record : commit.records) {
+        audit.add(
+            new Delivery(
+                parser.parse(Json.write(record)),
+                commits.indexOf(commit),
+                commit.windowEndMs + commit.appendedMs,
+                commit.windowEndMs + commit.committedMs));
+      }
+    }
+    return audit.report(new Census(Set.of(0), span, intactFromMs, truth, acks), span);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.weir.lab.verify.truth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.engine.kafka.Json;
+import dev.weir.lab.generate.AckedRange;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CensusTest {
+
+  private static final Job PACING = JobFile.parse(JobFile.defaultText());
+  private static final Span SPAN = new Span(0, 40_000);
+  private static final byte[] KEY = "c|r|click".getBytes(UTF_8);
+  private static final byte[] VALUE = "{".getBytes(UTF_8);
+
+  @Test
+  void aRecordStaysInTheOpenWindowWhenTheClockStepsBack() {
+    Census census =
+        feed(partition(0, List.of()), 0, 9_999, 10_000, 9_000, 35_000, 40_000).finish(5);
+
+    assertThat(Arrays.stream(SPAN.windows(10_000)).map(start -> census.window(start).events()))
+        .containsExactly(1L, 2L, 0L, 1L);
+  }
+
+  @Test
+  void offsetsThatAreNotEventsMayBelongToEitherNeighbour() {
+    Census census = feed(feed(partition(0, List.of()), 0, 5_000), 4, 15_000, 25_000).finish(6);
+
+    assertThat(Arrays.stream(SPAN.windows(10_000)).map(start -> census.window(start).mostOffsets()))
+        .containsExactly(4L, 4L, 1L, 0L);
+  }
+
+  @Test
+  void retentionSpoilsEveryWindowUpToThatOfTheFirstSurvivor() {
+    PartitionCensus partition = partition(0, List.of(acked(0, 10)));
+    partition.deletedBefore(7);
+    Census census = feed(partition, 7, 12_000, 25_000).finish(9);
+
+    assertThat(census.intactFromMs()).isEqualTo(20_000);
+    assertThat(census.acks()).isEqualTo(new AckTally(0, 0, 10));
+  }
+
+  @Test
+  void findsAcknowledgedEventsThatWereChangedOverwrittenOrCutOff() {
+    PartitionCensus partition =
+        partition(0, List.of(acked(0, 3), acked(1, 3), acked(3, 4), acked(4, 14)));
+    feed(partition, 0, 1, 1, 1).accept(3, 1, KEY, "[".getBytes(UTF_8));
+
+    assertThat(feed(partition, 4, 1).finish(5).acks()).isEqualTo(new AckTally(3, 2 + 1 + 10, 0));
+  }
+
+  @Test
+  void partsSurviveAFileAndAddUp() {
+    Census first = feed(partition(0, List.of()), 0, 1, 2).finish(2);
+    Census second = feed(partition(1, List.of()), 0, 3).finish(1);
+
+    Census both = Json.read(Json.write(first), Census.class).merge(second);
+
+    Query query = PACING.queries().get(0);
+    assertThat(both.partitions()).containsExactly(0, 1);
+    assertThat(both.window(0).invalid()).isEqualTo(3);
+    assertThat(values(both.window(0), query, "c", "r")).containsExactly(0, 0, 3, Double.NaN);
+  }
+
+  @Test
+  void evaluatesFiltersAveragesAndScalesAsSqlDoes() throws IOException {
+    Job cdn = JobFile.parse(Files.readString(Path.of("../examples/cdn.yaml")));
+    WindowTruth truth = new WindowTruth();
+    truth.add(cdn, request("hit", 200, 10L));
+    truth.add(cdn, request("miss", 200, 3_000L));
+    truth.add(cdn, request("miss", 299, 1_000L));
+    truth.add(cdn, request("bypass", 200, null));
+    truth.add(cdn, request("miss", 300, 9_000L));
+
+    assertThat(values(truth, cdn.queries().get(0), "s", "p")).containsExactly(5, 2.5, 20);
+    assertThat(values(truth, cdn.queries().get(1), "s")).containsExactly(2_000, 1);
+  }
+
+  private static ParsedEvent request(String cache, long status, Long latencyMs) {
+    return new ParsedEvent(Arrays.asList("s", "p", cache, status, 500_000L, latencyMs), true);
+  }
+
+  private static double[] values(WindowTruth truth, Query query, String... group) {
+    double[] values = new double[query.measures().size()];
+    Arrays.setAll(values, i -> truth.groups(query).get(List.of(group)).value(query, i));
+    return values;
+  }
+
+  private static PartitionCensus partition(int number, List<AckedRange> acked) {
+    return new PartitionCensus(PACING, number, SPAN, 0, acked);
+  }
+
+  private static PartitionCensus feed(PartitionCensus partition, long offset, long... stamps) {
+    for (int i = 0; i < stamps.length; i++) {
+      partition.accept(offset + i, stamps[i], KEY, VALUE);
+    }
+    return partition;
+  }
+
+  private static AckedRange acked(long start, long end) {
+    long checksum = 0;
+    for (long offset = start; offset < end; offset++) {
+      checksum = AckedRange.fold(checksum, AckedRange.digest(KEY, VALUE));
+    }
+    return new AckedRange(0, start, end, checksum);
+  }
+}
