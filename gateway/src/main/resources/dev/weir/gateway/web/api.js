@@ -5,7 +5,7 @@ const SILENCE_MS = 35_000;
 export class Problem extends Error {
   constructor(status, code, message) {
     super(message);
-    Object.assign(this, { status, code });
+    Object.assign(this, { status, code, final: status >= 400 && status < 500 });
   }
 }
 

@@ -37,7 +37,7 @@ async function loadJob(signal) {
     } catch (problem) {
       if (signal.aborted) return null;
       showConnection(problem.status ? 'waiting' : 'disconnected');
-      if (problem.status >= 400 && problem.status < 500) {
+      if (problem.final) {
         fill(root, notice('No results here', problem.message));
         return null;
       }

@@ -114,13 +114,15 @@ class ResultsView {
   async #receive(window) {
     this.#windows.set(window.window_start, window);
     if (!this.#hasHistory) {
-      // If it fails, the live windows are still worth drawing, and the next one tries again.
-      const history = await this.#ask('history', { last: this.range }).catch(problem => {
-        if (problem.status >= 400 && problem.status < 500) toast(problem.message);
-        return problem.status >= 400 && problem.status < 500 && { windows: [] };
-      });
-      this.#hasHistory = Boolean(history);
-      history.windows?.forEach(past => this.#windows.set(past.window_start, past));
+      try {
+        const history = await this.#ask('history', { last: this.range });
+        history.windows.forEach(past => this.#windows.set(past.window_start, past));
+        this.#hasHistory = true;
+      } catch (problem) {
+        // The live windows are still worth drawing. Unless the refusal is final, the next asks again.
+        this.#hasHistory = problem.final;
+        if (problem.final) toast(problem.message);
+      }
     }
     if (this.signal.aborted) return;
     this.#draw();
@@ -183,10 +185,10 @@ class ResultsView {
       return element(focused ? 'tr.focused' : 'tr', null, cells(
         element('a', { href: link({ focus: focused ? undefined : name }) },
           element('span.swatch', { style: { background: colorOf(name) } }), name),
-        ...measures.map(measure => figure(measure, row.measures[measure.name])),
-        words.badges([row])));
+        words.badges([row]),
+        ...measures.map(measure => figure(measure, row.measures[measure.name]))));
     });
-    const headings = [this.splitBy.map(words.label).join(' · '), ...measures.map(measure => words.label(measure.name)), 'Quality'];
+    const headings = [this.splitBy.map(words.label).join(' · '), 'Quality', ...measures.map(measure => words.label(measure.name))];
     fill(this.#table, rows.length ? table(headings, rows) : element('p.soft', null, 'No events were seen for it in this window.'));
   }
 
@@ -206,12 +208,13 @@ class ResultsView {
         const [row] = totals.rows;
         const bound = row.measures[measure.name];
         const notes = [
-          words.margin(measure, bound),
+          totals.missing_windows > 0 && `${totals.missing_windows} not published`,
           totals.late_windows > 0 && `${totals.late_windows} late`,
           totals.clipped && `since ${words.clock(totals.from)}`,
         ];
-        const quality = words.qualityOf([{ ...row, measures: { bound } }]);
-        return tile(title, words.estimate(measure, bound), words.badge(quality, words.because([row])), notes.filter(Boolean).join(' · '));
+        return tile(title, words.estimate(measure, bound),
+          words.badge(words.qualityOfBound(bound, row, this.query.target), words.because([row])), words.margin(measure, bound),
+          element('div', null, notes.filter(Boolean).join(' · ')));
       } catch (problem) {
         return tile(title, '–', problem.code === 'catching_up' ? 'Still loading that far back' : problem.message);
       }
@@ -226,6 +229,7 @@ class ResultsView {
         const measures = this.job.queries.find(query => query.name === totals.query).measures.filter(measure => measure.has_total);
         const rows = totals.rows.map(row => element('tr', null,
           cells(words.valueName(row.group[field]), ...measures.map(measure => figure(measure, row.measures[measure.name])))));
+        if (!rows.length) return card(title, 'last minute', element('p.soft', null, 'No events were seen.'));
         const note = `last minute${totals.groups > rows.length ? ` · the largest of ${totals.groups}` : ''}`;
         return card(title, note, table([words.label(field), ...measures.map(measure => words.label(measure.name))], rows));
       } catch (problem) {

@@ -39,13 +39,14 @@ export function unitOf(measure) {
 
 export const estimate = (measure, bound) => (bound?.estimate == null ? '–' : unitOf(measure).full(bound.estimate));
 
+const arm = bound => Math.max(bound.estimate - bound.low, (bound.high ?? Infinity) - bound.estimate);
+
 /** The wider arm of a bound; nothing if it is exact. */
 export function margin(measure, bound) {
   if (bound.low === bound.high) return '';
   if (bound.high === null) return 'no upper limit';
   if (!bound.estimate) return `up to ${unitOf(measure).full(bound.high)}`;
-  const share = Math.max(bound.estimate - bound.low, bound.high - bound.estimate) / bound.estimate;
-  return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(share)}`;
+  return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(arm(bound) / bound.estimate)}`;
 }
 
 export const range = (measure, bound) =>
@@ -61,6 +62,13 @@ export function qualityOf(rows) {
   if (rows.some(row => row.degraded)) return 'degraded';
   const exact = rows.every(row => Object.values(row.measures).every(bound => bound.low === bound.high));
   return exact ? 'exact' : 'estimated';
+}
+
+/** The quality of one measure of a row, whose other measures may be worse. */
+export function qualityOfBound(bound, row, target) {
+  if (row.reasons.some(reason => reason !== 'accuracy')) return 'degraded';
+  if (bound.low === bound.high) return 'exact';
+  return arm(bound) > target * bound.estimate ? 'degraded' : 'estimated';
 }
 
 export const badge = (quality, title) => element(`span.badge.${quality}`, { title }, label(quality));

@@ -1,0 +1,207 @@
+package dev.weir.gateway.store;
+
+import static dev.weir.gateway.Log.PACING;
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static dev.weir.gateway.Log.bound;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.gateway.Log;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+class StoreTest {
+
+  private static final int HOUR = 360;
+
+  private static Span.Total total(Store store, int from, int to) {
+    Span span = store.span(PACING, START + from * WINDOW, START + to * WINDOW);
+    return span.totals(Filter.ALL).get(0);
+  }
+
+  private static Bound spend(Store store, int from, int to) {
+    return total(store, from, to).bounds().get(0);
+  }
+
+  private static void assertRefused(Unanswerable.Why why, ThrowingCallable question) {
+    assertThatThrownBy(question)
+        .isInstanceOfSatisfying(Unanswerable.class, e -> assertThat(e.why()).isEqualTo(why));
+  }
+
+  @Test
+  void aSubscriberThatHopsBetweenGatewaysGetsEveryWindowOnce() {
+    int shards = 3;
+    int windows = 12;
+    for (long seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      Log log = new Log(shards);
+      List<List<Result>> partitions = new ArrayList<>();
+      for (int shard = 0; shard < shards; shard++) {
+        List<Integer> order = new ArrayList<>(IntStream.range(0, windows).boxed().toList());
+        Collections.shuffle(order, random);
+        partitions.add(new ArrayList<>());
+        for (int nth : order) {
+          partitions.get(shard).add(log.window(nth, shard).commitAfter(random.nextInt(50_000)));
+        }
+      }
+      List<Reader> gateways = List.of(new Reader(log, partitions), new Reader(log, partitions));
+      Cursor cursor = Cursor.start(shards);
+      List<Long> received = new ArrayList<>();
+
+      for (int turn = 0; turn < 600; turn++) {
+        Reader gateway = gateways.get(random.nextInt(2));
+        gateway.read(random.nextInt(shards));
+        Optional<Store.Step> step = gateway.store.next(PACING, cursor);
+        if (step.isPresent() && random.nextBoolean()) {
+          cursor = Cursor.parse(step.get().cursor().toString(), shards);
+          received.add(step.get().window().startMs());
+        }
+      }
+
+      assertThat(received).as("seed %d", seed).hasSize(windows).doesNotHaveDuplicates();
+    }
+  }
+
+  /** A gateway that reads the partitions in an order of its own. */
+  private record Reader(Store store, List<Deque<Result>> unread) {
+    Reader(Log log, List<List<Result>> partitions) {
+      this(
+          log.store(Long.MAX_VALUE),
+          partitions.stream().<Deque<Result>>map(ArrayDeque::new).toList());
+    }
+
+    void read(int shard) {
+      Optional.ofNullable(unread.get(shard).poll()).ifPresent(store::add);
+    }
+  }
+
+  @Test
+  void totalsAreTheSameInWhateverOrderAndHoweverOftenResultsArrive() {
+    Random random = new Random(1);
+    Log log = new Log(2);
+    List<Result> results = new ArrayList<>();
+    for (int nth = 0; nth < 300; nth++) {
+      for (int shard = 0; shard < 2; shard++) {
+        double spend = 1e6 * (1 + random.nextDouble());
+        var sampled = bound(spend, 0.993 * spend, 1.004 * spend);
+        results.add(log.window(nth, shard).row("c" + shard, "east", sampled, 9, 1).commit());
+      }
+    }
+    Store inOrder = log.store(Long.MAX_VALUE);
+    results.forEach(inOrder::add);
+    Store shuffled = log.store(Long.MAX_VALUE);
+    results.addAll(List.copyOf(results));
+    Collections.shuffle(results, random);
+    results.forEach(shuffled::add);
+
+    assertThat(total(shuffled, 7, 290)).isEqualTo(total(inOrder, 7, 290));
+    assertThat(total(shuffled, 7, 290).bounds().get(1).estimate()).isEqualTo(283 * 2 * 9);
+  }
+
+  @Test
+  void aDayIsTotalledFromRollupsAfterItsWindowsAreForgotten() {
+    Log log = new Log(1);
+    Store store = log.store(Long.MAX_VALUE);
+    int day = 24 * HOUR;
+    for (int nth = 0; nth < day + 2 * HOUR + 5; nth++) {
+      store.add(log.window(nth, 0).row("c1", "east", 1_000_000_007L).commit());
+    }
+
+    double all = (day + 3) * 1_000_000_007.0;
+    assertThat(spend(store, 2 * HOUR, 2 * HOUR + day + 3)).isEqualTo(new Bound(all, all, all));
+    assertThat(store.windows(PACING, START + (day + HOUR + 5) * WINDOW, Long.MAX_VALUE))
+        .hasSize(HOUR);
+    assertRefused(Unanswerable.Why.FORGOTTEN, () -> spend(store, 2 * HOUR + 1, day));
+    assertRefused(Unanswerable.Why.FORGOTTEN, () -> spend(store, 0, day));
+  }
+
+  @Test
+  void staysWithinItsMemoryEvenIfEveryGroupIsNewAndRefusesWhatItForgot() {
+    Log log = new Log(1);
+    Store store = log.store(200_000);
+    for (int nth = 0; nth < 100; nth++) {
+      Log.Draft draft = log.window(nth, 0);
+      for (int row = 0; row < 100; row++) {
+        draft.row("c" + nth + "-" + row, "east", 1);
+      }
+      store.add(draft.commit());
+      assertThat(store.bytes()).isLessThanOrEqualTo(200_000);
+    }
+
+    assertThat(spend(store, 98, 100).high()).isEqualTo(200);
+    assertRefused(Unanswerable.Why.FORGOTTEN, () -> spend(store, 1, 100));
+  }
+
+  @Test
+  void whileRebuildingItAnswersAboutWhatItHasReadAndNoMore() {
+    Log log = new Log(1);
+    Store store = log.store(Long.MAX_VALUE);
+    Result unread = log.window(0, 0).row("c1", "east", 1).commit();
+    store.add(log.window(1, 0).row("c1", "east", 2).commit());
+    store.loaded(new Cursor(unread.offset()), START + WINDOW);
+
+    assertThat(spend(store, 1, 2).high()).isEqualTo(2);
+    assertRefused(Unanswerable.Why.CATCHING_UP, () -> spend(store, 0, 2));
+    assertRefused(
+        Unanswerable.Why.CATCHING_UP, () -> store.requireResumable(PACING, Cursor.start(1)));
+  }
+
+  @Test
+  void samplingErrorsPartlyCancelButWorstCasesAddLinearly() {
+    Log log = new Log(1);
+    Store store = log.store(Long.MAX_VALUE);
+    var spend = bound(1000, 990, 1010);
+    for (int nth = 0; nth < 100; nth++) {
+      store.add(log.window(nth, 0).row("c1", "east", spend, 1, 0).commit());
+      store.add(log.window(100 + nth, 0).row("c1", "east", spend, 1, 0, "missing_input").commit());
+      store.add(
+          log.window(200 + nth, 0).with("events_unopened", 1).row("c1", "e", spend, 1, 0).commit());
+    }
+
+    assertThat(spend(store, 0, 1)).isEqualTo(new Bound(1000, 990, 1010));
+    assertThat(spend(store, 0, 100).high()).isBetween(100_100.0, 100_500.0);
+    assertThat(spend(store, 100, 200)).isEqualTo(new Bound(100_000, 99_000, 101_000));
+    assertThat(total(store, 90, 180).reasons()).containsExactly("missing_input");
+    assertThat(spend(store, 200, 300)).isEqualTo(new Bound(100_000, 99_000, 101_000));
+  }
+
+  @Test
+  void whatUnlistedGroupsMayHaveHadWidensATotal() {
+    Log log = new Log(1);
+    Store store = log.store(Long.MAX_VALUE);
+    for (int nth = 0; nth < 100; nth++) {
+      store.add(log.window(nth, 0).unlisted(3).row("c1", "east", 10).commit());
+    }
+
+    assertThat(spend(store, 0, 100)).isEqualTo(new Bound(1000, 1000, 1300));
+  }
+
+  @Test
+  void oneOpenBoundOrOneMissingShardOpensATotal() {
+    Log log = new Log(2);
+    Store store = log.store(Long.MAX_VALUE);
+    for (int nth = 0; nth < 270; nth++) {
+      var spend = bound(10, 10, nth == 100 ? null : 10);
+      store.add(log.window(nth, 0).row("c1", "east", spend, 1, 0).commit());
+      if (nth != 200) {
+        store.add(log.window(nth, 1).commit());
+      }
+    }
+
+    assertThat(spend(store, 0, 100).high()).isEqualTo(1000);
+    assertThat(List.of(spend(store, 90, 180), spend(store, 180, 270), spend(store, 181, 270)))
+        .allMatch(spend -> spend.high() == Double.POSITIVE_INFINITY && spend.low() >= 890);
+
+    store.add(log.window(200, 1).commit());
+    assertThat(spend(store, 180, 270).high()).isEqualTo(900);
+  }
+}

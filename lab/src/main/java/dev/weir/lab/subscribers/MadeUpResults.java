@@ -1,0 +1,156 @@
+package dev.weir.lab.subscribers;
+
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * Publishes results of the pacing job's size and shape as mergers would, a transaction for each
+ * shard, without the forty million events a second that they would stand for.
+ */
+public final class MadeUpResults implements AutoCloseable {
+
+  public static final int REGIONS = 8;
+
+  private static final long WINDOW_MS = 10_000;
+
+  private final String topic;
+  private final int campaigns;
+  private final List<KafkaProducer<byte[], byte[]>> shards = new ArrayList<>();
+
+  public MadeUpResults(KafkaSettings kafka, String topic, int shardCount, int campaigns) {
+    this.topic = topic;
+    this.campaigns = campaigns;
+    for (int shard = 0; shard < shardCount; shard++) {
+      var producer =
+          kafka.producer(
+              Map.of(
+                  "transactional.id",
+                  "made-up-" + shard,
+                  "compression.type",
+                  "lz4",
+                  "batch.size",
+                  1 << 18,
+                  "request.timeout.ms",
+                  20_000));
+      producer.initTransactions();
+      shards.add(producer);
+    }
+  }
+
+  public static String campaign(int number) {
+    return "c%04d".formatted(number);
+  }
+
+  /** The estimate in a row: different in each, so that a mix-up cannot go unseen. */
+  public static double spend(long startMs, int campaign, int region) {
+    return new SplittableRandom(startMs + (long) campaign * REGIONS + region).nextDouble(1e6, 1e8);
+  }
+
+  /** Writes a window's records to the log, and leaves their transactions open. */
+  public void write(long startMs) {
+    int[] rows = new int[shards.size()];
+    shards.forEach(KafkaProducer::beginTransaction);
+    for (int campaign = 0; campaign < campaigns; campaign++) {
+      for (int region = 0; region < REGIONS; region++) {
+        int shard = (campaign + region) % shards.size();
+        send(shard, row(startMs, shard, campaign, region));
+        rows[shard]++;
+      }
+    }
+    for (int shard = 0; shard < rows.length; shard++) {
+      send(shard, window(startMs, shard, rows[shard]));
+    }
+    shards.forEach(KafkaProducer::flush);
+  }
+
+  /** Commits every shard at once, which is the most that a gateway can be given in one go. */
+  public void commit() {
+    shards.parallelStream().forEach(KafkaProducer::commitTransaction);
+  }
+
+  public void abort() {
+    shards.forEach(KafkaProducer::abortTransaction);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed send fails the commit.
+  private void send(int shard, Object record) {
+    shards.get(shard).send(new ProducerRecord<>(topic, shard, null, Json.write(record)));
+  }
+
+  record Bound(double estimate, double low, double high) {
+    static Bound exact(double value) {
+      return new Bound(value, value, value);
+    }
+  }
+
+  record Row(
+      String kind,
+      String query,
+      long windowStart,
+      long windowEnd,
+      int shard,
+      Map<String, String> group,
+      Map<String, Bound> measures,
+      double confidence,
+      boolean degraded,
+      List<String> reasons,
+      boolean late) {}
+
+  private static Row row(long startMs, int shard, int campaign, int region) {
+    double spend = spend(startMs, campaign, region);
+    double impressions = Math.rint(spend / 2000);
+    double clicks = Math.rint(impressions / 97);
+    return new Row(
+        "row",
+        "pacing",
+        startMs,
+        startMs + WINDOW_MS,
+        shard,
+        Map.of("campaign_id", campaign(campaign), "region", "r" + region),
+        Map.of(
+            "spend", new Bound(spend, 0.992 * spend, 1.007 * spend),
+            "impressions", Bound.exact(impressions),
+            "clicks", Bound.exact(clicks),
+            "ctr", Bound.exact(clicks / impressions)),
+        0.95,
+        false,
+        List.of(),
+        false);
+  }
+
+  private Map<String, Object> window(long startMs, int shard, int rows) {
+    var none = Map.of("low", 0, "high", 0);
+    return Map.of(
+        "kind",
+        "window",
+        "query",
+        "pacing",
+        "window_start",
+        startMs,
+        "window_end",
+        startMs + WINDOW_MS,
+        "shard",
+        shard,
+        "shards",
+        shards.size(),
+        "rows",
+        rows,
+        "unlisted",
+        Map.of("spend", none, "impressions", none, "clicks", none),
+        "reasons",
+        List.of(),
+        "late",
+        false);
+  }
+
+  @Override
+  public void close() {
+    shards.forEach(KafkaProducer::close);
+  }
+}
