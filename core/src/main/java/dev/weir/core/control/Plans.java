@@ -1,0 +1,76 @@
+package dev.weir.core.control;
+
+import dev.weir.core.estimate.Confidence;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.Allocation;
+import dev.weir.core.sample.Reservoir;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The latest plan of each shard, as a reader holds them. Immutable. A stratum that is in no plan
+ * gets a reservoir big enough to meet the target from this partition alone.
+ */
+public final class Plans implements Allocation {
+
+  /** Reservoirs aim under the target; otherwise the answers that just pass are the lucky ones. */
+  public static final double AIM = 0.75;
+
+  /** Keyed events need no decode to be counted. A few get one anyway, to find invalid input. */
+  private static final float KEYED_COUNT_SHARE = 1 / 64f;
+
+  private final Layout layout;
+  private final int shards;
+  private final Map<Integer, Plan> byShard;
+  private final float unplannedCapacity;
+  private final boolean countsNeedDecodes;
+
+  public Plans(Layout layout, int shards) {
+    this(layout, shards, Map.of());
+  }
+
+  private Plans(Layout layout, int shards, Map<Integer, Plan> byShard) {
+    this.layout = layout;
+    this.shards = shards;
+    this.byShard = byShard;
+    unplannedCapacity = (float) unplannedCapacity(layout);
+    countsNeedDecodes = layout.countsNeedDecodes();
+  }
+
+  /** What the strictest query needs if sizes predict values perfectly. */
+  public static double unplannedCapacity(Layout layout) {
+    return layout.job().queries().stream()
+        .mapToDouble(q -> Confidence.statedForPair(q.confidence()).phantoms() / (AIM * q.target()))
+        .max()
+        .orElseThrow();
+  }
+
+  public Plans with(int shard, Plan plan) {
+    Map<Integer, Plan> updated = new HashMap<>(byShard);
+    updated.put(shard, plan);
+    return new Plans(layout, shards, updated);
+  }
+
+  @Override
+  public void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
+    float share = channel == 0 && keyed && !countsNeedDecodes ? KEYED_COUNT_SHARE : 1;
+    Plan plan = byShard.get(shard);
+    if (plan == null || !plan.size(reservoir, stratum, channel, share)) {
+      reservoir.resize(unplannedCapacity * share, Float.POSITIVE_INFINITY, 1);
+    }
+  }
+
+  /** Every shard has published every window that starts before this; 0 if that is not known. */
+  public long settledBeforeMs() {
+    return byShard.size() < shards
+        ? 0
+        : byShard.values().stream().mapToLong(Plan::settledBeforeMs).min().orElseThrow();
+  }
+
+  /** A recent window's events in each partition; empty until there is a plan. */
+  public long[] partitionEvents() {
+    Plan plan = byShard.get(0);
+    return plan == null ? new long[0] : plan.partitionEvents();
+  }
+}

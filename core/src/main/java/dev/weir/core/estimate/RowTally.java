@@ -1,0 +1,50 @@
+package dev.weir.core.estimate;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One sum of a breakdown query, estimated from the rows that survived all three stages. Nothing is
+ * known here of the events that were shed, not even which subgroup they were in, so each row simply
+ * stands for 1/p of its kind and bounds are much wider than a {@link Tally}'s.
+ */
+public final class RowTally {
+
+  private double value;
+  private double estimate;
+  private double variance;
+  private Map<Long, Double> blockWorth = Map.of();
+
+  /**
+   * Adds a row.
+   *
+   * @param keep the row's keep probability over all stages
+   * @param block names the row's block; rows of a block were kept or shed together at intake
+   */
+  public void add(double x, double keep, long block, double blockKeep) {
+    double worth = x / keep;
+    value += x;
+    estimate += worth;
+    variance += worth * worth * (blockKeep - keep);
+    if (blockKeep < 1) {
+      if (blockWorth.isEmpty()) {
+        blockWorth = new HashMap<>();
+      }
+      double before = blockWorth.getOrDefault(block, 0.0);
+      blockWorth.put(block, before + worth);
+      variance += (1 - blockKeep) * worth * (2 * before + worth);
+    }
+  }
+
+  /**
+   * The bound from sampling alone.
+   *
+   * @param reach the most that one shed event or block could stand for
+   * @param unassigned the most that all events without a row can add up to
+   */
+  public Bound bound(Confidence confidence, double reach, double unassigned) {
+    double below = confidence.arm(variance, 0);
+    double above = confidence.arm(variance, 0) + confidence.arm(0, reach);
+    return Tally.within(estimate, below, above, value, value + unassigned);
+  }
+}

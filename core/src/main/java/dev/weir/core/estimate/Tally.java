@@ -1,0 +1,267 @@
+package dev.weir.core.estimate;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+
+/**
+ * Everything that the estimator needs to know about one sum, in a form that merges by addition.
+ *
+ * <p>Each scanned event has a size g, seen without a decode, and a value x with 0 ≤ x ≤ g, seen
+ * only if it is decoded, which happens with a known keep probability p. Decoded events count as
+ * they are. Shed events count as r times their size, where r is the ratio of value to size among
+ * decoded events, weighted by their odds a = 1/p − 1 of having been shed.
+ *
+ * <p>An arm of the bound has two parts. One is the variance of x − r·g. The other allows for
+ * <i>phantoms</i>: a few events as far from r·g as their sizes permit, none of which was drawn. It
+ * is that part which keeps the bound honest when the sample looks perfectly regular.
+ *
+ * <p>When whole blocks are shed too, each opened block stands for 1/q blocks, and the variance is
+ * taken between blocks, because events come in clumps. A block's worth is d + r·e, with d the
+ * weighted sum of its decoded values and e what that sum missed of its sizes; r is not known until
+ * the merge, so d and e travel apart. {@code docs/bounds.md} has the formulas.
+ */
+public final class Tally {
+
+  private double value; // Σx over decoded events
+  private double decodedSize; // Σg over decoded events
+  private double shedSize; // Σg over shed events
+  private double reach; // the largest reach of a shed event
+  private double slack; // Σx(g−x)/g over decoded events, for planning
+
+  // Over decoded events: Σa·x and Σa·g, then second moments weighted by a and by a².
+  private double ax;
+  private double ag;
+  private double axx;
+  private double axg;
+  private double agg;
+  private double aaxx;
+  private double aaxg;
+  private double aagg;
+
+  // Over opened blocks: d and e weighted by 1/q − 1, then second moments weighted by (1−q)/q².
+  private double bd;
+  private double be;
+  private double bdd;
+  private double bde;
+  private double bee;
+
+  // Where the running totals of d and e stood when the current block began. Not sent.
+  private double markD;
+  private double markE;
+
+  /**
+   * What one phantom is worth. If k things of a size are each kept with probability p, all escape
+   * with probability (1−p)^k, which is e^−c at k = c / −ln(1−p). This is at least size·k/c, and
+   * needs no logarithm.
+   */
+  public static double reach(double size, double keep) {
+    return size * (1 / keep - 0.5);
+  }
+
+  /** An event whose value was certain to be seen, and is its whole size. */
+  public void addKnown(double known) {
+    value += known;
+    decodedSize += known;
+  }
+
+  public void addShed(double size, double keep) {
+    shedSize += size;
+    double own = reach(size, keep);
+    if (own > reach) {
+      reach = own;
+    }
+  }
+
+  public void addDecoded(double x, double size, double keep) {
+    value += x;
+    decodedSize += size;
+    if (x != size) {
+      slack += x * (size - x) / size;
+    }
+    if (keep < 1) {
+      double odds = 1 / keep - 1;
+      double oddsX = odds * x;
+      double oddsG = odds * size;
+      ax += oddsX;
+      ag += oddsG;
+      axx += oddsX * x;
+      axg += oddsX * size;
+      agg += oddsG * size;
+      aaxx += oddsX * oddsX;
+      aaxg += oddsX * oddsG;
+      aagg += oddsG * oddsG;
+    }
+  }
+
+  /** Call before adding the first event of a block that might have been shed. */
+  public void beginBlock() {
+    markD = value + ax;
+    markE = shedSize - ag;
+  }
+
+  public void endBlock(double blockKeep) {
+    double d = value + ax - markD;
+    double e = shedSize - ag - markE;
+    double odds = 1 / blockKeep - 1;
+    double weight = odds / blockKeep;
+    bd += odds * d;
+    be += odds * e;
+    bdd += weight * d * d;
+    bde += weight * d * e;
+    bee += weight * e * e;
+  }
+
+  /**
+   * The bound from sampling alone.
+   *
+   * @param cap the most that one event can add
+   */
+  public Bound bound(Confidence confidence, Unopened blocks, double cap) {
+    if (shedSize == 0 && blocks.events() == 0) {
+      return Bound.exact(value);
+    }
+    double r = ratio();
+    double estimate = value + r * shedSize;
+    double below = r * shedSize;
+    double above = (1 - r) * shedSize;
+    if (ag > 0) {
+      double w = shedSize / ag;
+      double variance = w * w * residual(aaxx, aaxg, aagg, -r) + w * residual(axx, axg, agg, -r);
+      below = Math.min(below, confidence.arm(variance, reach * r));
+      above = Math.min(above, confidence.arm(variance, reach * (1 - r)));
+    }
+    if (blocks.events() > 0) {
+      double variance = residual(bdd, bde, bee, r);
+      estimate += bd + r * be;
+      // A shed block can only hide value, so phantom blocks are on the upper arm alone.
+      below = below / blocks.leastKeep() + confidence.arm(variance, 0);
+      above = above / blocks.leastKeep() + confidence.arm(variance, blocks.reach() * cap);
+    }
+    return within(estimate, below, above, value, most() + blocks.events() * cap);
+  }
+
+  /** Cuts an interval down to what is possible. It is never a point unless the truth is known. */
+  static Bound within(double estimate, double below, double above, double least, double most) {
+    double centre = Math.min(most, Math.max(least, estimate));
+    double low = Math.max(least, Math.min(centre, estimate - below));
+    double high = Math.min(most, Math.max(centre, estimate + above));
+    return low < high ? new Bound(centre, low, high) : new Bound(centre, least, most);
+  }
+
+  /** The second moment of u + k·v, from those of u and v. */
+  private static double residual(double uu, double uv, double vv, double k) {
+    return uu + 2 * k * uv + k * k * vv;
+  }
+
+  /** Value for each unit of size among shed events, as far as the sample shows. */
+  public double ratio() {
+    if (ag > 0) {
+      return ax / ag;
+    }
+    return decodedSize > 0 ? value / decodedSize : 1;
+  }
+
+  /** The variance of x/g in the sample: 0 when sizes predict values perfectly. */
+  public double roughness() {
+    if (decodedSize == 0) {
+      return 0;
+    }
+    double mean = value / decodedSize;
+    return Math.max(0, (value - slack) / decodedSize - mean * mean);
+  }
+
+  /** The arm that this sample's design gives on data of a known roughness, whatever it drew. */
+  public double plannedArm(Confidence confidence, double roughness) {
+    double r = ratio();
+    double arm = confidence.arm(roughness * (aagg + agg), reach * Math.max(r, 1 - r));
+    return Math.min(arm, shedSize);
+  }
+
+  /** The point estimate for the opened blocks alone. */
+  public double scannedEstimate() {
+    return value + ratio() * shedSize;
+  }
+
+  /** The most that the scanned events can add up to. */
+  public double most() {
+    return value + shedSize;
+  }
+
+  public double size() {
+    return decodedSize + shedSize;
+  }
+
+  public double largestReach() {
+    return reach;
+  }
+
+  public void add(Tally other) {
+    value += other.value;
+    decodedSize += other.decodedSize;
+    shedSize += other.shedSize;
+    reach = Math.max(reach, other.reach);
+    slack += other.slack;
+    ax += other.ax;
+    ag += other.ag;
+    axx += other.axx;
+    axg += other.axg;
+    agg += other.agg;
+    aaxx += other.aaxx;
+    aaxg += other.aaxg;
+    aagg += other.aagg;
+    bd += other.bd;
+    be += other.be;
+    bdd += other.bdd;
+    bde += other.bde;
+    bee += other.bee;
+  }
+
+  public void clear() {
+    value = decodedSize = shedSize = reach = slack = 0;
+    ax = ag = axx = axg = agg = aaxx = aaxg = aagg = 0;
+    bd = be = bdd = bde = bee = 0;
+  }
+
+  /** Writes only the parts that are in use: an exact tally takes about ten bytes. */
+  public void write(Out out) {
+    boolean sampled = shedSize > 0 || ag > 0 || slack > 0;
+    boolean thinned = bdd > 0 || bee > 0;
+    out.flag(sampled).flag(thinned).number((long) value).number((long) (decodedSize - value));
+    if (sampled) {
+      out.number((long) shedSize).real(reach).real(slack).real(ax).real(ag);
+      out.real(axx).real(axg).real(agg).real(aaxx).real(aaxg).real(aagg);
+    }
+    if (thinned) {
+      out.real(bd).real(be).real(bdd).real(bde).real(bee);
+    }
+  }
+
+  /** Adds a tally that {@link #write} wrote. */
+  public void add(In in) {
+    boolean sampled = in.flag();
+    boolean thinned = in.flag();
+    double decoded = (double) in.number();
+    value += decoded;
+    decodedSize += decoded + (double) in.number();
+    if (sampled) {
+      shedSize += (double) in.number();
+      reach = Math.max(reach, in.real());
+      slack += in.real();
+      ax += in.real();
+      ag += in.real();
+      axx += in.real();
+      axg += in.real();
+      agg += in.real();
+      aaxx += in.real();
+      aaxg += in.real();
+      aagg += in.real();
+    }
+    if (thinned) {
+      bd += in.real();
+      be += in.real();
+      bdd += in.real();
+      bde += in.real();
+      bee += in.real();
+    }
+  }
+}

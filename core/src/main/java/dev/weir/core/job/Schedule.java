@@ -1,0 +1,52 @@
+package dev.weir.core.job;
+
+/**
+ * How the time between a window's end and its deadline is shared out. With a 2 s deadline:
+ *
+ * <pre>
+ *   0.8 s  readers have shed whatever it takes to be done
+ *   1.3 s  cutoff: the publisher stops waiting, and publishes with whatever is missing
+ *   1.55 s the standby stops waiting for the publisher
+ *   1.9 s  a commit requested after this is marked late
+ * </pre>
+ */
+public record Schedule(long windowMs, long deadlineMs) {
+
+  /** The stated margin: a commit takes time, and nobody knows beforehand how much. */
+  public static final long LATE_MARGIN_MS = 100;
+
+  public Schedule(Job job) {
+    this(job.windowMs(), job.deadlineMs());
+  }
+
+  public long endMs(long window) {
+    return window + windowMs;
+  }
+
+  /** How far behind the log a reader may be when a window ends. */
+  public long readerLagMs() {
+    return deadlineMs * 2 / 5;
+  }
+
+  public long cutoffMs(long window) {
+    return endMs(window) + deadlineMs * 13 / 20;
+  }
+
+  public long takeoverMs(long window) {
+    return endMs(window) + deadlineMs * 31 / 40;
+  }
+
+  /** Whether a commit requested now is late for the most urgent query. */
+  public boolean isLate(long window, long nowMs) {
+    return isLate(window, deadlineMs, nowMs);
+  }
+
+  public boolean isLate(long window, long queryDeadlineMs, long nowMs) {
+    return nowMs > endMs(window) + queryDeadlineMs - LATE_MARGIN_MS;
+  }
+
+  /** The oldest window that could still be published on time. */
+  public long liveWindow(long nowMs) {
+    return Math.floorDiv(nowMs - (takeoverMs(0) - windowMs), windowMs) * windowMs;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.core.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+
+/**
+ * The name of a stratum: the values of the job's stratum fields as UTF-8, each followed by a byte
+ * that UTF-8 never uses.
+ */
+public final class Stratum {
+
+  /** Longer names go to {@link #OVERFLOW}, so that hostile input cannot fill memory with names. */
+  public static final int MAX_BYTES = 1024;
+
+  /** Holds the events for which a table had no room. They might belong to any group. */
+  public static final Stratum OVERFLOW = new Stratum(new byte[] {(byte) 0xFE});
+
+  private static final byte END = (byte) 0xFF;
+
+  private final byte[] name;
+  private final long hash;
+
+  /** Takes ownership of the array. */
+  public Stratum(byte[] name) {
+    this.name = name;
+    this.hash = Hashing.komihash5_0().hashBytesToLong(name);
+  }
+
+  /**
+   * Writes the name of an event's stratum at the start of a buffer.
+   *
+   * @return its length, or -1 if that would be more than {@link #MAX_BYTES}
+   */
+  public static int spell(int[] fields, Event event, byte[] into) {
+    int length = 0;
+    for (int field : fields) {
+      if (event.isNumber(field)) {
+        byte[] digits = event.text(field).getBytes(UTF_8);
+        length = append(digits, 0, digits.length, into, length);
+      } else {
+        byte[] text = event.textBuffer(field);
+        length = append(text, event.textStart(field), event.textLength(field), into, length);
+      }
+      if (length < 0) {
+        return -1;
+      }
+    }
+    return length;
+  }
+
+  private static int append(byte[] text, int start, int length, byte[] into, int at) {
+    if (length >= MAX_BYTES - at) {
+      return -1;
+    }
+    System.arraycopy(text, start, into, at, length);
+    into[at + length] = END;
+    return at + length + 1;
+  }
+
+  /** Sets an event's stratum fields to this stratum's values. */
+  public void copyTo(Job job, Event event) {
+    int start = 0;
+    for (int i = 0; i < job.strata().size(); i++) {
+      int field = job.strata().get(i);
+      int end = start;
+      while (name[end] != END) {
+        end++;
+      }
+      event.setText(field, name, start, end - start);
+      if (job.fields().get(field).type() == Field.Type.INTEGER) {
+        event.setNumber(field, Long.parseLong(event.text(field)));
+      }
+      start = end + 1;
+    }
+  }
+
+  /** The name itself, which the caller must not change. */
+  public byte[] name() {
+    return name;
+  }
+
+  /** The same on every node and in every version. */
+  public long hash() {
+    return hash;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Stratum that && hash == that.hash && Arrays.equals(name, that.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+}

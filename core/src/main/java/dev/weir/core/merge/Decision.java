@@ -1,0 +1,65 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a merger chose for one result. With the readers' trails and the input log, it gives the same
+ * result again.
+ *
+ * @param used for each partition, the partials that were added
+ * @param room how many strata the merger had room for
+ * @param late for each query, whether its answer is marked late
+ */
+public record Decision(
+    long windowMs, int shard, List<Used> used, int room, Doubts doubts, List<Boolean> late) {
+
+  /** The ids of a partition's spans, in log order. */
+  public record Used(List<Long> spans, boolean lossy) {
+
+    static Used of(Tiling tiling) {
+      return new Used(tiling.partials().stream().map(p -> p.span().id()).toList(), tiling.lossy());
+    }
+  }
+
+  Decision withLate(List<Boolean> marks) {
+    return new Decision(windowMs, shard, used, room, doubts, marks);
+  }
+
+  public byte[] toBytes() {
+    Out out = new Out().number(windowMs).number(shard).number(room).number(used.size());
+    for (Used partition : used) {
+      out.number(partition.spans().size());
+      partition.spans().forEach(out::word);
+      out.flag(partition.lossy());
+    }
+    doubts.write(out);
+    late.forEach(out::flag);
+    return out.seal();
+  }
+
+  public static Optional<Decision> parse(byte[] bytes) {
+    return In.unseal(bytes).map(Decision::read);
+  }
+
+  private static Decision read(In in) {
+    long windowMs = in.number();
+    int shard = in.integer();
+    int room = in.integer();
+    List<Used> used = new ArrayList<>();
+    for (int partitions = in.integer(); partitions > 0; partitions--) {
+      List<Long> spans = new ArrayList<>();
+      for (int left = in.integer(); left > 0; left--) {
+        spans.add(in.word());
+      }
+      used.add(new Used(spans, in.flag()));
+    }
+    Doubts doubts = Doubts.read(in);
+    List<Boolean> late = new ArrayList<>();
+    doubts.plannedTooSmall().forEach(query -> late.add(in.flag()));
+    return new Decision(windowMs, shard, used, room, doubts, late);
+  }
+}

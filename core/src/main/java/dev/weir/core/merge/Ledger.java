@@ -1,0 +1,62 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Which windows a shard has published. A new one is written in the same transaction as each result,
+ * and says everything, so only the last matters. Immutable.
+ *
+ * @param published runs of published windows, from a start to the first start not in the run. The
+ *     first run begins at 0. There is more than one only while a backlog is being worked off.
+ * @param resumeOffset no partial before this offset is of a window that is still unpublished
+ */
+public record Ledger(NavigableMap<Long, Long> published, long resumeOffset) {
+
+  public static Ledger startingAt(long firstWindowMs) {
+    return new Ledger(new TreeMap<>(Map.of(0L, firstWindowMs)), 0);
+  }
+
+  public boolean has(long windowMs) {
+    Map.Entry<Long, Long> run = published.floorEntry(windowMs);
+    return run == null || windowMs < run.getValue();
+  }
+
+  /** The oldest window that is not published. */
+  public long settledBeforeMs() {
+    return published.firstEntry().getValue();
+  }
+
+  /** Grows with each window published, and so says which of two ledgers is the later. */
+  public long windowsMs() {
+    return published.entrySet().stream().mapToLong(run -> run.getValue() - run.getKey()).sum();
+  }
+
+  Ledger plus(long windowMs, long windowEndMs, long newResumeOffset) {
+    NavigableMap<Long, Long> runs = new TreeMap<>(published);
+    Long endOfNext = runs.remove(windowEndMs);
+    Map.Entry<Long, Long> before = runs.floorEntry(windowMs);
+    long start = before.getValue() == windowMs ? before.getKey() : windowMs;
+    runs.put(start, endOfNext != null ? endOfNext : windowEndMs);
+    return new Ledger(runs, newResumeOffset);
+  }
+
+  public byte[] toBytes() {
+    Out out = new Out().number(published.size());
+    published.forEach((start, end) -> out.number(start).number(end));
+    return out.number(resumeOffset).seal();
+  }
+
+  /** Throws if it is corrupt: guessing what was published could publish a window twice. */
+  public static Ledger parse(byte[] bytes) {
+    In in = In.unseal(bytes).orElseThrow(() -> new IllegalStateException("The ledger is corrupt"));
+    NavigableMap<Long, Long> runs = new TreeMap<>();
+    for (int left = in.integer(); left > 0; left--) {
+      runs.put(in.number(), in.number());
+    }
+    return new Ledger(runs, in.number());
+  }
+}

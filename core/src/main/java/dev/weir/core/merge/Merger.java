@@ -1,0 +1,281 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.control.Plan;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Schedule;
+import dev.weir.core.sample.Partial;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * One shard's merger: holds partials, says when a window is due, and drafts its result. Publisher
+ * and standby run the same logic on the same partials; the host does the fencing and the writing.
+ * One thread owns an instance.
+ *
+ * <p>A window is due as soon as every partition is tiled. If it is not, it is due at the cutoff,
+ * with input missing. But a window that is already late has no deadline left to meet, so it waits
+ * for as long as readers are still sending what they owe.
+ */
+public final class Merger {
+
+  /** How long late windows wait after the last sign of progress. */
+  public static final long PATIENCE_MS = 15_000;
+
+  /** A new merger may have started with its readers, who need this long to find their places. */
+  private static final long START_GRACE_MS = 10_000;
+
+  private static final long STANDBY_WAIT_MS = 600;
+  private static final long STANDBY_WAIT_WHEN_LATE_MS = 1500;
+
+  /**
+   * What one merger is given.
+   *
+   * @param waitsForAll whether to be late rather than incomplete
+   * @param room how many strata a window may have
+   * @param maxBytes how many bytes of partials to hold
+   */
+  public record Settings(int shard, boolean waitsForAll, int room, long maxBytes) {}
+
+  /** A result that is ready to publish, but for its late marks. */
+  public record Draft(Result result, Decision decision, WindowSums sums, boolean isWhole) {}
+
+  private final Layout layout;
+  private final Settings settings;
+  private final Schedule schedule;
+  private final Planner planner;
+  private final long startedMs;
+  private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+
+  private Ledger ledger;
+  private int partitions;
+  private long bytesHeld;
+  private long nextOffset;
+  private long progressMs;
+  private long ledgerMovedMs;
+  private long learnedWindowMs = -1;
+  private Plan plan;
+  private double rowsKeptShare = 1;
+
+  /** Feed it the shard's partials from the ledger's resume offset on. */
+  public Merger(Layout layout, Settings settings, Ledger ledger, int partitions, long nowMs) {
+    this.layout = layout;
+    this.settings = settings;
+    this.ledger = ledger;
+    this.partitions = partitions;
+    schedule = new Schedule(layout.job());
+    planner = new Planner(layout);
+    plan = Plan.of(new long[0], layout.channels(), List.of());
+    nextOffset = ledger.resumeOffset();
+    startedMs = nowMs;
+    progressMs = nowMs;
+  }
+
+  /** Tells it how many partitions the input has now. */
+  public void inputHas(int partitionCount) {
+    if (partitionCount > partitions) {
+      partitions = partitionCount;
+      pending.values().forEach(window -> window.draft = null);
+    }
+  }
+
+  /** Takes the partial at an offset of the shard's partition of the partials topic. */
+  public void accept(Partial partial, long offset, long nowMs) {
+    nextOffset = offset + 1;
+    long windowMs = partial.span().windowMs();
+    if (ledger.has(windowMs) || isOverfull(windowMs)) {
+      return;
+    }
+    inputHas(partial.span().partition() + 1);
+    bytesHeld += pending(windowMs).add(partial, offset);
+    if (schedule.isLate(windowMs, nowMs)) {
+      progressMs = nowMs;
+    }
+  }
+
+  /** The last resort: a dropped partial is a gap. The oldest window can always use the reserve. */
+  private boolean isOverfull(long windowMs) {
+    return bytesHeld > settings.maxBytes() * (windowMs == ledger.settledBeforeMs() ? 3 : 2) / 2
+        && !pending.isEmpty();
+  }
+
+  /** Tells it that it was cut off from the log, so that silence until now means nothing. */
+  public void wasInterrupted(long nowMs) {
+    progressMs = nowMs;
+  }
+
+  /**
+   * The window to publish next: one that can still be on time if there is one, else the oldest.
+   *
+   * @param caughtUp whether every partial written so far has been accepted
+   */
+  public Optional<Long> due(long nowMs, boolean caughtUp) {
+    for (long w = schedule.liveWindow(nowMs) - schedule.windowMs();
+        schedule.endMs(w) <= nowMs;
+        w += schedule.windowMs()) {
+      if (!ledger.has(w) && !schedule.isLate(w, nowMs)) {
+        if (pending(w).isFinished(partitions) || (caughtUp && stopsWaiting(w, nowMs))) {
+          return Optional.of(markDue(w, nowMs));
+        }
+      }
+    }
+    for (var entry : pending.headMap(nowMs - schedule.windowMs(), true).entrySet()) {
+      if (entry.getValue().isFinished(partitions)) {
+        return Optional.of(markDue(entry.getKey(), nowMs));
+      }
+    }
+    long oldest = ledger.settledBeforeMs();
+    long quietMs = nowMs - Math.max(progressMs, schedule.cutoffMs(oldest));
+    boolean givesUp = (caughtUp && quietMs > PATIENCE_MS) || isFull();
+    return givesUp && schedule.isLate(oldest, nowMs)
+        ? Optional.of(markDue(oldest, nowMs))
+        : Optional.empty();
+  }
+
+  private boolean stopsWaiting(long windowMs, long nowMs) {
+    return !settings.waitsForAll()
+        && nowMs >= schedule.cutoffMs(windowMs)
+        && nowMs - startedMs > START_GRACE_MS;
+  }
+
+  /** Whether the host should publish what is due before it reads more partials. */
+  public boolean isFull() {
+    return bytesHeld > settings.maxBytes() * 3 / 4;
+  }
+
+  private long markDue(long windowMs, long nowMs) {
+    Pending window = pending(windowMs);
+    window.dueSinceMs = Math.min(window.dueSinceMs, nowMs);
+    return windowMs;
+  }
+
+  /** Whether a standby has waited long enough for the publisher to publish a due window. */
+  public boolean standbyShouldPublish(long windowMs, long nowMs) {
+    long dueSinceMs = pending(windowMs).dueSinceMs;
+    if (schedule.isLate(windowMs, dueSinceMs)) {
+      return nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + STANDBY_WAIT_WHEN_LATE_MS;
+    }
+    return nowMs >= Math.min(dueSinceMs + STANDBY_WAIT_MS, schedule.takeoverMs(windowMs));
+  }
+
+  /** The same object until another partial of the window arrives. */
+  public Draft draft(long windowMs) {
+    Pending window = pending(windowMs);
+    if (window.draft == null) {
+      List<Tiling> tilings = IntStream.range(0, partitions).mapToObj(window::tiling).toList();
+      WindowSums sums = new WindowSums(layout, tilings, settings.room());
+      Doubts doubts = planner.doubts(sums);
+      List<Decision.Used> used = tilings.stream().map(Decision.Used::of).toList();
+      window.draft =
+          new Draft(
+              Answering.result(layout, windowMs, settings.shard(), sums, doubts),
+              new Decision(windowMs, settings.shard(), used, settings.room(), doubts, List.of()),
+              sums,
+              window.isFinished(partitions));
+    }
+    return window.draft;
+  }
+
+  /** A draft's decision, with the late marks for a commit requested now. */
+  public Decision decide(Draft draft, long nowMs) {
+    long windowMs = draft.result().windowMs();
+    return draft
+        .decision()
+        .withLate(
+            layout.job().queries().stream()
+                .map(query -> schedule.isLate(windowMs, query.deadlineMs(), nowMs))
+                .toList());
+  }
+
+  /** The ledger to commit together with a window's result. */
+  public Ledger ledgerWith(long windowMs) {
+    long resume = nextOffset;
+    for (var entry : pending.entrySet()) {
+      if (entry.getKey() != windowMs) {
+        resume = Math.min(resume, entry.getValue().firstOffset);
+      }
+    }
+    return ledger.plus(windowMs, schedule.endMs(windowMs), resume);
+  }
+
+  /** Takes a committed ledger, its own or another's, and learns from the windows in it. */
+  public void settle(Ledger committed, long nowMs) {
+    ledger = committed;
+    ledgerMovedMs = nowMs;
+    for (long windowMs : List.copyOf(pending.keySet())) {
+      if (committed.has(windowMs)) {
+        Pending window = pending.remove(windowMs);
+        bytesHeld -= window.bytes;
+        if (window.draft != null && windowMs > learnedWindowMs && window.draft.isWhole()) {
+          learnedWindowMs = windowMs;
+          plan = planner.learn(window.draft.sums());
+          rowsKeptShare = window.draft.sums().rowsKeptShare();
+        }
+      }
+    }
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  /** What readers should be told now. */
+  public Plan plan() {
+    return plan.settledBefore(ledger.settledBeforeMs());
+  }
+
+  public double rowsKeptShare() {
+    return rowsKeptShare;
+  }
+
+  public long bytesHeld() {
+    return bytesHeld;
+  }
+
+  private Pending pending(long windowMs) {
+    return pending.computeIfAbsent(windowMs, w -> new Pending());
+  }
+
+  /** The partials of a window that is not yet published. */
+  private static final class Pending {
+    private final Map<Integer, Map<Long, Partial>> byPartition = new HashMap<>();
+    private final Map<Integer, Tiling> finished = new HashMap<>();
+    private long firstOffset = Long.MAX_VALUE;
+    private long dueSinceMs = Long.MAX_VALUE;
+    private long bytes;
+    private Draft draft;
+
+    /** Gives the bytes that it now holds more. */
+    int add(Partial partial, long offset) {
+      int partition = partial.span().partition();
+      Map<Long, Partial> partials = byPartition.computeIfAbsent(partition, p -> new HashMap<>());
+      boolean needless = finished.containsKey(partition) && !partial.span().lossy();
+      if (needless || partials.putIfAbsent(partial.span().id(), partial) != null) {
+        return 0;
+      }
+      Tiling tiling = Tiling.of(partials.values());
+      if (tiling.isFinished() || finished.containsKey(partition)) {
+        finished.put(partition, tiling);
+      }
+      firstOffset = Math.min(firstOffset, offset);
+      draft = null;
+      bytes += partial.bytes();
+      return partial.bytes();
+    }
+
+    Tiling tiling(int partition) {
+      Tiling done = finished.get(partition);
+      return done != null
+          ? done
+          : Tiling.of(byPartition.getOrDefault(partition, Map.of()).values());
+    }
+
+    boolean isFinished(int partitions) {
+      return finished.size() >= partitions;
+    }
+  }
+}

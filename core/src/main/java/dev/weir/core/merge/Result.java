@@ -1,0 +1,45 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Query;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * One shard's final result for one window. The counts are of all shards together, but for {@code
+ * eventsInvalid}.
+ *
+ * @param eventsUnopened the events in blocks that intake shed
+ * @param eventsMissing empty if even their number is unknown
+ */
+public record Result(
+    long windowMs,
+    int shard,
+    long events,
+    long eventsDecoded,
+    long eventsUnopened,
+    OptionalLong eventsMissing,
+    long eventsInvalid,
+    List<Answer> answers) {
+
+  /** Why something is degraded. */
+  public enum Reason {
+    ACCURACY,
+    MISSING_INPUT,
+    INVALID_INPUT
+  }
+
+  /**
+   * One query's part of the result.
+   *
+   * @param unlisted for each measure that is not a ratio, the most that all groups without a row
+   *     can add up to
+   */
+  public record Answer(
+      Query query, List<Row> rows, Map<String, Double> unlisted, Set<Reason> reasons) {}
+
+  /** A value, which may be null, for each GROUP BY field, and a bound for each measure. */
+  public record Row(List<String> group, List<Bound> measures, Set<Reason> reasons) {}
+}

@@ -1,0 +1,74 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.Tally;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.RowReservoir;
+import dev.weir.core.wire.In;
+import java.util.Arrays;
+
+/** One stratum's sums for a window, over all partitions. */
+public final class StratumSums {
+
+  private final Layout layout;
+  private final Stratum stratum;
+  private final Tally[] tallies;
+  private final RowReservoir[] rows;
+
+  private int partition = -1;
+  private double eventsBeforePartition;
+  private double mostEventsInPartition;
+
+  StratumSums(Layout layout, Stratum stratum) {
+    this.layout = layout;
+    this.stratum = stratum;
+    tallies = new Tally[layout.terms().size()];
+    Arrays.setAll(tallies, term -> new Tally());
+    rows = new RowReservoir[layout.channels()];
+    Arrays.setAll(
+        rows, c -> layout.keepsRows(c) ? new RowReservoir(layout.job().rowsPerStratum()) : null);
+  }
+
+  /**
+   * Adds a reader's cell. Call with one partition's cells after another's.
+   *
+   * @return the rows that it held
+   */
+  int add(In cell, int fromPartition) {
+    if (fromPartition != partition) {
+      partition = fromPartition;
+      eventsBeforePartition = events();
+    }
+    for (Tally tally : tallies) {
+      tally.add(cell);
+    }
+    mostEventsInPartition = Math.max(mostEventsInPartition, events() - eventsBeforePartition);
+    int offered = 0;
+    for (RowReservoir reservoir : rows) {
+      offered += reservoir == null ? 0 : reservoir.add(cell, layout.rowFields().size());
+    }
+    return offered;
+  }
+
+  public Stratum stratum() {
+    return stratum;
+  }
+
+  public Tally tally(int term) {
+    return tallies[term];
+  }
+
+  RowReservoir rows(int channel) {
+    return rows[channel];
+  }
+
+  /** Its events in opened blocks. */
+  public double events() {
+    return tallies[0].size();
+  }
+
+  /** The share of its events in its fullest partition: 1 if keys are hashed, small if spread. */
+  public double largestShare() {
+    return mostEventsInPartition / events();
+  }
+}

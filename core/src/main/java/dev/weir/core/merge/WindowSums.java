@@ -1,0 +1,164 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.Tally;
+import dev.weir.core.estimate.Unopened;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.Counts;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.wire.In;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * One shard's view of one window: its tilings added up, in log order so that replay rounds the same
+ * way. Every offset is in exactly one of three places: a stratum's sums, the unopened blocks, or
+ * the missing count.
+ */
+public final class WindowSums {
+
+  /**
+   * The strata that share the values of a query's GROUP BY fields, as far as those are stratum
+   * fields; a breakdown query divides them further.
+   *
+   * @param key a value for each GROUP BY field, with null for those outside the stratum
+   * @param strata for each of the query's sources, the strata that add to it
+   * @param tallies for each source, the total of those strata
+   */
+  public record Group(List<String> key, List<List<StratumSums>> strata, List<Tally> tallies) {}
+
+  private final Layout layout;
+  private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
+  private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
+  private final StratumSums overflow;
+  private final long[] partitionEvents;
+  private Counts counts = Counts.NONE;
+  private long invalidHere;
+  private long gaps;
+  private boolean gapsAreAll = true;
+  private long rowsOffered;
+
+  /**
+   * Adds up the partials.
+   *
+   * @param tilings one for each partition of the input
+   * @param room how many strata it may hold; the rest overflow
+   */
+  public WindowSums(Layout layout, List<Tiling> tilings, int room) {
+    this.layout = layout;
+    overflow = new StratumSums(layout, Stratum.OVERFLOW);
+    partitionEvents = new long[tilings.size()];
+    for (Tiling tiling : tilings) {
+      gaps += tiling.gaps();
+      gapsAreAll &= tiling.bounded() && !tiling.lossy();
+      tiling.partials().forEach(partial -> add(partial, room));
+    }
+  }
+
+  private void add(Partial partial, int room) {
+    int partition = partial.span().partition();
+    counts = counts.plus(partial.counts());
+    invalidHere += partial.invalidHere();
+    partitionEvents[partition] += partial.counts().events();
+    In in = partial.sums();
+    for (int i = 0; i < partial.strata(); i++) {
+      Stratum stratum = new Stratum(in.bytes());
+      StratumSums sums = strata.get(stratum);
+      if (sums == null && (strata.size() >= room || stratum.equals(Stratum.OVERFLOW))) {
+        sums = overflow;
+      } else if (sums == null) {
+        sums = new StratumSums(layout, stratum);
+        strata.put(stratum, sums);
+      }
+      rowsOffered += sums.add(in, partition);
+    }
+  }
+
+  /** A query's groups that have, or may have, events in the opened blocks. */
+  public List<Group> groups(Layout.Output output) {
+    return groups.computeIfAbsent(output, this::group);
+  }
+
+  private List<Group> group(Layout.Output output) {
+    Map<List<String>, Group> byKey = new LinkedHashMap<>();
+    Event fields = new Event(layout.job().fields().size());
+    for (StratumSums sums : strata.values()) {
+      sums.stratum().copyTo(layout.job(), fields);
+      List<String> key = new ArrayList<>();
+      output.query().groupBy().forEach(field -> key.add(fields.text(field)));
+      Group group = byKey.computeIfAbsent(key, k -> emptyGroup(k, output.sources().size()));
+      for (int i = 0; i < output.sources().size(); i++) {
+        Layout.Source source = output.sources().get(i);
+        if (source.strata().test(fields)) {
+          group.strata().get(i).add(sums);
+          group.tallies().get(i).add(sums.tally(source.term()));
+        }
+      }
+    }
+    return byKey.values().stream().filter(group -> group.tallies().get(0).most() > 0).toList();
+  }
+
+  private static Group emptyGroup(List<String> key, int sources) {
+    Group group = new Group(key, new ArrayList<>(sources), new ArrayList<>(sources));
+    for (int i = 0; i < sources; i++) {
+      group.strata().add(new ArrayList<>(2));
+      group.tallies().add(new Tally());
+    }
+    return group;
+  }
+
+  public Collection<StratumSums> strata() {
+    return strata.values();
+  }
+
+  public Counts counts() {
+    return counts;
+  }
+
+  Unopened unopened() {
+    return counts.unopened();
+  }
+
+  public long[] partitionEvents() {
+    return partitionEvents.clone();
+  }
+
+  long invalidHere() {
+    return invalidHere;
+  }
+
+  /** The offsets known to be in the window, read or not. */
+  long events() {
+    return counts.events() + gaps;
+  }
+
+  /** The events that no partial accounts for; empty if even their number is unknown. */
+  OptionalLong missing() {
+    return gapsAreAll ? OptionalLong.of(gaps) : OptionalLong.empty();
+  }
+
+  /** The most that missing events, and those that overflowed, can add to a channel of any group. */
+  double worstCase(int channel) {
+    double missing = gapsAreAll ? gaps * layout.cap(channel) : Double.POSITIVE_INFINITY;
+    return missing + overflow.tally(channel).most() / unopened().leastKeep();
+  }
+
+  /** The share of the rows sent by readers that the reservoirs kept. */
+  double rowsKeptShare() {
+    long kept = 0;
+    for (int channel = 0; channel < layout.channels(); channel++) {
+      if (layout.keepsRows(channel)) {
+        for (StratumSums sums : strata.values()) {
+          kept += sums.rows(channel).size();
+        }
+      }
+    }
+    return rowsOffered == 0 ? 1 : (double) kept / rowsOffered;
+  }
+}

@@ -1,0 +1,277 @@
+package dev.weir.core.read;
+
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Budget;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Span;
+
+/**
+ * A place in one partition, and the window that it is in. It does no I/O: the host asks the log
+ * what the cursor needs to know, and reports back.
+ *
+ * <p>A window closes only on proof: a block stamped at or after its end, or {@link #provenEnd}.
+ */
+public final class Cursor {
+
+  /** What a cursor needs of its reader. */
+  interface Owner {
+    void begin(Scanner scanner, long windowMs, long readFrom);
+
+    long newSpanId();
+
+    void report(Cursor cursor, Scanner.Output output);
+
+    void straggled(int events);
+  }
+
+  private static final double RATE_HALF_LIFE_MS = 150;
+
+  /** A wild timestamp closes windows no faster than the clock does, beyond this. */
+  private static final long MOST_AHEAD_MS = 60_000;
+
+  private final Owner owner;
+  private final Scanner scanner;
+  private final int partition;
+  private final long windowLengthMs;
+
+  private long windowMs;
+  private long untilMs = Long.MAX_VALUE;
+  private long position;
+
+  // The span in hand.
+  private long from;
+  private boolean opens;
+  private boolean lossy;
+  private long beganMs;
+
+  /** Windows that start at or before this may have lost events that nobody counted. */
+  private long blindUntilMs = -1;
+
+  /** Whether this window's start came from {@link #provenEnd}, so no older block should follow. */
+  private boolean startWasProven;
+
+  private long visibleEnd = -1;
+  private long readToMs;
+  private long heardMs;
+  private double eventsPerSecond;
+  private long parkedUntilMs;
+
+  Cursor(Owner owner, Scanner scanner, int partition, long windowLengthMs, Checkpoint at) {
+    this.owner = owner;
+    this.scanner = scanner;
+    this.partition = partition;
+    this.windowLengthMs = windowLengthMs;
+    moveTo(at);
+  }
+
+  /** Forgets whatever is not reported yet. */
+  void moveTo(Checkpoint at) {
+    windowMs = at.windowMs();
+    position = at.offset();
+    startWasProven = false;
+    beginSpan(at.opens());
+  }
+
+  public int partition() {
+    return partition;
+  }
+
+  public long windowMs() {
+    return windowMs;
+  }
+
+  public long windowEndMs() {
+    return windowMs + windowLengthMs;
+  }
+
+  /** The next offset to read, once it is located. */
+  public long position() {
+    return position;
+  }
+
+  /** The timestamp of the last block that it read. */
+  public long readToMs() {
+    return readToMs;
+  }
+
+  public boolean isLocated() {
+    return position != Checkpoint.UNLOCATED;
+  }
+
+  /** The offsets that were visible when it last heard from the log, and are not read. */
+  public long backlog() {
+    return isLocated() ? Math.max(0, visibleEnd - position) : 0;
+  }
+
+  /**
+   * Gives an unlocated cursor its place.
+   *
+   * @param offset the first stamped at or after the window's start, or any earlier one
+   * @param logStart the first offset that the log still holds
+   */
+  public void located(long offset, long logStart, long nowMs) {
+    position = Math.max(offset, logStart);
+    if (logStart > 0 && offset <= logStart) {
+      blindUntilMs = nowMs; // What came just before is gone, and may have been in this window.
+    }
+    beginSpan(true);
+  }
+
+  /** Notes how far the log can be read. */
+  public void sawEnd(long offset, long nowMs) {
+    if (visibleEnd >= 0 && nowMs > heardMs) {
+      double elapsedMs = (double) (nowMs - heardMs);
+      double seen = Math.max(0, offset - visibleEnd) * 1e3 / elapsedMs;
+      eventsPerSecond +=
+          (seen - eventsPerSecond) * (1 - Math.pow(0.5, elapsedMs / RATE_HALF_LIFE_MS));
+    }
+    if (visibleEnd < 0 || nowMs > heardMs) {
+      visibleEnd = offset;
+      heardMs = nowMs;
+    }
+  }
+
+  /**
+   * Reads the next block of the log.
+   *
+   * @return false if it was not taken, and neither will any after it be
+   */
+  boolean take(Block block, Budget budget, long nowMs) {
+    blindUntilMs = Math.min(blindUntilMs, block.timestampMs());
+    while (block.timestampMs() >= windowEndMs() && !isDone()) {
+      if (windowMs > nowMs + MOST_AHEAD_MS) {
+        parkedUntilMs = nowMs + windowLengthMs;
+        return false;
+      }
+      close(false);
+    }
+    if (isDone()) {
+      return false;
+    }
+    boolean beforeWindow = isAtStart() && block.timestampMs() < windowMs;
+    position = block.nextOffset();
+    readToMs = block.timestampMs();
+    if (beforeWindow) {
+      if (startWasProven) {
+        owner.straggled(block.events());
+      }
+      beginSpan(true);
+    } else {
+      beganMs = beganMs == 0 ? nowMs : beganMs;
+      scanner.offer(block, budget);
+    }
+    return true;
+  }
+
+  /**
+   * Closes an idle window. The host must know that the leader's clock had passed {@code clockMs}
+   * before it said that its log ended at {@code logEnd}, and that it was the leader all along.
+   */
+  public void provenEnd(long logEnd, long clockMs) {
+    while (position == logEnd && windowEndMs() <= clockMs && !isDone()) {
+      close(true);
+    }
+  }
+
+  /** Skips offsets that cannot be read: deleted by retention, or corrupt. */
+  public void lost(long resumeAt, long nowMs) {
+    flush();
+    boolean atStart = isAtStart();
+    position = resumeAt;
+    blindUntilMs = nowMs;
+    if (atStart) {
+      beginSpan(true);
+    } else {
+      lossy = true;
+      owner.begin(scanner, windowMs, position);
+    }
+  }
+
+  /** Whether it has yet to meet a block of its window. */
+  private boolean isAtStart() {
+    return opens && from == position;
+  }
+
+  /** Starts the window again, because the log no longer holds what was read from it. */
+  public void truncated(long nowMs) {
+    lossy = true;
+    finish(span(false), false);
+    moveTo(Checkpoint.startOf(windowMs));
+    blindUntilMs = nowMs;
+    visibleEnd = -1;
+  }
+
+  private void close(boolean byProof) {
+    Span span = span(true);
+    windowMs += windowLengthMs;
+    startWasProven = byProof;
+    finish(span, true);
+  }
+
+  /** Reports the offsets read so far, if there are any. */
+  void flush() {
+    if (isLocated() && position > from) {
+      finish(span(false), false);
+    }
+  }
+
+  private Span span(boolean closes) {
+    boolean blind = lossy || windowMs <= blindUntilMs;
+    return new Span(owner.newSpanId(), windowMs, partition, from, position, opens, closes, blind);
+  }
+
+  private void finish(Span span, boolean nextOpens) {
+    Scanner.Output output = scanner.finish(span);
+    beginSpan(nextOpens);
+    owner.report(this, output);
+  }
+
+  private void beginSpan(boolean opensWindow) {
+    from = position;
+    opens = opensWindow;
+    lossy = false;
+    beganMs = 0;
+    owner.begin(scanner, windowMs, position);
+  }
+
+  /** Where the span in hand began. A successor must discover a loss for itself. */
+  Checkpoint checkpoint(long owedFromMs) {
+    boolean blind = opens && windowMs <= blindUntilMs;
+    return new Checkpoint(windowMs, blind ? Checkpoint.UNLOCATED : from, opens, owedFromMs);
+  }
+
+  /** Makes it stop at the start of a window. */
+  void stopAt(long windowStartMs) {
+    untilMs = windowStartMs;
+  }
+
+  /** Lets a successor in the same partition start with what this one knows of the load. */
+  void passRateTo(Cursor successor) {
+    successor.eventsPerSecond = eventsPerSecond;
+  }
+
+  boolean isDone() {
+    return windowMs >= untilMs;
+  }
+
+  boolean isParked(long nowMs) {
+    return nowMs < parkedUntilMs;
+  }
+
+  long heardMs() {
+    return heardMs;
+  }
+
+  double eventsPerSecond() {
+    return eventsPerSecond;
+  }
+
+  /** How long the span in hand has had events. */
+  long spanAgeMs(long nowMs) {
+    return beganMs == 0 ? 0 : nowMs - beganMs;
+  }
+
+  Scanner scanner() {
+    return scanner;
+  }
+}

@@ -1,0 +1,351 @@
+package dev.weir.core.read;
+
+import dev.weir.core.control.Controller;
+import dev.weir.core.control.Costs;
+import dev.weir.core.control.Plans;
+import dev.weir.core.job.Schedule;
+import dev.weir.core.sample.Allocation;
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Budget;
+import dev.weir.core.sample.Scanner;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Reads some partitions within a CPU budget. It is handed its clocks and does no I/O, so the same
+ * code runs on Kafka and in the simulator. One thread owns an instance.
+ *
+ * <p>Each partition has a <i>live</i> cursor. When that falls so far behind that its window cannot
+ * be on time, it is left to finish the late windows with whatever CPU is spare, as the <i>late</i>
+ * cursor, and a new live one starts at the present. So a backlog never makes a live window late.
+ */
+public final class Reader {
+
+  /** Where finished spans go. */
+  public interface Outbox {
+    /**
+     * Must save the trail before any partial, and may commit the checkpoint once this and all
+     * earlier outputs of the partition are saved.
+     */
+    void send(Scanner.Output output, Checkpoint checkpoint);
+  }
+
+  /**
+   * What a reader is handed.
+   *
+   * @param keepsOrder if true, late windows are read first even though that makes more of them
+   * @param spanIds gives ids that no other reader will
+   * @param cpuNs the CPU time that the owning thread has used
+   */
+  public record Setup(
+      Scanner.Setup scanning,
+      Controller controller,
+      boolean keepsOrder,
+      Outbox outbox,
+      LongSupplier spanIds,
+      LongSupplier cpuNs) {}
+
+  /** Running totals, the state at the last tick, and an event's whole cost either way. */
+  public record Stats(
+      long events,
+      long opened,
+      long decoded,
+      long stragglers,
+      Budget budget,
+      double eventsPerSecond,
+      long backlogEvents,
+      double exactNs,
+      double scanNs) {}
+
+  public static final long TICK_MS = 100;
+
+  // A partial is a checkpoint too, so more of them mean less to read again after a crash.
+  private static final long FLUSH_MS = 1000;
+  private static final long FLUSH_ANYWAY_MS = 5000;
+  private static final int FLUSH_EVENTS_PER_STRATUM = 200;
+  private static final int FLUSH_EVENTS_PER_ROW_BYTE = 1;
+  private static final long FLUSH_ROW_BYTES = 2 << 20;
+
+  /** A cursor that has heard nothing for this long has a broker in trouble, not work to do. */
+  private static final long SILENT_MS = 500;
+
+  private static final long STALE_MS = 3000;
+  private static final long LATE_TRICKLE_MS = 500;
+
+  /** Late cursors stay this close to the oldest unpublished window, to spare mergers' memory. */
+  private static final int LATE_WINDOWS_AHEAD = 30;
+
+  private final Setup setup;
+  private final Controller controller;
+  private final Schedule schedule;
+  private final Costs costs = new Costs();
+  private final Rehearsal rehearsal;
+  private final Cursor.Owner owner = new Owner();
+  private final Map<Integer, Cursor> live = new TreeMap<>();
+  private final Map<Integer, Cursor> late = new TreeMap<>();
+
+  private Allocation allocation;
+  private long settledBeforeMs;
+  private int room = 1 << 16;
+
+  private Controller.Load load = new Controller.Load(0, 1, 0, 0, 0, 0);
+  private long tickedMs;
+  private long tickedCpuNs;
+  private long eventsAtTick;
+  private long scanCpuNs;
+  private long lateReadMs;
+  private long events;
+  private long opened;
+  private long decoded;
+  private long stragglers;
+
+  public Reader(Setup setup) {
+    this.setup = setup;
+    controller = setup.controller();
+    schedule = new Schedule(setup.scanning().layout().job());
+    allocation = new Plans(setup.scanning().layout(), setup.scanning().shards());
+    rehearsal = new Rehearsal(setup.scanning(), allocation);
+  }
+
+  /** Takes on a partition, from where its last owner got to. */
+  public void assign(int partition, Checkpoint checkpoint) {
+    live.put(partition, cursor(partition, checkpoint));
+    if (checkpoint.owedFromMs() < checkpoint.windowMs()) {
+      Cursor behind = cursor(partition, Checkpoint.startOf(checkpoint.owedFromMs()));
+      behind.stopAt(checkpoint.windowMs());
+      late.put(partition, behind);
+    }
+  }
+
+  /** Gives up a partition, reporting what was read so that the next owner need not read it. */
+  public void release(int partition) {
+    Optional.ofNullable(live.get(partition)).ifPresent(Cursor::flush);
+    live.remove(partition);
+    late.remove(partition);
+  }
+
+  public Collection<Integer> partitions() {
+    return List.copyOf(live.keySet());
+  }
+
+  /** Takes the mergers' latest word. Reservoirs change with each partition's next partial. */
+  public void follow(Allocation newAllocation, long newSettledBeforeMs) {
+    allocation = newAllocation;
+    settledBeforeMs = newSettledBeforeMs;
+  }
+
+  /** Sets how many strata one partition's partial may hold. */
+  public void room(int strata) {
+    room = strata;
+  }
+
+  /** Whether an answer from the log that was asked for this cursor is still of use. */
+  public boolean owns(Cursor cursor) {
+    return live.get(cursor.partition()) == cursor || late.get(cursor.partition()) == cursor;
+  }
+
+  /** The live cursors to read for now. Newer windows wait while an older one has a backlog. */
+  public List<Cursor> liveToRead(long nowMs) {
+    return controller.mayRead() ? oldestFirst(live.values().stream(), nowMs) : List.of();
+  }
+
+  /** The late cursors to read for now: when there is CPU to spare, and now and then regardless. */
+  public List<Cursor> lateToRead(long nowMs) {
+    boolean allowed = controller.hasSpare() || nowMs - lateReadMs > LATE_TRICKLE_MS;
+    if (late.isEmpty() || !allowed || !controller.mayRead()) {
+      return List.of();
+    }
+    long limitMs =
+        settledBeforeMs == 0
+            ? Long.MAX_VALUE
+            : settledBeforeMs + LATE_WINDOWS_AHEAD * schedule.windowMs();
+    return oldestFirst(
+        late.values().stream().filter(c -> !c.isDone() && c.windowMs() < limitMs), nowMs);
+  }
+
+  private static List<Cursor> oldestFirst(Stream<Cursor> cursors, long nowMs) {
+    List<Cursor> ready = new ArrayList<>();
+    cursors.filter(cursor -> !cursor.isParked(nowMs)).forEach(ready::add);
+    long oldestMs = Long.MAX_VALUE;
+    for (Cursor cursor : ready) {
+      if (cursor.backlog() > 0 && nowMs - cursor.heardMs() < SILENT_MS) {
+        oldestMs = Math.min(oldestMs, cursor.windowMs());
+      }
+    }
+    long newestMs = oldestMs;
+    ready.removeIf(cursor -> cursor.windowMs() > newestMs);
+    return ready;
+  }
+
+  /** Reads consecutive blocks, the first of which holds the cursor's position. */
+  public void deliver(Cursor cursor, List<? extends Block> blocks, long nowMs) {
+    if (blocks.isEmpty()) {
+      return;
+    }
+    boolean isLive = live.get(cursor.partition()) == cursor;
+    Budget budget = isLive ? controller.budget() : controller.budgetForBacklog(lateBacklog());
+    lateReadMs = isLive ? lateReadMs : nowMs;
+    long openedBefore = opened;
+    long startNs = setup.cpuNs().getAsLong();
+    Scanner scanner = cursor.scanner();
+    for (Block block : blocks) {
+      long openedSoFar = scanner.eventsEverOpened();
+      long decodedSoFar = scanner.eventsEverDecoded();
+      if (!cursor.take(block, budget, nowMs)) {
+        break;
+      }
+      events += block.events();
+      opened += scanner.eventsEverOpened() - openedSoFar;
+      decoded += scanner.eventsEverDecoded() - decodedSoFar;
+      if (scanner.rowBytes() > FLUSH_ROW_BYTES) {
+        cursor.flush();
+      }
+    }
+    long spentNs = setup.cpuNs().getAsLong() - startNs;
+    scanCpuNs += spentNs;
+    if (budget.decodesAll()) {
+      costs.decodedAll(opened - openedBefore, spentNs);
+      rehearse(blocks.get(0), opened - openedBefore);
+    } else {
+      costs.sampled(opened - openedBefore, spentNs);
+    }
+  }
+
+  private void rehearse(Block block, long eventsRead) {
+    if (!setup.keepsOrder() && rehearsal.isDue(eventsRead) && block.events() > 0) {
+      long startNs = setup.cpuNs().getAsLong();
+      int scanned = rehearsal.run(block);
+      long spentNs = setup.cpuNs().getAsLong() - startNs;
+      scanCpuNs += spentNs;
+      costs.sampled(scanned, spentNs);
+    }
+  }
+
+  private long lateBacklog() {
+    return late.values().stream().mapToLong(Cursor::backlog).sum();
+  }
+
+  /**
+   * Call about every {@link #TICK_MS}.
+   *
+   * @param cores the CPU that this reader may use
+   */
+  public void tick(long nowMs, double cores) {
+    if (tickedMs == 0) {
+      tickedMs = nowMs;
+      tickedCpuNs = setup.cpuNs().getAsLong();
+    }
+    for (int partition : partitions()) {
+      keepUp(partition, nowMs);
+    }
+    double rate = 0;
+    long backlog = 0;
+    long closeMs = Long.MAX_VALUE;
+    for (Cursor cursor : live.values()) {
+      flushIfDue(cursor, nowMs);
+      if (nowMs - cursor.heardMs() < STALE_MS && !cursor.isParked(nowMs)) {
+        rate += cursor.eventsPerSecond();
+        backlog += cursor.backlog();
+        closeMs = cursor.backlog() > 0 ? Math.min(closeMs, cursor.windowEndMs()) : closeMs;
+      }
+    }
+    late.values().forEach(cursor -> flushIfDue(cursor, nowMs));
+    long cpuNs = setup.cpuNs().getAsLong();
+    costs.fetched(events - eventsAtTick, Math.max(0, cpuNs - tickedCpuNs - scanCpuNs));
+    long untilCloseMs =
+        Math.min(closeMs - nowMs, schedule.windowMs() - Math.floorMod(nowMs, schedule.windowMs()));
+    long elapsedMs = Math.max(0, nowMs - tickedMs);
+    load = new Controller.Load(elapsedMs, cores, cpuNs - tickedCpuNs, rate, backlog, untilCloseMs);
+    controller.tick(load, costs);
+    tickedMs = nowMs;
+    tickedCpuNs = cpuNs;
+    eventsAtTick = events;
+    scanCpuNs = 0;
+  }
+
+  /** Leaves a hopeless window to the late cursor, and skips windows that are published already. */
+  private void keepUp(int partition, long nowMs) {
+    Cursor cursor = live.get(partition);
+    long liveMs = schedule.liveWindow(nowMs);
+    if (cursor.windowMs() < settledBeforeMs && setup.keepsOrder()) {
+      cursor.moveTo(Checkpoint.startOf(settledBeforeMs));
+    } else if (cursor.windowMs() < liveMs && !setup.keepsOrder()) {
+      Cursor successor = cursor(partition, Checkpoint.startOf(liveMs));
+      cursor.passRateTo(successor);
+      live.put(partition, successor);
+      late.computeIfAbsent(partition, p -> cursor).stopAt(liveMs);
+    }
+    Cursor behind = late.get(partition);
+    if (behind != null && behind.windowMs() < settledBeforeMs) {
+      behind.moveTo(Checkpoint.startOf(settledBeforeMs));
+    }
+    if (behind != null && behind.isDone()) {
+      late.remove(partition);
+    }
+  }
+
+  /** A partial costs about as much as a few events for each stratum in it, so wait for enough. */
+  private void flushIfDue(Cursor cursor, long nowMs) {
+    Scanner scanner = cursor.scanner();
+    long worthwhile =
+        (long) FLUSH_EVENTS_PER_STRATUM * scanner.strata()
+            + FLUSH_EVENTS_PER_ROW_BYTE * scanner.rowBytes();
+    long ageMs = cursor.spanAgeMs(nowMs);
+    boolean newSecond =
+        nowMs / FLUSH_MS != tickedMs / FLUSH_MS; // Together, so they share requests.
+    if (newSecond && ageMs >= (scanner.events() >= worthwhile ? FLUSH_MS / 2 : FLUSH_ANYWAY_MS)) {
+      cursor.flush();
+    }
+  }
+
+  public Stats stats() {
+
+    return new Stats(
+        events,
+        opened,
+        decoded,
+        stragglers,
+        controller.budget(),
+        load.eventsPerSecond(),
+        load.backlogEvents(),
+        costs.fetchNs() + costs.exactNs(),
+        costs.fetchNs() + costs.scanNs());
+  }
+
+  private Cursor cursor(int partition, Checkpoint at) {
+    Scanner scanner = new Scanner(setup.scanning(), partition);
+    return new Cursor(owner, scanner, partition, schedule.windowMs(), at);
+  }
+
+  private final class Owner implements Cursor.Owner {
+    @Override
+    public void begin(Scanner scanner, long windowMs, long readFrom) {
+      // Through the field, so that a plan which arrives during the partial is used at once.
+      scanner.begin(windowMs, readFrom, room, (r, s, h, c, k) -> allocation.size(r, s, h, c, k));
+    }
+
+    @Override
+    public long newSpanId() {
+      return setup.spanIds().getAsLong();
+    }
+
+    @Override
+    public void report(Cursor cursor, Scanner.Output output) {
+      Cursor current = live.get(cursor.partition());
+      Cursor behind = late.get(cursor.partition());
+      boolean owes = behind != null && !behind.isDone();
+      setup.outbox().send(output, current.checkpoint((owes ? behind : current).windowMs()));
+    }
+
+    @Override
+    public void straggled(int count) {
+      stragglers += count;
+    }
+  }
+}

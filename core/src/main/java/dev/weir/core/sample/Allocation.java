@@ -1,0 +1,14 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.Stratum;
+
+/** Splits the decode budget over strata. Asked once for each stratum and channel in a partial. */
+public interface Allocation {
+
+  /**
+   * Gives a reservoir its capacity, which must be above 0 for channel 0.
+   *
+   * @param keyed whether these are the stratum's events that have keys, and so known counts
+   */
+  void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed);
+}

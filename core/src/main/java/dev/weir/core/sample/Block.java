@@ -1,0 +1,40 @@
+package dev.weir.core.sample;
+
+/**
+ * A run of the log that is opened or shed as a whole: in Kafka, a record batch. All its events have
+ * one timestamp, so a window never ends inside a block.
+ */
+public interface Block {
+
+  long baseOffset();
+
+  long nextOffset();
+
+  long timestampMs();
+
+  /** How many events it holds; 0 for a transaction marker or an aborted batch. */
+  int events();
+
+  /** Starts from the first event. This is where decompression is paid for. */
+  Events open();
+
+  /**
+   * A view that moves over a block's events. Slices are good until the next step, and are followed
+   * by the padding that a {@code Decoder} needs. An absent key or value has length 0.
+   */
+  interface Events {
+    boolean next();
+
+    long offset();
+
+    byte[] buffer();
+
+    int keyStart();
+
+    int keyLength();
+
+    int valueStart();
+
+    int valueLength();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+
+/**
+ * Stage 2: the threshold that decides which events of one stratum, channel and partition are
+ * decoded. An event is kept with probability size/threshold, and is decoded at once and never
+ * evicted, so its weight comes from the threshold in force when it arrived.
+ *
+ * <p>The threshold is the size seen so far in the window divided by the capacity. It needs no
+ * forecast: however the window turns out, and even if the group stops at this very event, no event
+ * was shed under a threshold too coarse for the group's total. The price is that n events take
+ * about capacity·(1 + ln(n/capacity)) decodes, not capacity.
+ */
+public final class Reservoir {
+
+  private float capacity;
+  private float meanSize;
+  private float boost;
+  private double sizeSoFar;
+  private double eventsSoFar;
+
+  /**
+   * Takes a plan's word.
+   *
+   * @param meanSize the size expected of an event, or infinity. It stops one very dear event from
+   *     raising the threshold of a partition that sees little of the stratum.
+   * @param boost at least 1: the reservoir keeps its capacity until effort falls under 1/boost
+   */
+  public void resize(float capacity, float meanSize, float boost) {
+    this.boost = boost;
+    this.capacity = capacity;
+    this.meanSize = meanSize;
+  }
+
+  void fill(double size) {
+    sizeSoFar += size;
+    eventsSoFar++;
+  }
+
+  /** Not capped at 1. Call after {@link #fill}. */
+  double keep(double size, double effort) {
+    double expected = eventsSoFar * meanSize;
+    double filled = sizeSoFar < expected ? sizeSoFar : expected;
+    double share = effort * boost;
+    return size * capacity * (share < 1 ? share : 1) / (filled + 1);
+  }
+
+  double typicalSize() {
+    return Math.floor(sizeSoFar / Math.max(1, eventsSoFar));
+  }
+
+  void empty() {
+    sizeSoFar = 0;
+    eventsSoFar = 0;
+  }
+
+  void write(Out out) {
+    out.shortReal(capacity).shortReal(meanSize).shortReal(boost);
+    out.number((long) sizeSoFar).number((long) eventsSoFar);
+  }
+
+  void read(In in) {
+    resize(in.shortReal(), in.shortReal(), in.shortReal());
+    sizeSoFar = (double) in.number();
+    eventsSoFar = (double) in.number();
+  }
+}

@@ -1,0 +1,332 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.estimate.Tally;
+import dev.weir.core.estimate.Unopened;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Layout;
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Turns consecutive blocks of one partition into partials. All three stages shed here, and this is
+ * the only code that runs for every event.
+ *
+ * <p>What comes out is a pure function of the seed, the blocks and what the {@link Trail} records.
+ * One thread owns an instance.
+ */
+public final class Scanner {
+
+  /** Hears of each invalid event that is seen. */
+  public interface Rejects {
+    void invalid(int partition, long offset, String reason);
+  }
+
+  /** What the scanners of one thread have in common. */
+  public record Setup(Layout layout, Decoder decoder, long seed, int shards, Rejects rejects) {}
+
+  /** A finished span: a partial for each shard, and how to make them again. */
+  public record Output(Trail trail, List<Partial> partials) {}
+
+  private final Setup setup;
+  private final Layout layout;
+  private final Decoder decoder;
+  private final int partition;
+  private final long intakeStream;
+  private final long decodeStream;
+  private final Strata strata;
+  private final RowSampler rows;
+  private final BlockDraw blockDraw = new BlockDraw();
+  private final List<Cell> inBlock = new ArrayList<>();
+  private final Layout.Term[] terms;
+  private final int[] fieldOfChannel;
+  private final boolean testsFields;
+
+  // The event in hand: its fields, and its size in each channel.
+  private final Event event;
+  private final double[] sizes;
+
+  // The partial in hand.
+  private NavigableMap<Long, Budget> budgets;
+  private Budget budget;
+  private long readFrom;
+  private int room;
+  private long events;
+  private long decoded;
+  private long invalid;
+  private Unopened unopened;
+
+  private long everOpened;
+  private long decodedBefore;
+
+  public Scanner(Setup setup, int partition) {
+    this.setup = setup;
+    this.partition = partition;
+    layout = setup.layout();
+    decoder = setup.decoder();
+    intakeStream = Stage.INTAKE.stream(setup.seed(), partition);
+    decodeStream = Stage.DECODE.stream(setup.seed(), partition);
+    strata = new Strata(layout, decoder, setup.shards());
+    rows = new RowSampler(layout, setup.seed(), partition);
+    terms = layout.terms().toArray(Layout.Term[]::new);
+    fieldOfChannel =
+        IntStream.range(0, layout.channels()).map(c -> c == 0 ? -1 : layout.fieldOf(c)).toArray();
+    testsFields = terms.length > layout.channels() || !layout.rowTests().isEmpty();
+    event = new Event(layout.job().fields().size());
+    sizes = new double[layout.channels()];
+    sizes[0] = 1;
+  }
+
+  /**
+   * Starts a partial, and forgets any that was not finished.
+   *
+   * @param room how many strata it may hold
+   */
+  public void begin(long windowMs, long readFrom, int room, Allocation allocation) {
+    strata.beginPartial(windowMs, room, allocation, null);
+    reset(readFrom, room);
+  }
+
+  /** Starts a recorded partial again. Offer each block with the trail's budget for its offset. */
+  public void begin(Trail trail) {
+    strata.beginPartial(trail.span().windowMs(), trail.room(), null, new In(trail.reservoirs()));
+    reset(trail.readFrom(), trail.room());
+  }
+
+  private void reset(long readFrom, int room) {
+    this.readFrom = readFrom;
+    this.room = room;
+    budgets = new TreeMap<>();
+    budget = null;
+    decodedBefore += decoded;
+    events = decoded = invalid = 0;
+    unopened = Unopened.NONE;
+    blockDraw.reset();
+    rows.reset();
+  }
+
+  /** Accounts for a block, and says whether it was opened. */
+  public boolean offer(Block block, Budget allowed) {
+    if (block.events() == 0) {
+      return false;
+    }
+    if (!allowed.equals(budget)) {
+      budget = allowed;
+      budgets.put(block.baseOffset(), allowed);
+      strata.effort(allowed.effort());
+    }
+    events += block.events();
+    double keep = allowed.blockKeep();
+    boolean opens = blockDraw.opens(keep, Stage.rank(intakeStream, block.baseOffset()));
+    if (keep < 1) {
+      unopened = unopened.plus(Unopened.block(block.events(), keep, opens));
+    }
+    if (!opens) {
+      return false;
+    }
+    everOpened += block.events();
+    rows.beginBlock(block.baseOffset(), keep);
+    if (allowed.decodesAll()) {
+      decodeAll(block.open(), keep < 1);
+    } else {
+      sample(block.open(), allowed.effort(), keep < 1);
+    }
+    endBlock(keep);
+    return true;
+  }
+
+  // The two loops are separate methods so that the compiler profiles each by itself.
+
+  private void decodeAll(Block.Events at, boolean thinned) {
+    while (at.next()) {
+      decodeUnpeeked(strata.ofKey(at.buffer(), at.keyStart(), at.keyLength()), at, thinned);
+    }
+  }
+
+  private void sample(Block.Events at, double effort, boolean thinned) {
+    while (at.next()) {
+      sampleOne(at, effort, thinned);
+    }
+  }
+
+  private void sampleOne(Block.Events at, double effort, boolean thinned) {
+    Cell cell = strata.ofKey(at.buffer(), at.keyStart(), at.keyLength());
+    boolean keyed = cell != null;
+    if (keyed) {
+      decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);
+    } else if (decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
+      cell = strata.ofFields(event);
+    } else {
+      decodeUnpeeked(null, at, thinned); // So no event of an unknown group is ever shed.
+      return;
+    }
+    if (thinned) {
+      enterBlock(cell);
+    }
+    double keep = fillReservoirs(cell, effort);
+    if (Stage.rank(decodeStream, at.offset()) <= keep) {
+      add(cell, keyed, decode(at), Math.min(1, keep), at.offset());
+    } else {
+      shed(cell, keyed, keep);
+    }
+  }
+
+  /** Takes the peeked sizes, and gives the highest keep probability that any channel asks for. */
+  private double fillReservoirs(Cell cell, double effort) {
+    double keep = 0;
+    for (int channel = 0; channel < sizes.length; channel++) {
+      if (channel > 0) {
+        sizes[channel] = (double) event.number(fieldOfChannel[channel]);
+      }
+      Reservoir reservoir = cell.reservoirs[channel];
+      reservoir.fill(sizes[channel]);
+      keep = Math.max(keep, reservoir.keep(sizes[channel], effort));
+    }
+    return keep;
+  }
+
+  private void shed(Cell cell, boolean keyed, double keep) {
+    if (keyed) {
+      cell.tallies[0].addKnown(1);
+    } else {
+      cell.tallies[0].addShed(1, keep);
+    }
+    for (int term = 1; term < terms.length; term++) {
+      cell.tallies[term].addShed(sizes[terms[term].channel()], keep);
+    }
+  }
+
+  /** Decodes with certainty. Sizes are what a peek would have found, for the sake of the plan. */
+  private void decodeUnpeeked(Cell ofKey, Block.Events at, boolean thinned) {
+    boolean valid = decode(at);
+    if (ofKey == null && !valid) {
+      return;
+    }
+    Cell cell = ofKey != null ? ofKey : strata.ofFields(event);
+    if (thinned) {
+      enterBlock(cell);
+    }
+    cell.reservoirs[0].fill(1);
+    for (int channel = 1; channel < sizes.length; channel++) {
+      Reservoir reservoir = cell.reservoirs[channel];
+      if (!layout.job().peek()) {
+        sizes[channel] = layout.cap(channel);
+      } else {
+        sizes[channel] = valid ? value(channel) : reservoir.typicalSize();
+      }
+      reservoir.fill(sizes[channel]);
+    }
+    add(cell, ofKey != null, valid, 1, at.offset());
+  }
+
+  private boolean decode(Block.Events at) {
+    decoded++;
+    String reason = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
+    if (reason != null) {
+      invalid++;
+      event.clear();
+      setup.rejects().invalid(partition, at.offset(), reason);
+    }
+    return reason == null;
+  }
+
+  private void add(Cell cell, boolean keyed, boolean valid, double keep, long offset) {
+    boolean counts = keyed || valid;
+    boolean anyGroup = strata.isOverflow(cell);
+    if (!valid && !anyGroup) {
+      cell.invalid++;
+    }
+    if (keyed && testsFields && !anyGroup) {
+      cell.stratum.copyTo(layout.job(), event); // The key is the authority.
+    }
+    if (keyed) {
+      cell.tallies[0].addKnown(1);
+    } else {
+      cell.tallies[0].addDecoded(valid ? 1 : 0, 1, keep);
+    }
+    for (int term = 1; term < terms.length; term++) {
+      int channel = terms[term].channel();
+      boolean passes = counts && (!testsFields || terms[term].residual().test(event));
+      cell.tallies[term].addDecoded(passes ? value(channel) : 0, sizes[channel], keep);
+    }
+    if (testsFields && counts && !anyGroup) {
+      rows.offer(cell, event, keep, offset);
+    }
+  }
+
+  private double value(int channel) {
+    return channel == 0 ? 1 : (double) event.number(fieldOfChannel[channel]);
+  }
+
+  private void enterBlock(Cell cell) {
+    if (!cell.inBlock) {
+      cell.inBlock = true;
+      inBlock.add(cell);
+      for (Tally tally : cell.tallies) {
+        tally.beginBlock();
+      }
+    }
+  }
+
+  private void endBlock(double keep) {
+    for (int i = 0; i < inBlock.size(); i++) {
+      Cell cell = inBlock.get(i);
+      cell.inBlock = false;
+      for (Tally tally : cell.tallies) {
+        tally.endBlock(keep);
+      }
+    }
+    inBlock.clear();
+  }
+
+  public long events() {
+    return events;
+  }
+
+  public long eventsEverOpened() {
+    return everOpened;
+  }
+
+  public long eventsEverDecoded() {
+    return decodedBefore + decoded;
+  }
+
+  public int strata() {
+    return strata.entered().size();
+  }
+
+  /** About how many bytes of rows the partial holds. */
+  public long rowBytes() {
+    return rows.bytes();
+  }
+
+  /** Ends the partial. Call {@code begin} before offering more. */
+  public Output finish(Span span) {
+    int shards = setup.shards();
+    Out[] sums = IntStream.range(0, shards).mapToObj(shard -> new Out()).toArray(Out[]::new);
+    int[] cells = new int[shards];
+    long[] invalidHere = new long[shards];
+    invalidHere[0] = invalid; // Shard 0 counts those that belong to no group.
+    for (Cell cell : strata.entered()) {
+      invalidHere[0] -= cell.invalid;
+      invalidHere[cell.shard] += cell.invalid;
+      int last = strata.isOverflow(cell) ? shards - 1 : cell.shard;
+      for (int shard = cell.shard; shard <= last; shard++) {
+        cell.write(sums[shard]);
+        cells[shard]++;
+      }
+    }
+    Counts counts = new Counts(events, decoded, invalid, unopened);
+    List<Partial> partials = new ArrayList<>(shards);
+    for (int shard = 0; shard < shards; shard++) {
+      partials.add(
+          new Partial(span, counts, invalidHere[shard], cells[shard], sums[shard].toBytes()));
+    }
+    return new Output(new Trail(span, readFrom, room, budgets, strata.record()), partials);
+  }
+}

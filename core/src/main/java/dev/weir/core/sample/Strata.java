@@ -1,0 +1,168 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A scanner's cells: finds the one for an event, and admits a bounded number to each partial.
+ *
+ * <p>Cells outlive partials, so a steady stream allocates nothing. Replay starts with no cells, so
+ * nothing may depend on which ones exist: admission counts only those in the current partial, and
+ * the state that a cell carries into a partial is written down as it enters.
+ */
+final class Strata {
+
+  private static final int FEWEST_ROWS = 16;
+  private static final int NAME_BYTES_PER_ROOM = 64;
+
+  private final Layout layout;
+  private final Decoder decoder;
+  private final int shards;
+  private final int[] stratumFields;
+  private final CellTable keyed = new CellTable();
+  private final CellTable unkeyed = new CellTable();
+  private final Cell overflow;
+  private final Event keyFields;
+  private final byte[] name = new byte[Stratum.MAX_BYTES + Decoder.PADDING];
+  private final List<Cell> entered = new ArrayList<>();
+
+  private long windowMs;
+  private int roomLeft;
+  private double effort;
+  private Allocation allocation;
+  private In recorded;
+  private Out record;
+
+  Strata(Layout layout, Decoder decoder, int shards) {
+    this.layout = layout;
+    this.decoder = decoder;
+    this.shards = shards;
+    stratumFields = layout.job().strata().stream().mapToInt(Integer::intValue).toArray();
+    overflow = new Cell(layout, Stratum.OVERFLOW, 0, false);
+    keyFields = new Event(layout.job().fields().size());
+  }
+
+  /** Reservoirs are sized by {@code allocation}, or restored from {@code recorded} if not null. */
+  void beginPartial(long windowMs, int room, Allocation allocation, In recorded) {
+    entered.forEach(Cell::leavePartial);
+    entered.clear();
+    boolean crowded = keyed.size() + unkeyed.size() > room;
+    if (crowded || windowMs != this.windowMs) {
+      long lastWindowMs = this.windowMs;
+      keyed.retain(cell -> !crowded && cell.windowMs == lastWindowMs);
+      unkeyed.retain(cell -> !crowded && cell.windowMs == lastWindowMs);
+    }
+    this.windowMs = windowMs;
+    this.roomLeft = room;
+    this.allocation = allocation;
+    this.recorded = recorded;
+    record = new Out();
+  }
+
+  void effort(double effort) {
+    this.effort = effort;
+  }
+
+  /** The cell for a key, or null if the key is not well formed. */
+  Cell ofKey(byte[] buffer, int start, int length) {
+    if (length == 0) {
+      return null;
+    }
+    Cell cell = keyed.get(buffer, start, length);
+    return cell != null && cell.inPartial ? cell : admitKey(cell, buffer, start, length);
+  }
+
+  /** The cell for an event without a key, whose stratum fields have been read. */
+  Cell ofFields(Event event) {
+    int length = Stratum.spell(stratumFields, event, name);
+    Cell cell = length < 0 ? null : unkeyed.get(name, 0, length);
+    if (cell != null && cell.inPartial) {
+      return cell;
+    }
+    if (!takeRoom(length)) {
+      return overflow();
+    }
+    if (cell == null) {
+      cell = create(length, false);
+      unkeyed.put(name, 0, length, cell);
+    }
+    return enter(cell);
+  }
+
+  private Cell admitKey(Cell known, byte[] buffer, int start, int length) {
+    if (known != null) {
+      return takeRoom(known.stratum.name().length) ? enter(known) : overflow();
+    }
+    if (!decoder.readKey(buffer, start, length, keyFields)) {
+      return null;
+    }
+    int nameLength = Stratum.spell(stratumFields, keyFields, name);
+    if (!takeRoom(nameLength)) {
+      return overflow();
+    }
+    Cell cell = create(nameLength, true);
+    keyed.put(buffer, start, length, cell);
+    return enter(cell);
+  }
+
+  private boolean takeRoom(int nameLength) {
+    int needed = 1 + nameLength / NAME_BYTES_PER_ROOM;
+    if (nameLength < 0 || needed > roomLeft) {
+      return false;
+    }
+    roomLeft -= needed;
+    return true;
+  }
+
+  private Cell create(int nameLength, boolean hasKey) {
+    Stratum stratum = new Stratum(Arrays.copyOf(name, nameLength));
+    return new Cell(layout, stratum, layout.shardOf(stratum, shards), hasKey);
+  }
+
+  private Cell overflow() {
+    return overflow.inPartial ? overflow : enter(overflow);
+  }
+
+  private Cell enter(Cell cell) {
+    int rows = (int) Math.ceil(layout.job().rowsPerStratum() * Math.min(1, effort));
+    for (int channel = 0; channel < layout.channels(); channel++) {
+      Reservoir reservoir = cell.reservoirs[channel];
+      if (recorded != null) {
+        reservoir.read(recorded);
+      } else {
+        if (cell.windowMs != windowMs) {
+          reservoir.empty();
+        }
+        allocation.size(reservoir, cell.stratum, cell.shard, channel, cell.keyed);
+      }
+      reservoir.write(record);
+      if (layout.keepsRows(channel)) {
+        cell.rows[channel] = new RowReservoir(Math.max(FEWEST_ROWS, rows));
+      }
+    }
+    cell.windowMs = windowMs;
+    cell.inPartial = true;
+    entered.add(cell);
+    return cell;
+  }
+
+  /** The cells in the current partial, in the order of their first events. */
+  List<Cell> entered() {
+    return entered;
+  }
+
+  byte[] record() {
+    return record.toBytes();
+  }
+
+  boolean isOverflow(Cell cell) {
+    return cell == overflow;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Every decision behind a span's partials that did not follow from the seed and the log. With it, a
+ * {@link Scanner} makes the same partials again, bit for bit.
+ *
+ * @param readFrom the first offset that was read; after the span's start only if input was lost
+ * @param room how many strata there was room for
+ * @param budgets the budget in force from each offset on
+ * @param reservoirs each reservoir's state when its stratum first appeared, in that order
+ */
+@SuppressWarnings("ArrayRecordComponent") // Opaque bytes; trails are compared in their wire form.
+public record Trail(
+    Span span, long readFrom, int room, NavigableMap<Long, Budget> budgets, byte[] reservoirs) {
+
+  /** The budget of the block that starts at an offset. */
+  public Budget budgetAt(long offset) {
+    return budgets.floorEntry(offset).getValue();
+  }
+
+  public byte[] toBytes() {
+    Out out = new Out();
+    span.write(out);
+    out.number(readFrom).number(room).number(budgets.size());
+    budgets.forEach((at, budget) -> out.number(at).real(budget.blockKeep()).real(budget.effort()));
+    return out.bytes(reservoirs).seal();
+  }
+
+  public static Optional<Trail> parse(byte[] bytes) {
+    return In.unseal(bytes)
+        .map(in -> new Trail(Span.read(in), in.number(), in.integer(), budgets(in), in.bytes()));
+  }
+
+  private static NavigableMap<Long, Budget> budgets(In in) {
+    NavigableMap<Long, Budget> budgets = new TreeMap<>();
+    for (int left = in.integer(); left > 0; left--) {
+      budgets.put(in.number(), new Budget(in.real(), in.real()));
+    }
+    return budgets;
+  }
+}

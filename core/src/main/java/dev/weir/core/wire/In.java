@@ -1,0 +1,71 @@
+package dev.weir.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** Reads what {@link Out} wrote, in the same order. */
+public final class In {
+
+  private final ByteBuffer buffer;
+
+  public In(byte[] bytes) {
+    buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Opens a sealed message, unless it is null or its checksum is wrong. */
+  public static Optional<In> unseal(byte[] bytes) {
+    if (bytes == null || bytes.length <= Integer.BYTES) {
+      return Optional.empty();
+    }
+    int length = bytes.length - Integer.BYTES;
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    In in = new In(bytes);
+    return in.buffer.getInt(length) == (int) crc.getValue() ? Optional.of(in) : Optional.empty();
+  }
+
+  public long number() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = buffer.get();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  public int integer() {
+    return Math.toIntExact(number());
+  }
+
+  public boolean flag() {
+    return number() != 0;
+  }
+
+  public long word() {
+    return buffer.getLong();
+  }
+
+  public double real() {
+    return buffer.getDouble();
+  }
+
+  public float shortReal() {
+    return buffer.getFloat();
+  }
+
+  public byte[] bytes() {
+    byte[] value = new byte[integer()];
+    buffer.get(value);
+    return value;
+  }
+
+  public String text() {
+    return flag() ? new String(bytes(), UTF_8) : null;
+  }
+}

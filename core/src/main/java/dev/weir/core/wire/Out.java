@@ -1,0 +1,80 @@
+package dev.weir.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** Writes the compact form in which nodes talk to each other. {@link In} reads it. */
+public final class Out {
+
+  private byte[] bytes = new byte[256];
+  private int size;
+
+  /** Seven bits a byte: small for small non-negative values, and correct for all. */
+  public Out number(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  public Out flag(boolean value) {
+    return number(value ? 1 : 0);
+  }
+
+  public Out word(long value) {
+    return fixed(value, Long.BYTES);
+  }
+
+  public Out real(double value) {
+    return fixed(Double.doubleToRawLongBits(value), Double.BYTES);
+  }
+
+  public Out shortReal(float value) {
+    return fixed(Float.floatToRawIntBits(value), Float.BYTES);
+  }
+
+  public Out bytes(byte[] value) {
+    number(value.length);
+    reserve(value.length);
+    System.arraycopy(value, 0, bytes, size, value.length);
+    size += value.length;
+    return this;
+  }
+
+  /** Text that may be null. */
+  public Out text(String value) {
+    flag(value != null);
+    return value == null ? this : bytes(value.getBytes(UTF_8));
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** Everything written, followed by a checksum for {@link In#unseal}. */
+  public byte[] seal() {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, size);
+    return fixed(crc.getValue(), Integer.BYTES).toBytes();
+  }
+
+  private Out fixed(long value, int width) {
+    reserve(width);
+    for (int i = 0; i < width; i++) {
+      bytes[size++] = (byte) (value >>> (8 * i));
+    }
+    return this;
+  }
+
+  private void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+    }
+  }
+}
