@@ -1,7 +1,23 @@
 package dev.weir.engine.kafka;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
 /** The names of everything that a job keeps in Kafka. */
 public record Topics(String namespace) {
+
+  /** What Weir's own topics accept: room for the largest partial. */
+  public static final int LARGEST_RECORD_BYTES = 16 << 20;
+
+  /** The key of a reader's record in the decisions topic. */
+  public static byte[] trailKey() {
+    return "trail".getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** The key of a merger's record in the decisions topic. */
+  public static byte[] resultKey() {
+    return "result".getBytes(StandardCharsets.UTF_8);
+  }
 
   /** One partition, kept for ever. Its first record is the job's {@code Charter}. */
   public String job() {
@@ -46,6 +62,19 @@ public record Topics(String namespace) {
   /** The partition, offset and reason of invalid events, as JSON, at a bounded rate. */
   public String deadLetters() {
     return namespace + ".dead-letters";
+  }
+
+  public List<String> all() {
+    return List.of(
+        job(),
+        results(),
+        partials(),
+        decisions(),
+        ledger(),
+        plan(),
+        clock(),
+        status(),
+        deadLetters());
   }
 
   /** The consumer group through which nodes share partitions and shards. */

@@ -1,0 +1,111 @@
+package dev.weir.cli;
+import dev.weir.engine.Charter;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.replay.Replay;
+import dev.weir.query.JobFile;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "replay",
+    description = "Make past results again from the input log and the recorded decisions.")
+final class ReplayCommand implements Callable<Integer>, Replay.Listener {
+
+  @Mixin private KafkaOptions kafka = new KafkaOptions();
+  @Mixin private JobOptions job = new JobOptions();
+
+  @Option(names = "--into", required = true, paramLabel = "TOPIC", description = "Where to write.")
+  private String into;
+
+  @Option(names = "--from", paramLabel = "TIME", description = "The earliest window start.")
+  private String from;
+
+  @Option(names = "--to", paramLabel = "TIME", description = "Only windows that start before this.")
+  private String to;
+
+  private Producer<byte[], byte[]> producer;
+  private int partitions;
+  private int results;
+  private int impossible;
+
+  @Override
+  public Integer call() {
+    KafkaSettings settings = kafka.connect();
+Charter charter = job.charter(settings);
+Topics topics = job.topics();
+    if (topics.all().contains(into) || into.equals(JobFile.parse(charter.jobFile()).topic())) {
+      throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
+    }
+    long fromMs = from == null ? 0 : Times.parseMs("--from", from);
+    long toMs = to == null ? Long.MAX_VALUE : Times.parseMs("--to", to);
+    try (Replay replay = new Replay(settings, charter);
+        var writer = settings.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
+      create(settings, charter.shards());
+      producer = writer;
+      partitions = writer.partitionsFor(into).size();
+      replay.run(fromMs, toMs, this);
+    }
+    System.out.printf("Replayed %d results into %s.%n", results, into);
+    if (impossible > 0) {
+      System.out.printf("%d windows could not be replayed; --from skips them.%n", impossible);
+    }
+    return impossible == 0 ? 0 : 1;
+  }
+
+  private void create(KafkaSettings settings, int shards) {
+    try (Admin admin = settings.admin()) {
+      NewTopic topic = new NewTopic(into, Optional.of(shards), Optional.empty());
+      admin.createTopics(List.of(topic)).all().get();
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof TopicExistsException)) {
+        throw new SetupException("Cannot create " + into + ": " + e.getCause().getMessage(), e);
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  @Override
+  public void replayed(long windowMs, int shard, List<byte[]> records) {
+    List<Future<RecordMetadata>> sent =
+        records.stream()
+            .map(r -> producer.send(new ProducerRecord<>(into, shard % partitions, null, r)))
+            .toList();
+    try {
+      for (Future<RecordMetadata> record : sent) {
+        record.get();
+      }
+    } catch (ExecutionException e) {
+      throw new SetupException("Cannot write to " + into + ": " + e.getCause().getMessage(), e);
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+    results++;
+    System.err.printf(
+        "%s shard %d: %d records%n", Instant.ofEpochMilli(windowMs), shard, records.size());
+  }
+
+  @Override
+  public void impossible(long windowMs, String why) {
+    impossible++;
+    System.err.printf("%s cannot be replayed: %s%n", Instant.ofEpochMilli(windowMs), why);
+  }
+}

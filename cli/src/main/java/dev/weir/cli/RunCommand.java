@@ -1,0 +1,137 @@
+package dev.weir.cli;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.Node;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.gateway.Gateway;
+import dev.weir.query.JobFile;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "run", description = "Run one node, in the foreground. Start more to scale out.")
+final class RunCommand implements Callable<Integer> {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RunCommand.class);
+
+  @Mixin private KafkaOptions kafka = new KafkaOptions();
+  
+  @Mixin private HttpOptions http = new HttpOptions();
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The node's own folder. Nothing in it matters: all state is in Kafka.")
+  private Path dataDir;
+
+  @Option(names = "--job", paramLabel = "FILE", description = "Default: the pacing example.")
+ private Path job;
+
+@Option( names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      defaultValue = "reader,merger,gateway",
+      description = "Any of reader, merger and gateway. Default: all.")
+  private List<Node.Role> roles;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "N",
+      description = "The CPU that the whole process may use. Default: what the system grants it.")
+  private double cpus = Double.POSITIVE_INFINITY;
+
+  @Option(names = "--exact", description = "Never shed: under overload, be late instead.")
+  private boolean exact;
+
+  @Option(
+      names = "--start",
+      paramLabel = "earliest|TIME",
+      description =
+          "Where a new job begins: at the oldest event, or at a time (ISO 8601, or milliseconds"
+              + " since the epoch). Default: now. A job that has begun carries on regardless.")
+  private String start;
+
+  @Option(names = "--seed", paramLabel = "N", description = "A new job's seed. Default: random.")
+  private Long seed;
+
+  @Override
+  public Integer call() {
+    if (!(cpus > 0)) {
+      throw new SetupException("Make --cpus more than 0.");
+    }
+    String jobFile = jobText();
+    JobFile.parse(jobFile); // A mistake in it should not wait for Kafka to be reported.
+    KafkaSettings settings = kafka.settings();
+    Node.Options options =
+        new Node.Options(
+            settings,
+            jobFile,
+            name(),
+            EnumSet.copyOf(roles),
+            cpus,
+            exact,
+            startMs(),
+            Objects.requireNonNullElseGet(seed, () -> new SecureRandom().nextLong() >>> 11));
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    try (Gateway gateway = Gateway.start(http.options(), meters);
+        Node node = Node.start(options, meters)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
+      if (roles.contains(Node.Role.GATEWAY)) {
+        gateway.serve(settings, node.job(), node.charter());
+      } else {
+        gateway.markReady();
+      }
+      LOG.info("Node {} is running, at {}", options.name(), gateway.url());
+      LOG.error("The node cannot go on", node.failure().handle((none, cause) -> cause).join());
+      return 1;
+    }
+  }
+
+  private String jobText() {
+ try {
+  return job == null ? JobFile.defaultText() : Files.readString(job);
+ } catch (IOException e) {
+  throw new SetupException("Cannot read the job file " + job + ". Check the path in --job.", e);
+ }
+}
+
+private OptionalLong startMs() {
+    if (start == null) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(start.equals("earliest") ? Node.EARLIEST : Times.parseMs("--start", start));
+  }
+
+  /** The folder's name, so that people can tell nodes apart, and something unique to this run. */
+  private String name() {
+    Path dir = dataDir.toAbsolutePath().normalize();
+    String name =
+        "%s-%06x"
+            .formatted(
+                Objects.toString(dir.getFileName(), "node"), new SecureRandom().nextInt(1 << 24));
+    try {
+      Files.createDirectories(dir);
+      Files.writeString(
+          dir.resolve("node.txt"),
+          "name %s%npid %d%nstarted %s%n".formatted(name, ProcessHandle.current().pid(), Instant.now()));
+    } catch (IOException e) {
+      LOG.warn("Cannot write in {} ({}); carrying on without it", dir, e.toString());
+    }
+    return name;
+  }
+}

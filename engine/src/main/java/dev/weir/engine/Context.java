@@ -1,0 +1,34 @@
+package dev.weir.engine;
+
+import dev.weir.core.job.Layout;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.Producer;
+
+/**
+ * What the threads of one node share. Each part is safe for any thread.
+ *
+ * @param node a name that is unique to the process
+ * @param producer for everything but results; it retries for ever
+ * @param failure completes, exceptionally, if the node must stop
+ */
+public record Context(
+    String node,
+    Layout layout,
+    Charter charter,
+    boolean exact,
+    KafkaSettings kafka,
+    Topics topics,
+    Admin admin,
+    Producer<byte[], byte[]> producer,
+    LogClock clock,
+    MeterRegistry meters,
+    CompletableFuture<Void> failure) {
+
+  public Worker start(String name, Worker.Task task) {
+    return new Worker(name, task, failure);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.weir.engine;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.query.JobFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node does before it can work: checks the input, makes the topics, agrees the charter. */
+final class Founding {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+
+  private static final int REACH_TIMEOUT_MS = 20_000;
+  private static final int PARTITIONS_PER_SHARD = 25;
+  private static final int SESSION_TIMEOUT_MS = 1500;
+  private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final Job job;
+  private final Topics topics;
+  private final List<Integer> brokers;
+  private final int partitions;
+
+  /** Returns once the input topic exists and is fit to read. */
+  Founding(KafkaSettings kafka, Admin admin, Job job) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.job = job;
+    topics = new Topics(job.namespace());
+    reachBrokers();
+    partitions = awaitInput();
+    checkInput();
+    brokers = reachBrokers();
+  }
+
+  private List<Integer> reachBrokers() {
+    try {
+      var cluster = admin.describeCluster(new DescribeClusterOptions().timeoutMs(REACH_TIMEOUT_MS));
+      return await(cluster.nodes()).stream().map(org.apache.kafka.common.Node::id).toList();
+    } catch (AuthenticationException e) {
+      throw new SetupException(
+          "Kafka at %s refused this client (%s). Check the TLS and SASL settings in --kafka-config."
+              .formatted(kafka.bootstrap(), e.getMessage()),
+          e);
+    } catch (RetriableException e) {
+      throw new SetupException(
+          ("No Kafka broker answers at %s. Check --bootstrap, that the broker is running, and"
+                  + " --kafka-config if it needs TLS or SASL.")
+              .formatted(kafka.bootstrap()),
+          e);
+    }
+  }
+
+  private int awaitInput() {
+    for (boolean first = true; ; first = false) {
+      try {
+        var found = admin.describeTopics(List.of(job.topic())).topicNameValues().get(job.topic());
+        return await(found).partitions().size();
+      } catch (RetriableException e) {
+        if (first && e instanceof UnknownTopicOrPartitionException) {
+          LOG.info("Waiting for the input topic {} to be created", job.topic());
+        }
+        Worker.rest(200);
+      }
+    }
+  }
+
+  private void checkInput() {
+    Config config = persist(() -> config(ConfigResource.Type.TOPIC, job.topic()));
+    String fix = "kafka-configs.sh --bootstrap-server %s --alter --topic %s --add-config %s";
+    if (!config.get("message.timestamp.type").value().equals("LogAppendTime")) {
+      throw new SetupException(
+          "Topic %s is stamped by its producers, but windows follow the log's clock. Fix it with: %s"
+              .formatted(
+                  job.topic(),
+                  fix.formatted(
+                      kafka.bootstrap(), job.topic(), "message.timestamp.type=LogAppendTime")));
+    }
+    if (config.get("cleanup.policy").value().contains("compact")) {
+      throw new SetupException(
+          "Topic %s is compacted, which removes events without a trace. Fix it with: %s"
+              .formatted(
+                  job.topic(),
+                  fix.formatted(kafka.bootstrap(), job.topic(), "cleanup.policy=delete")));
+    }
+  }
+
+  private Config config(ConfigResource.Type type, String name) {
+    ConfigResource resource = new ConfigResource(type, name);
+    return await(admin.describeConfigs(List.of(resource)).values().get(resource));
+  }
+
+  /** The quickest failure detection that the brokers allow. */
+  int sessionTimeoutMs() {
+    try {
+      Config config = config(ConfigResource.Type.BROKER, brokers.get(0).toString());
+      int least = Integer.parseInt(config.get("group.min.session.timeout.ms").value());
+      return Math.max(SESSION_TIMEOUT_MS, least);
+    } catch (KafkaException e) {
+      return STOCK_SESSION_TIMEOUT_MS;
+    }
+  }
+
+  /** The topics that are needed to agree a charter. */
+  void createFirstTopics() {
+    Map<Integer, List<Integer>> pinned = new HashMap<>();
+    brokers.forEach(broker -> pinned.put(pinned.size(), List.of(broker)));
+    Map<String, String> clock = new HashMap<>(keptFor(Duration.ofMinutes(10)));
+    clock.put("min.insync.replicas", "1");
+    clock.put("unclean.leader.election.enable", "true");
+    create(
+        List.of(
+            new NewTopic(topics.clock(), pinned).configs(clock),
+            topic(topics.job(), 1, forEver()),
+            topic(topics.status(), 1, keptFor(Duration.ofHours(1))),
+            topic(topics.deadLetters(), 1, keptFor(Duration.ofDays(7)))));
+  }
+
+  void createShardedTopics(int shards) {
+    Map<String, String> latest =
+        Map.of("cleanup.policy", "compact", "segment.ms", "600000", "segment.bytes", "16777216");
+    create(
+        List.of(
+            topic(topics.results(), shards, keptFor(Duration.ofDays(7))),
+            topic(topics.decisions(), shards, keptFor(Duration.ofDays(7))),
+            topic(topics.partials(), shards, keptFor(Duration.ofHours(6))),
+            topic(topics.ledger(), shards, latest),
+            topic(topics.plan(), shards, latest)));
+    int found =
+        persist(
+            () ->
+                await(admin.describeTopics(List.of(topics.results())).allTopicNames())
+                    .get(topics.results())
+                    .partitions()
+                    .size());
+    if (found < shards) {
+      throw new SetupException(
+          "Topic %s has %d partitions, but the job has %d shards. Add partitions to it."
+              .formatted(topics.results(), found, shards));
+    }
+  }
+
+  private static Map<String, String> keptFor(Duration retention) {
+    return Map.of(
+        "message.timestamp.type",
+        "LogAppendTime",
+        "retention.ms",
+        Long.toString(retention.toMillis()),
+        "retention.bytes",
+        "-1",
+        "segment.ms",
+        Long.toString(retention.toMillis() / 2));
+  }
+
+  private static Map<String, String> forEver() {
+    return Map.of("retention.ms", "-1", "retention.bytes", "-1");
+  }
+
+  private NewTopic topic(String name, int partitionCount, Map<String, String> own) {
+    int replicas = Math.min(3, brokers.size());
+    Map<String, String> configs = new HashMap<>();
+    configs.put("cleanup.policy", "delete");
+    configs.put("min.insync.replicas", replicas == 3 ? "2" : "1");
+    configs.put("unclean.leader.election.enable", "false");
+    configs.put("max.message.bytes", Integer.toString(Topics.LARGEST_RECORD_BYTES));
+    configs.putAll(own);
+    return new NewTopic(name, partitionCount, (short) replicas).configs(configs);
+  }
+
+  /** Looks first, since creating needs the controller and a restart should not. */
+  private void create(List<NewTopic> wanted) {
+    persist(
+        () -> {
+          var existing = await(admin.listTopics().names());
+          List<NewTopic> absent = new ArrayList<>(wanted);
+          absent.removeIf(topic -> existing.contains(topic.name()));
+          for (var created : admin.createTopics(absent).values().values()) {
+            try {
+              await(created);
+            } catch (TopicExistsException e) {
+              // Another node was quicker.
+            }
+          }
+          return absent;
+        });
+  }
+
+  /** The charter in force, which is this node's proposal if there was none. */
+  Charter agree(Producer<byte[], byte[]> producer, Node.Options options, long startedMs) {
+    Optional<Charter> charter = persist(() -> Charter.read(kafka, topics));
+    if (charter.isEmpty()) {
+      int shards = job.shards() > 0 ? job.shards() : Math.max(1, partitions / PARTITIONS_PER_SHARD);
+      long startMs = options.startMs().orElse(startedMs);
+      startMs = startMs == Node.EARLIEST ? earliestMs().orElse(startedMs) : startMs;
+      Charter proposal =
+          new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards);
+      await(producer.send(new ProducerRecord<>(topics.job(), 0, null, Json.write(proposal))));
+    }
+    while (charter.isEmpty()) {
+      charter = persist(() -> Charter.read(kafka, topics));
+    }
+    if (!JobFile.parse(charter.get().jobFile()).equals(job)) {
+      throw new SetupException(
+          ("A different job already runs as '%s'. Pass its file with --job (the first record of"
+                  + " topic %s has it), or give this job its own `namespace:`.")
+              .formatted(job.namespace(), topics.job()));
+    }
+    return charter.get();
+  }
+
+  private OptionalLong earliestMs() {
+    Map<TopicPartition, OffsetSpec> first = new HashMap<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      first.put(new TopicPartition(job.topic(), partition), OffsetSpec.forTimestamp(0));
+    }
+    return persist(() -> await(admin.listOffsets(first).all())).values().stream()
+        .filter(found -> found.offset() >= 0)
+        .mapToLong(found -> found.timestamp())
+        .min();
+  }
+
+  /** The brokers answered a moment ago, so trouble now is a fault to sit out. */
+  private static <T> T persist(Supplier<T> call) {
+    while (true) {
+      try {
+        return call.get();
+      } catch (RetriableException e) {
+        LOG.debug("Trying again", e);
+        Worker.rest(100);
+      }
+    }
+  }
+
+  private static <T> T await(Future<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e.getCause());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+}

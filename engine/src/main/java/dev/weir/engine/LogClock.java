@@ -1,0 +1,186 @@
+package dev.weir.engine;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+
+/**
+ * The brokers' clocks, read by writing to a partition that is pinned to each of them, just after
+ * each window ends. Windows follow the log's clock, so this node's own is never consulted: the time
+ * is the median of the brokers', carried forward by the monotonic clock.
+ */
+public final class LogClock implements Worker.Task {
+
+  /**
+   * A broker stamps a batch a moment before it extends its log. So a reading is used only once a
+   * second one, this much later, shows that the broker has been running since.
+   */
+  private static final long SETTLE_MS = 50;
+
+  private static final long LONGEST_USEFUL_ROUND_TRIP_MS = 100;
+  private static final long LONGEST_GAP_MS = 10_000;
+  private static final long SILENCE_MS = 2000;
+
+  private final Topics topics;
+  private final String inputTopic;
+  private final long windowMs;
+  private final Admin admin;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final Map<Integer, Dial> dials = new ConcurrentHashMap<>();
+  private volatile long offsetMs = System.currentTimeMillis() - monotonicMs();
+  private volatile long recoveredMs;
+  private long surveyedMs = Long.MIN_VALUE / 2;
+
+  LogClock(KafkaSettings kafka, Admin admin, Topics topics, String inputTopic, long windowMs) {
+    this.admin = admin;
+    this.topics = topics;
+    this.inputTopic = inputTopic;
+    this.windowMs = windowMs;
+    producer =
+        kafka.producer(
+            Map.of(
+                "acks", "1",
+                "enable.idempotence", false,
+                "linger.ms", 0,
+                "max.block.ms", 500,
+                "request.timeout.ms", 1000,
+                "delivery.timeout.ms", 1500,
+                "metadata.max.age.ms", 30_000,
+                "buffer.memory", 1 << 20,
+                "batch.size", 256));
+  }
+
+  /** The time by the log's clock. For any thread. */
+  public long nowMs() {
+    return monotonicMs() + offsetMs;
+  }
+
+  /** Everything that a broker stamped before this time is in its log by now. For any thread. */
+  public long passedMs(int broker) {
+    Dial dial = dials.get(broker);
+    return dial == null ? 0 : dial.passedMs;
+  }
+
+  /** When a broker last answered after a silence. For any thread. */
+  public long recoveredMs() {
+    return recoveredMs;
+  }
+
+  boolean hasBeenRead() {
+    return dials.values().stream().anyMatch(dial -> dial.passedMs > 0);
+  }
+
+  @Override
+  public void step() {
+    if (monotonicMs() - surveyedMs > (dials.isEmpty() ? 100 : SILENCE_MS)) {
+      surveyedMs = monotonicMs();
+      survey();
+    }
+    long nowMs = nowMs();
+    long lastEndMs = nowMs - Math.floorMod(nowMs, windowMs);
+    boolean unsettled = dials.isEmpty();
+    for (Dial dial : dials.values()) {
+      if (dial.passedMs < Math.max(lastEndMs, nowMs - 2 * LONGEST_GAP_MS)) {
+        unsettled = true;
+        dial.readIfReady();
+      }
+    }
+    long[] offsets =
+        dials.values().stream().filter(d -> d.timed).mapToLong(d -> d.offsetMs).sorted().toArray();
+    if (offsets.length > 0 && Math.abs(offsets[offsets.length / 2] - offsetMs) > 5) {
+      offsetMs = offsets[offsets.length / 2];
+    }
+    Worker.rest(unsettled ? 20 : Math.min(SILENCE_MS, lastEndMs + windowMs + 3 - nowMs));
+  }
+
+  /** Finds each broker's partition, and adds one for any broker that has input and none. */
+  private void survey() {
+    try {
+      List<PartitionInfo> pinned = producer.partitionsFor(topics.clock());
+      for (PartitionInfo partition : pinned) {
+        dials.computeIfAbsent(partition.replicas()[0].id(), b -> new Dial(partition.partition()));
+      }
+      List<List<Integer>> added =
+          producer.partitionsFor(inputTopic).stream()
+              .flatMap(partition -> Arrays.stream(partition.inSyncReplicas()))
+              .map(Node::id)
+              .distinct()
+              .filter(broker -> !dials.containsKey(broker))
+              .map(List::of)
+              .toList();
+      if (!added.isEmpty()) { // Nodes race to do this, and all but one fail, which is fine.
+        admin.createPartitions(
+            Map.of(topics.clock(), NewPartitions.increaseTo(pinned.size() + added.size(), added)));
+      }
+    } catch (KafkaException e) {
+      surveyedMs = Long.MIN_VALUE / 2; // No broker answered; ask again.
+    }
+  }
+
+  @Override
+  public void finish() {
+    producer.close(Duration.ZERO);
+  }
+
+  private static long monotonicMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  /** One broker's clock. The producer's thread writes while a reading is under way. */
+  private final class Dial {
+    private final int partition;
+    private volatile boolean reading;
+    private volatile long passedMs;
+    private volatile boolean timed;
+    private volatile long offsetMs;
+    private long lastStampMs;
+    private long doneAtMs = Long.MIN_VALUE / 2;
+    private boolean failing;
+
+    Dial(int partition) {
+      this.partition = partition;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback has the outcome.
+    void readIfReady() {
+      long sentAtMs = monotonicMs();
+      if (!reading && sentAtMs - doneAtMs >= SETTLE_MS) {
+        reading = true;
+        producer.send(
+            new ProducerRecord<>(topics.clock(), partition, null, new byte[0]),
+            (stamp, error) -> done(sentAtMs, error == null ? stamp : null));
+      }
+    }
+
+    private void done(long sentAtMs, RecordMetadata stamp) {
+      doneAtMs = monotonicMs();
+      if (stamp != null) {
+        if (failing || doneAtMs - sentAtMs > SILENCE_MS) {
+          recoveredMs = nowMs();
+        }
+        if (doneAtMs - sentAtMs <= LONGEST_USEFUL_ROUND_TRIP_MS) {
+          long least = stamp.timestamp() - doneAtMs;
+          long most = stamp.timestamp() - sentAtMs;
+          offsetMs = Math.max(least, Math.min(most, LogClock.this.offsetMs));
+          timed = true;
+        }
+        passedMs = Math.min(lastStampMs, stamp.timestamp());
+        lastStampMs = stamp.timestamp();
+      }
+      failing = stamp == null;
+      reading = false;
+    }
+  }
+}

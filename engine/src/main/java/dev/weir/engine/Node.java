@@ -1,0 +1,181 @@
+package dev.weir.engine;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.engine.group.Membership;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.merge.Seats;
+import dev.weir.engine.read.Lanes;
+import dev.weir.query.JobFile;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.Producer;
+
+/** One running node. It keeps nothing of its own: all that matters is in Kafka. */
+public final class Node implements AutoCloseable {
+
+  /** For {@link Options#startMs}: the oldest event that the log holds. */
+  public static final long EARLIEST = Long.MIN_VALUE;
+
+  private static final long CLOCK_PATIENCE_MS = 3000;
+
+  /** What a node can do. The gateway is not run by this class, which only reports it. */
+  public enum Role {
+    READER,
+    MERGER,
+    GATEWAY
+  }
+
+  /**
+   * How to run.
+   *
+   * @param name unique to the process
+   * @param cpus the CPU that the whole process may use, or infinity for all that it is granted
+   * @param exact never shed: be late instead
+   * @param startMs where a new job begins; empty for when this process started
+   * @param seed a new job's seed
+   */
+  public record Options(
+      KafkaSettings kafka,
+      String jobFile,
+      String name,
+      Set<Role> roles,
+      double cpus,
+      boolean exact,
+      OptionalLong startMs,
+      long seed) {}
+
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final Job job;
+  private Charter charter;
+
+  private Node(Job job) {
+    this.job = job;
+  }
+
+  /** Waits for the input topic, and returns once the node is running. */
+  public static Node start(Options options, MeterRegistry meters) {
+    Node node = new Node(JobFile.parse(options.jobFile()));
+    try {
+      node.open(options, meters);
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  private void open(Options options, MeterRegistry meters) {
+    Layout layout = new Layout(job);
+    KafkaSettings kafka = options.kafka();
+    Topics topics = new Topics(job.namespace());
+    Admin admin = kafka.admin();
+    closers.push(() -> admin.close(Duration.ZERO));
+    Founding founding = new Founding(kafka, admin, job);
+    founding.createFirstTopics();
+    LogClock clock = new LogClock(kafka, admin, topics, job.topic(), job.windowMs());
+    closers.push(new Worker("clock", clock, failure)::close);
+    Producer<byte[], byte[]> producer = producer(kafka);
+    closers.push(() -> producer.close(Duration.ofMillis(200)));
+    for (long waitedMs = 0; !clock.hasBeenRead() && waitedMs < CLOCK_PATIENCE_MS; waitedMs += 10) {
+      Worker.rest(10);
+    }
+    long startedMs = clock.nowMs() - ManagementFactory.getRuntimeMXBean().getUptime();
+    charter = founding.agree(producer, options, startedMs);
+    founding.createShardedTopics(charter.shards());
+    if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
+      work(
+          new Context(
+              options.name(),
+              layout,
+              charter,
+              options.exact(),
+              kafka,
+              topics,
+              admin,
+              producer,
+              clock,
+              meters,
+              failure),
+          options,
+          founding.sessionTimeoutMs());
+    }
+  }
+
+  private static Producer<byte[], byte[]> producer(KafkaSettings kafka) {
+    return kafka.producer(
+        Map.of(
+            "acks",
+            "all",
+            "enable.idempotence",
+            true,
+            "delivery.timeout.ms",
+            Integer.MAX_VALUE,
+            "max.block.ms",
+            Integer.MAX_VALUE,
+            "metadata.max.idle.ms",
+            Integer.MAX_VALUE,
+            "linger.ms",
+            2,
+            "batch.size",
+            128 << 10,
+            "max.request.size",
+            Topics.LARGEST_RECORD_BYTES));
+  }
+
+  private void work(Context context, Options options, int sessionTimeoutMs) {
+    CpuShares cpu = new CpuShares(options.cpus());
+    PlanFollower plans = new PlanFollower(context);
+    closers.push(context.start("plans", plans)::close);
+    Lanes lanes = new Lanes(context, cpu, cpu.cpus(), plans);
+    Seats seats = new Seats(context);
+    Membership.Offer offer =
+        new Membership.Offer(
+            cpu.cpus(),
+            options.roles().contains(Role.READER),
+            options.roles().contains(Role.MERGER),
+            sessionTimeoutMs);
+    Membership membership = new Membership(context, offer, lanes, seats, plans);
+    // Closed in reverse: lanes save their work, membership commits it and leaves, seats stop last.
+    closers.push(seats::close);
+    closers.push(context.start("group", membership)::close);
+    closers.push(lanes::close);
+    List<String> roles =
+        options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
+    Vitals vitals = new Vitals(context, roles, cpu, lanes, seats, membership);
+    closers.push(context.start("vitals", vitals)::close);
+  }
+
+  public Job job() {
+    return job;
+  }
+
+  public Charter charter() {
+    return charter;
+  }
+
+  /** Completes, exceptionally, if the node cannot go on. */
+  public CompletableFuture<Void> failure() {
+    return failure;
+  }
+
+  /** Hands its work over to the other nodes. */
+  @Override
+  public synchronized void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

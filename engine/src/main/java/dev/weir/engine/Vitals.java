@@ -1,0 +1,180 @@
+package dev.weir.engine;
+
+import dev.weir.core.read.Reader;
+import dev.weir.engine.group.Membership;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.merge.Seats;
+import dev.weir.engine.read.Lanes;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.ToDoubleFunction;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the node, and reports it as metrics and on the status topic. Never waits on a lane. */
+final class Vitals implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Vitals.class);
+
+  private static final long STEP_MS = 1000;
+  private static final int STEPS_PER_REPORT = 2;
+  private static final int STEPS_PER_RECHECK = 10;
+
+  private final Context context;
+  private final List<String> roles;
+  private final CpuShares cpu;
+  private final Lanes lanes;
+  private final Seats seats;
+  private final Membership membership;
+
+  private Future<?> lastReport = CompletableFuture.completedFuture(null);
+  private long steps;
+  private double events;
+  private double opened;
+  private double decoded;
+  private double stragglers;
+  private String mode = "exact";
+
+  Vitals(
+      Context context,
+      List<String> roles,
+      CpuShares cpu,
+      Lanes lanes,
+      Seats seats,
+      Membership membership) {
+    this.context = context;
+    this.roles = roles;
+    this.cpu = cpu;
+    this.lanes = lanes;
+    this.seats = seats;
+    this.membership = membership;
+    counter("weir.events", "Events accounted for", v -> sum(Reader.Stats::events));
+    counter("weir.events.opened", "Events in opened blocks", v -> sum(Reader.Stats::opened));
+    counter("weir.events.decoded", "Events decoded", v -> sum(Reader.Stats::decoded));
+    counter(
+        "weir.events.stragglers",
+        "Events stamped inside a window that was proven closed: a broker's clock went back",
+        v -> sum(Reader.Stats::stragglers));
+    counter("weir.rebalances", "Assignments received", v -> (double) membership.assignments());
+    gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
+    gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());
+    gauge("weir.capacity.exact", "Events a second that could be decoded", v -> exactCapacity());
+    gauge("weir.capacity.scan", "Events a second that could be scanned", v -> scanCapacity());
+    gauge("weir.block.keep", "Lowest keep probability of a block", v -> blockKeep());
+    gauge("weir.effort", "Lowest share of planned reservoirs in use", v -> Math.min(1, effort()));
+    gauge("weir.sampling", "1 while any lane is shedding", v -> effort() <= 1 ? 1 : 0);
+    gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
+    gauge("weir.cpus.used", "CPU that the process uses", v -> cpu.used());
+    gauge("weir.partitions", "Partitions being read", v -> lanes.partitions().size());
+    gauge("weir.shards.seated", "Shards being merged", v -> seats.shards().size());
+    gauge("weir.shards.publishing", "Shards being published", v -> seats.publishing().size());
+  }
+
+  private void counter(String name, String description, ToDoubleFunction<Vitals> value) {
+    FunctionCounter.builder(name, this, value).description(description).register(context.meters());
+  }
+
+  private void gauge(String name, String description, ToDoubleFunction<Vitals> value) {
+    Gauge.builder(name, this, value).description(description).register(context.meters());
+  }
+
+  @Override
+  public void step() {
+    Worker.rest(STEP_MS);
+    cpu.measure();
+    if (++steps % STEPS_PER_RECHECK == 0) {
+      cpu.recheck();
+    }
+    if (steps % STEPS_PER_REPORT == 0 && lastReport.isDone()) {
+      logChanges();
+      byte[] key = context.node().getBytes(StandardCharsets.UTF_8);
+      lastReport =
+          context
+              .producer()
+              .send(new ProducerRecord<>(context.topics().status(), key, Json.write(status())));
+    }
+  }
+
+  private void logChanges() {
+    String now = blockKeep() < 1 ? "shedding blocks" : effort() <= 1 ? "sampling" : "exact";
+    if (!now.equals(mode)) {
+      mode = now;
+      LOG.info("Now {}, at {} events/s", now, Math.round(sum(Reader.Stats::eventsPerSecond)));
+    }
+    if (sum(Reader.Stats::stragglers) > stragglers) {
+      stragglers = sum(Reader.Stats::stragglers);
+      LOG.error("Events were stamped inside a closed window. Has a broker's clock been set back?");
+    }
+  }
+
+  private NodeStatus status() {
+    double newEvents = sum(Reader.Stats::events) - events;
+    double newOpened = sum(Reader.Stats::opened) - opened;
+    double newDecoded = sum(Reader.Stats::decoded) - decoded;
+    events += newEvents;
+    opened += newOpened;
+    decoded += newDecoded;
+    return new NodeStatus(
+        context.node(),
+        context.clock().nowMs(),
+        roles,
+        lanes.partitions().stream().sorted().toList(),
+        seats.shards(),
+        seats.publishing(),
+        cpu.cpus(),
+        cpu.used(),
+        sum(Reader.Stats::eventsPerSecond),
+        exactCapacity(),
+        scanCapacity(),
+        newEvents == 0 ? 1 : Math.min(1, newOpened / newEvents),
+        newEvents == 0 ? 1 : Math.min(1, newDecoded / newEvents),
+        seats.rowsKeptShare(),
+        Math.round(1e3 * backlogSeconds()),
+        membership.assignments());
+  }
+
+  private double backlogSeconds() {
+    return lanes.stats().stream()
+        .mapToDouble(lane -> lane.backlogEvents() / Math.max(1, lane.eventsPerSecond()))
+        .max()
+        .orElse(0);
+  }
+
+  private double exactCapacity() {
+    return capacity(Reader.Stats::exactNs);
+  }
+
+  private double scanCapacity() {
+    return capacity(Reader.Stats::scanNs);
+  }
+
+  private double capacity(ToDoubleFunction<Reader.Stats> costNs) {
+    double weights = sum(lane -> 1 + lane.eventsPerSecond());
+    double weighted = sum(lane -> (1 + lane.eventsPerSecond()) * costNs.applyAsDouble(lane));
+    double cores = Math.min(cpu.forLanes(), lanes.stats().size());
+    return weighted == 0 ? 0 : cores * 1e9 * weights / weighted;
+  }
+
+  private double blockKeep() {
+    return lanes.stats().stream().mapToDouble(lane -> lane.budget().blockKeep()).min().orElse(1);
+  }
+
+  private double effort() {
+    return lanes.stats().stream()
+        .mapToDouble(lane -> lane.budget().effort())
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private double sum(ToDoubleFunction<Reader.Stats> figure) {
+    return lanes.stats().stream().mapToDouble(figure).sum();
+  }
+
+  @Override
+  public void finish() {}
+}

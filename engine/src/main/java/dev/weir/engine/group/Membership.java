@@ -1,0 +1,268 @@
+package dev.weir.engine.group;
+
+import dev.weir.core.control.Plans;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.Context;
+import dev.weir.engine.Worker;
+import dev.weir.engine.merge.Seats;
+import dev.weir.engine.read.Lanes;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.WakeupException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's place in the job's consumer group, which says what it should read and merge and keeps
+ * its checkpoints. This consumer fetches nothing.
+ *
+ * <p>No promise rests on the group. If two nodes read a partition, the merger uses each offset
+ * once; if two publish a shard, Kafka fences one. So work never stops for a rebalance, and a node
+ * that has lost touch carries on with what it had until it is told otherwise.
+ */
+public final class Membership implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  private static final long POLL_MS = 250;
+
+  // Partitions are moved to even out load only for a clear and lasting gain.
+  private static final double RELIEF_WORTH_A_REBALANCE = 0.9;
+  private static final long LEAST_EVENTS_TO_JUDGE = 100_000;
+  private static final long CALM_MS = 60_000;
+
+  /** What this node offers. */
+  public record Offer(double cpus, boolean reads, boolean merges, int sessionTimeoutMs) {}
+
+  private final Context context;
+  private final Offer offer;
+  private final Lanes lanes;
+  private final Seats seats;
+  private final Supplier<Plans> plans;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Map<Integer, Checkpoint> uncommitted = new HashMap<>();
+
+  /** Tells this job's checkpoints from those of an earlier one with the same names. */
+  private final String stamp;
+
+  private Placement.Share share = new Placement.Share(List.of(), Map.of());
+  private int generation = -1;
+  private boolean applied = true;
+  private boolean committing;
+  private final AtomicLong assignments = new AtomicLong();
+
+  // Known only to the node that leads the group.
+  private List<Placement.Member> roster = List.of();
+  private boolean placedLast;
+  private int partitions;
+  private long[] judgedEvents = {};
+  private int timesUneven;
+  private long calmUntilMs;
+
+  public Membership(Context context, Offer offer, Lanes lanes, Seats seats, Supplier<Plans> plans) {
+    this.context = context;
+    this.offer = offer;
+    this.lanes = lanes;
+    this.seats = seats;
+    this.plans = plans;
+    stamp = context.charter().firstWindowMs() + "/" + context.charter().seed() + " ";
+    consumer =
+        context
+            .kafka()
+            .consumer(
+                Map.of(
+                    "group.id",
+                    context.topics().group(),
+                    "group.protocol",
+                    "classic",
+                    "partition.assignment.strategy",
+                    Assignor.class.getName(),
+                    "session.timeout.ms",
+                    offer.sessionTimeoutMs(),
+                    "heartbeat.interval.ms",
+                    (int) POLL_MS,
+                    "max.poll.interval.ms",
+                    Math.max(10_000, offer.sessionTimeoutMs()),
+                    "metadata.max.age.ms",
+                    5000,
+                    Assignor.MEMBERSHIP_CONFIG,
+                    this));
+    consumer.subscribe(List.of(topic()), new FetchNothing());
+  }
+
+  String topic() {
+    return context.layout().job().topic();
+  }
+
+  Placement.Member self() {
+    return new Placement.Member(
+        context.node(),
+        offer.cpus(),
+        offer.reads(),
+        offer.merges(),
+        generation,
+        share.partitions(),
+        List.copyOf(share.seats().keySet()));
+  }
+
+  Map<String, Placement.Share> place(List<Placement.Member> members, int partitionCount) {
+    partitions = partitionCount;
+    Map<String, Placement.Share> shares = placement(members).shares();
+    roster = members.stream().map(member -> holding(member, shares.get(member.node()))).toList();
+    placedLast = true;
+    return shares;
+  }
+
+  private Placement placement(List<Placement.Member> members) {
+    long[] events = plans.get().partitionEvents();
+    return new Placement(members, partitions, context.charter().shards(), events);
+  }
+
+  private static Placement.Member holding(Placement.Member m, Placement.Share given) {
+    return new Placement.Member(
+        m.node(), m.cpus(), m.reads(), m.merges(), 0, given.partitions(), List.of());
+  }
+
+  void given(Placement.Share newShare, int newGeneration) {
+    roster = placedLast ? roster : List.of();
+    placedLast = false;
+    if (!newShare.equals(share)) {
+      LOG.info(
+          "Reading partitions {} and merging shards {}",
+          newShare.partitions(),
+          newShare.seats().keySet());
+    }
+    share = newShare;
+    generation = newGeneration;
+    applied = false;
+    assignments.incrementAndGet();
+  }
+
+  public long assignments() {
+    return assignments.get();
+  }
+
+  @Override
+  public void step() {
+    try {
+      consumer.poll(Duration.ofMillis(POLL_MS));
+    } catch (WakeupException e) {
+      // An assignment has come, and should not wait for the rest of the poll.
+    }
+    try {
+      if (!applied) {
+        apply();
+      }
+      commit();
+      evenOut();
+    } catch (RetriableException | WakeupException e) {
+      LOG.debug("The group coordinator did not answer", e);
+    }
+  }
+
+  private void apply() {
+    seats.take(share.seats());
+    Set<Integer> gained = new HashSet<>(share.partitions());
+    for (int partition : lanes.partitions()) {
+      if (!gained.remove(partition)) {
+        lanes.release(partition);
+      }
+    }
+    Set<TopicPartition> asked =
+        gained.stream().map(p -> new TopicPartition(topic(), p)).collect(Collectors.toSet());
+    Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
+    for (TopicPartition partition : asked) {
+      lanes.assign(
+          partition.partition(),
+          Optional.ofNullable(saved.get(partition))
+              .map(OffsetAndMetadata::metadata)
+              .filter(text -> text.startsWith(stamp))
+              .flatMap(text -> Checkpoint.parse(text.substring(stamp.length())))
+              .orElse(Checkpoint.startOf(context.charter().firstWindowMs())));
+    }
+    applied = true;
+  }
+
+  /** One at a time. Any checkpoint is safe to resume from, so a lost one only costs reading. */
+  private void commit() {
+    uncommitted.putAll(lanes.takeCheckpoints());
+    if (!committing && !uncommitted.isEmpty()) {
+      committing = true;
+      consumer.commitAsync(drainOffsets(), (offsets, error) -> committing = false);
+    }
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> drainOffsets() {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    uncommitted.forEach(
+        (partition, at) ->
+            offsets.put(
+                new TopicPartition(topic(), partition),
+                new OffsetAndMetadata(Math.max(0, at.offset()), stamp + at.toText())));
+    uncommitted.clear();
+    return offsets;
+  }
+
+  /** Plans come just after a close, which is the cheapest moment to move a partition. */
+  private void evenOut() {
+    if (roster.size() < 2) {
+      return;
+    }
+    long[] events = plans.get().partitionEvents();
+    if (Arrays.equals(events, judgedEvents)) {
+      return;
+    }
+    judgedEvents = events;
+    boolean uneven =
+        Arrays.stream(events).sum() >= LEAST_EVENTS_TO_JUDGE
+            && placement(roster).relief() < RELIEF_WORTH_A_REBALANCE;
+    timesUneven = uneven ? timesUneven + 1 : 0;
+    long nowMs = context.clock().nowMs();
+    if (timesUneven >= (calmUntilMs == 0 ? 1 : 6) && nowMs >= calmUntilMs) {
+      calmUntilMs = nowMs + CALM_MS;
+      consumer.enforceRebalance("some partitions are hot");
+    }
+  }
+
+  /** Call after the lanes have stopped: commits their last checkpoints, and leaves at once. */
+  @Override
+  public void finish() {
+    try {
+      uncommitted.putAll(lanes.takeCheckpoints());
+      consumer.commitSync(drainOffsets(), Duration.ofMillis(500));
+    } catch (KafkaException e) {
+      LOG.debug("The last checkpoints were not saved", e);
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+    }
+  }
+
+  private final class FetchNothing implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+      assigned.forEach(partition -> consumer.seek(partition, 0));
+      consumer.pause(assigned);
+      consumer.wakeup();
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {}
+  }
+}

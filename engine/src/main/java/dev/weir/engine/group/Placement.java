@@ -1,0 +1,240 @@
+package dev.weir.engine.group;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Who reads which partitions and who sits in which shards. Whatever can stay where it is, stays.
+ *
+ * <p>Partitions are balanced by events for each CPU, not by number. Hashed keys make a few of them
+ * hot, and one overloaded reader costs every group its accuracy.
+ */
+final class Placement {
+
+  static final int SEATS_PER_SHARD = 2;
+
+  /** A move must lighten the heavier of two nodes by this much. */
+  private static final double WORTH_A_MOVE = 0.97;
+
+  /**
+   * A node as it describes itself on joining.
+   *
+   * @param generation when it was given what it holds; the later of two claims is the true one
+   */
+  record Member(
+      String node,
+      double cpus,
+      boolean reads,
+      boolean merges,
+      int generation,
+      List<Integer> partitions,
+      List<Integer> shards) {}
+
+  /**
+   * What one node is given.
+   *
+   * @param seats for each of its shards, the nodes that sit in it
+   */
+  record Share(List<Integer> partitions, Map<Integer, List<String>> seats) {}
+
+  private static final class Holder {
+    final Member member;
+    final List<Integer> partitions = new ArrayList<>();
+    final List<Integer> shards = new ArrayList<>();
+    double load;
+
+    Holder(Member member) {
+      this.member = member;
+    }
+
+    double strain(double moreLoad) {
+      return (load + moreLoad) / member.cpus();
+    }
+
+    /** Nodes without partitions take seats first, so that more nodes are never a waste. */
+    double crowding() {
+      return shards.size() + (partitions.isEmpty() ? 0 : 0.75);
+    }
+  }
+
+  private final double[] loads;
+  private final List<Holder> holders;
+  private final List<Holder> readers;
+  private final List<List<Holder>> seats = new ArrayList<>();
+  private final double peakBefore;
+
+  /**
+   * Works it out.
+   *
+   * @param events a recent window's events by partition; may be short or empty
+   */
+  Placement(List<Member> members, int partitions, int shards, long[] events) {
+    double floor = 1 + 0.02 * Arrays.stream(events).average().orElse(0);
+    loads =
+        IntStream.range(0, partitions)
+            .mapToDouble(p -> floor + (p < events.length ? (double) events[p] : 0))
+            .toArray();
+    holders =
+        members.stream()
+            .sorted(
+                Comparator.comparingInt(Member::generation).reversed().thenComparing(Member::node))
+            .map(Holder::new)
+            .toList();
+    readers = holders.stream().filter(holder -> holder.member.reads()).toList();
+    if (!readers.isEmpty()) {
+      placePartitions();
+    }
+    peakBefore = peak();
+    for (int moves = 0; moves < 2 * partitions && lightenHeaviest(); moves++) {
+      // Each round makes one move or one swap.
+    }
+    placeSeats(shards);
+  }
+
+  private void placePartitions() {
+    boolean[] placed = new boolean[loads.length];
+    for (Holder reader : readers) {
+      for (int partition : reader.member.partitions()) {
+        if (partition < placed.length && !placed[partition]) {
+          placed[partition] = true;
+          give(partition, reader);
+        }
+      }
+    }
+    IntStream.range(0, loads.length)
+        .filter(partition -> !placed[partition])
+        .boxed()
+        .sorted(Comparator.comparingDouble(partition -> -loads[partition]))
+        .forEachOrdered(
+            partition ->
+                give(
+                    partition,
+                    Collections.min(
+                        readers, Comparator.comparingDouble(r -> r.strain(loads[partition])))));
+  }
+
+  /** Tries the heaviest nodes first; one with a single hot partition cannot be helped. */
+  private boolean lightenHeaviest() {
+    List<Holder> byStrain =
+        readers.stream().sorted(Comparator.comparingDouble(reader -> -reader.strain(0))).toList();
+    return byStrain.stream().anyMatch(from -> lighten(from, byStrain.get(byStrain.size() - 1)));
+  }
+
+  private boolean lighten(Holder from, Holder to) {
+    double best = from.strain(0) * WORTH_A_MOVE;
+    int bestOut = -1;
+    int bestBack = -1;
+    for (int out : from.partitions) {
+      for (int i = -1; i < to.partitions.size(); i++) {
+        int back = i < 0 ? -1 : to.partitions.get(i);
+        double moved = loads[out] - (back < 0 ? 0 : loads[back]);
+        double worst = Math.max(from.strain(-moved), to.strain(moved));
+        if (from != to && worst < best) {
+          best = worst;
+          bestOut = out;
+          bestBack = back;
+        }
+      }
+    }
+    if (bestOut < 0) {
+      return lightenByOneOfMany(from, to);
+    }
+    move(bestOut, from, to);
+    if (bestBack >= 0) {
+      move(bestBack, to, from);
+    }
+    return true;
+  }
+
+  /** With hundreds of partitions no single move is worth much, yet the gap may be wide. */
+  private boolean lightenByOneOfMany(Holder from, Holder to) {
+    for (int out : from.partitions) {
+      if (to.strain(loads[out]) < from.strain(-loads[out]) * WORTH_A_MOVE * WORTH_A_MOVE) {
+        move(out, from, to);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void move(int partition, Holder from, Holder to) {
+    from.partitions.remove(Integer.valueOf(partition));
+    from.load -= loads[partition];
+    give(partition, to);
+  }
+
+  private void give(int partition, Holder to) {
+    to.partitions.add(partition);
+    to.load += loads[partition];
+  }
+
+  private void placeSeats(int shards) {
+    List<Holder> mergers = holders.stream().filter(holder -> holder.member.merges()).toList();
+    for (int shard = 0; shard < shards; shard++) {
+      seats.add(new ArrayList<>());
+      for (Holder merger : mergers) {
+        if (merger.member.shards().contains(shard) && seats.get(shard).size() < SEATS_PER_SHARD) {
+          seat(shard, merger);
+        }
+      }
+    }
+    for (int shard = 0; shard < shards; shard++) {
+      List<Holder> seated = seats.get(shard);
+      boolean whole = seated.size() == SEATS_PER_SHARD;
+      while (seated.size() < Math.min(SEATS_PER_SHARD, mergers.size())) {
+        seat(shard, leastCrowded(mergers, seated));
+      }
+      // Only one seat moves at a time, so that the other is always ready to publish.
+      if (whole && mergers.size() > SEATS_PER_SHARD) {
+        Holder busiest = Collections.max(seated, Comparator.comparingDouble(Holder::crowding));
+        Holder freest = leastCrowded(mergers, seated);
+        if (busiest.crowding() - freest.crowding() > 1.5) {
+          seated.remove(busiest);
+          busiest.shards.remove(Integer.valueOf(shard));
+          seat(shard, freest);
+        }
+      }
+    }
+  }
+
+  private static Holder leastCrowded(List<Holder> mergers, List<Holder> except) {
+    return mergers.stream()
+        .filter(merger -> !except.contains(merger))
+        .min(Comparator.comparingDouble(Holder::crowding).thenComparingDouble(m -> m.strain(0)))
+        .orElseThrow();
+  }
+
+  private void seat(int shard, Holder holder) {
+    seats.get(shard).add(holder);
+    holder.shards.add(shard);
+  }
+
+  private double peak() {
+    return readers.stream().mapToDouble(reader -> reader.strain(0)).max().orElse(1);
+  }
+
+  /** The busiest reader's load for each CPU, as a share of what it would be if nothing moved. */
+  double relief() {
+    return peak() / peakBefore;
+  }
+
+  /** By node. */
+  Map<String, Share> shares() {
+    Map<String, Share> shares = new TreeMap<>();
+    for (Holder holder : holders) {
+      Map<Integer, List<String>> own = new TreeMap<>();
+      for (int shard : holder.shards) {
+        own.put(shard, seats.get(shard).stream().map(each -> each.member.node()).toList());
+      }
+      shares.put(
+          holder.member.node(), new Share(holder.partitions.stream().sorted().toList(), own));
+    }
+    return shares;
+  }
+}

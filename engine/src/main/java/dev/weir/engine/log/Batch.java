@@ -1,0 +1,60 @@
+package dev.weir.engine.log;
+
+import dev.weir.core.sample.Block;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+
+/** A Kafka record batch as it came off the wire, still compressed. */
+public final class Batch implements Block {
+
+  private final DefaultRecordBatch header;
+  private final ByteBuffer records;
+  private final boolean visible;
+  private final Unpacker unpacker;
+
+  Batch(DefaultRecordBatch header, ByteBuffer records, boolean visible, Unpacker unpacker) {
+    this.header = header;
+    this.records = records;
+    this.visible = visible;
+    this.unpacker = unpacker;
+  }
+
+  @Override
+  public long baseOffset() {
+    return header.baseOffset();
+  }
+
+  @Override
+  public long nextOffset() {
+    return header.nextOffset();
+  }
+
+  @Override
+  public long timestampMs() {
+    return header.maxTimestamp();
+  }
+
+  @Override
+  public int events() {
+    return visible ? header.countOrNull() : 0;
+  }
+
+  /** Only one batch of a {@link Fetcher} can be open at a time. */
+  @Override
+  public Events open() {
+    return unpacker.open(header, records.duplicate());
+  }
+
+  /** Whether it is the commit or abort marker of a transaction. */
+  public boolean isMarker() {
+    return header.isControlBatch();
+  }
+
+  public long producerId() {
+    return header.producerId();
+  }
+
+  public int leaderEpoch() {
+    return header.partitionLeaderEpoch();
+  }
+}

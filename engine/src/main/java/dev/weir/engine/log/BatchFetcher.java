@@ -1,0 +1,80 @@
+package dev.weir.engine.log;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Reads given offsets of a topic, batch by batch, and blocks until it has. For one thread. */
+public final class BatchFetcher implements AutoCloseable {
+
+  private final Brokers brokers;
+  private final Fetcher fetcher;
+  private long position;
+  private boolean asking;
+
+  public BatchFetcher(KafkaSettings kafka, String topic) {
+    brokers = new Brokers(kafka, topic);
+    fetcher = new Fetcher(brokers);
+  }
+
+  /**
+   * Hands over each batch that has an offset in [from, to), markers and aborted batches included.
+   *
+   * @param patience how long to go on without progress
+   * @throws OffsetOutOfRangeException if the log no longer holds them
+   */
+  public void read(int partition, long from, long to, Duration patience, Consumer<Batch> each) {
+    position = from;
+    asking = false;
+    long reached = from;
+    long progressNs = System.nanoTime();
+    while (position < to) {
+      Optional<Brokers.Leader> leader = brokers.leaderOf(partition);
+      if (!asking && leader.isPresent()) {
+        ask(partition, leader.get(), to, each);
+      }
+      brokers.poll(50);
+      if (position > reached) {
+        reached = position;
+        progressNs = System.nanoTime();
+      } else if (!asking && System.nanoTime() - progressNs > patience.toNanos()) {
+        throw new TimeoutException("Cannot read " + where(partition));
+      } else if (!asking) {
+        brokers.poll(10);
+      }
+    }
+  }
+
+  private void ask(int partition, Brokers.Leader leader, long to, Consumer<Batch> each) {
+    asking = true;
+    fetcher.fetch(
+        leader.node(),
+        List.of(new Fetcher.Want(partition, leader.epoch(), position, Optional.empty())),
+        answers -> {
+          asking = false;
+          Fetcher.Fetched fetched = answers.get(partition);
+          if (fetched != null && fetched.outcome() == Fetcher.Outcome.OUT_OF_RANGE) {
+            throw new OffsetOutOfRangeException("The log no longer holds " + where(partition));
+          }
+          for (Batch batch : fetched == null ? List.<Batch>of() : fetched.batches()) {
+            if (batch.baseOffset() < to) {
+              each.accept(batch);
+            }
+            position = batch.nextOffset();
+          }
+        });
+  }
+
+  private String where(int partition) {
+    return brokers.topic() + "-" + partition + " at offset " + position;
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
+  }
+}

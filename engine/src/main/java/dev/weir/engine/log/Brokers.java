@@ -1,0 +1,239 @@
+package dev.weir.engine.log;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientRequest;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Connections to the brokers of one topic, on Kafka's own network client, which brings TLS, SASL,
+ * version negotiation and metadata. {@code KafkaConsumer} sits on the same client, but makes
+ * several objects for each record, which costs more than all the rest of a scan.
+ *
+ * <p>Nothing blocks but {@link #poll}, so a frozen broker holds up no other. One thread owns an
+ * instance; only {@link #wakeUp} is for others.
+ */
+public final class Brokers implements AutoCloseable {
+
+  /** Small enough that a response is still in cache when it is scanned. */
+  static final int FETCH_BYTES = 2 << 20;
+
+  private static final int REQUEST_TIMEOUT_MS = 5000;
+  private static final long METADATA_AGE_MS = 10_000;
+  private static final long METADATA_BACKOFF_MS = 100;
+  private static final int MOST_IN_FLIGHT = 10;
+  private static final int SYSTEM_DEFAULT = -1;
+
+  /** Who leads a partition, as far as is known, and who else could be elected. */
+  public record Leader(Node node, int epoch, List<Node> inSync) {}
+
+  private record Call(
+      AbstractRequest.Builder<?> request, Consumer<Optional<AbstractResponse>> handler) {}
+
+  private final String topic;
+  private final Time time = Time.SYSTEM;
+  private final Metrics metrics = new Metrics();
+  private final FetchBuffers buffers = new FetchBuffers();
+  private final Metadata metadata;
+  private final Selector selector;
+  private final NetworkClient client;
+  private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
+  private final Map<Integer, Call> inFlight = new HashMap<>();
+  private final Map<Integer, Optional<Leader>> leaders = new HashMap<>();
+  private int leadersVersion = -1;
+
+  public Brokers(KafkaSettings kafka, String topic) {
+    this.topic = topic;
+    AdminClientConfig config = new AdminClientConfig(kafka.with(Map.of()));
+    LogContext log = new LogContext("[weir-fetch] ");
+    metadata =
+        new Metadata(
+            METADATA_BACKOFF_MS,
+            METADATA_BACKOFF_MS,
+            METADATA_AGE_MS,
+            log,
+            new ClusterResourceListeners()) {
+          @Override
+          protected MetadataRequest.Builder newMetadataRequestBuilder() {
+            return new MetadataRequest.Builder(List.of(topic), false);
+          }
+        };
+    metadata.bootstrap(
+        ClientUtils.parseAndValidateAddresses(
+            config.getList("bootstrap.servers"), config.getString("client.dns.lookup")));
+    selector =
+        new Selector(
+            NetworkReceive.UNLIMITED,
+            config.getLong("connections.max.idle.ms"),
+            metrics,
+            time,
+            "weir-fetch",
+            Map.of(),
+            false,
+            false,
+            ClientUtils.createChannelBuilder(config, time, log),
+            buffers,
+            log);
+    client =
+        new NetworkClient(
+            selector,
+            metadata,
+            "weir-fetch",
+            MOST_IN_FLIGHT,
+            config.getLong("reconnect.backoff.ms"),
+            config.getLong("reconnect.backoff.max.ms"),
+            SYSTEM_DEFAULT,
+            SYSTEM_DEFAULT,
+            config.getInt("request.timeout.ms"),
+            config.getLong("socket.connection.setup.timeout.ms"),
+            config.getLong("socket.connection.setup.timeout.max.ms"),
+            time,
+            true,
+            new ApiVersions(),
+            log,
+            MetadataRecoveryStrategy.REBOOTSTRAP,
+            BootstrapConfiguration.DISABLED,
+            false);
+  }
+
+  public String topic() {
+    return topic;
+  }
+
+  Uuid topicId() {
+    return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID);
+  }
+
+  /** If there is none, it is being looked for. */
+  public Optional<Leader> leaderOf(int partition) {
+    if (leadersVersion != metadata.updateVersion()) {
+      leadersVersion = metadata.updateVersion();
+      leaders.clear();
+    }
+    Optional<Leader> leader = leaders.computeIfAbsent(partition, this::lookUp);
+    if (leader.isEmpty()) {
+      refresh();
+    }
+    return leader;
+  }
+
+  private Optional<Leader> lookUp(int partition) {
+    return metadata
+        .partitionMetadataIfCurrent(new TopicPartition(topic, partition))
+        .flatMap(
+            found -> {
+              List<Node> inSync =
+                  found.inSyncReplicaIds.stream()
+                      .map(metadata.fetch()::nodeById)
+                      .filter(Objects::nonNull)
+                      .toList();
+              return found
+                  .leaderId
+                  .map(metadata.fetch()::nodeById)
+                  .filter(inSync::contains)
+                  .map(node -> new Leader(node, found.leaderEpoch.orElse(-1), inSync));
+            });
+  }
+
+  /** Asks again who leads what. */
+  public void refresh() {
+    metadata.requestUpdate(true);
+  }
+
+  /**
+   * Queues a request. A later {@link #poll} calls the handler exactly once, with nothing if it
+   * failed. The response's bytes are good only until the handler returns. Each broker answers in
+   * the order in which it was asked.
+   */
+  public <T extends AbstractResponse> void send(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      Class<T> type,
+      Consumer<Optional<T>> handler) {
+    waiting
+        .computeIfAbsent(broker, b -> new ArrayDeque<>())
+        .add(new Call(request, response -> handler.accept(response.map(type::cast))));
+  }
+
+  public void poll(long timeoutMs) {
+    dispatch(await(timeoutMs));
+  }
+
+  /** The first half of a poll: all the I/O and all the waiting. */
+  public List<ClientResponse> await(long timeoutMs) {
+    boolean allSent = sendWaiting();
+    return client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds());
+  }
+
+  /** The second half: calls the handlers. */
+  public void dispatch(List<ClientResponse> responses) {
+    for (ClientResponse response : responses) {
+      Call call = inFlight.remove(response.requestHeader().correlationId());
+      if (!response.hasResponse()) {
+        refresh();
+      }
+      if (call != null) {
+        call.handler().accept(Optional.ofNullable(response.responseBody()));
+      }
+    }
+    selector.completedReceives().forEach(receive -> buffers.release(receive.payload()));
+    selector.clearCompletedReceives();
+  }
+
+  private boolean sendWaiting() {
+    long nowMs = time.milliseconds();
+    for (Node broker : List.copyOf(waiting.keySet())) {
+      ArrayDeque<Call> calls = waiting.get(broker);
+      if (client.connectionFailed(broker) && client.connectionDelay(broker, nowMs) > 0) {
+        refresh();
+        waiting.remove(broker).forEach(call -> call.handler().accept(Optional.empty()));
+      } else if (client.ready(broker, nowMs)) {
+        Call call = calls.remove();
+        ClientRequest request =
+            client.newClientRequest(
+                broker.idString(), call.request(), nowMs, true, REQUEST_TIMEOUT_MS, null);
+        inFlight.put(request.correlationId(), call);
+        client.send(request, nowMs);
+        if (calls.isEmpty()) {
+          waiting.remove(broker);
+        }
+      }
+    }
+    return waiting.isEmpty();
+  }
+
+  public void wakeUp() {
+    client.wakeup();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+}

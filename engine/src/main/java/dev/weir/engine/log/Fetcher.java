@@ -1,0 +1,154 @@
+package dev.weir.engine.log;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** Fetches committed input as whole batches, without decompressing them. */
+public final class Fetcher {
+
+  private static final int PARTITION_BYTES = 1 << 20;
+
+  /**
+   * @param lastEpoch the leader epoch of the batch before the offset, if known. It lets the broker
+   *     notice that this reader has read records which the log has since lost.
+   */
+  public record Want(int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch) {}
+
+  /** How a fetch of one partition went. */
+  public enum Outcome {
+    READ,
+    /** The offset is no longer, or not yet, in the log. */
+    OUT_OF_RANGE,
+    /** The log was cut back past the offset. */
+    DIVERGED,
+    /** Some other error, such as a change of leader. */
+    RETRY
+  }
+
+  /**
+   * @param batches good only until the handler returns
+   * @param visibleEnd how far the partition could be read
+   * @param corruptUntil if the batch after these failed its checksum, the offset after it; else -1
+   */
+  public record Fetched(Outcome outcome, List<Batch> batches, long visibleEnd, long corruptUntil) {
+    static Fetched failed(Outcome outcome) {
+      return new Fetched(outcome, List.of(), -1, -1);
+    }
+  }
+
+  private final Brokers brokers;
+  private final Unpacker unpacker = new Unpacker();
+
+  public Fetcher(Brokers brokers) {
+    this.brokers = brokers;
+  }
+
+  /**
+   * Asks a broker for what it has now, filling the response in the order given. The handler gets
+   * each partition that was answered; none if the request failed.
+   */
+  public void fetch(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched>> handler) {
+    Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
+    for (Want want : wants) {
+      data.put(
+          new TopicPartition(brokers.topic(), want.partition()),
+          new FetchRequest.PartitionData(
+              brokers.topicId(),
+              want.offset(),
+              FetchRequest.INVALID_LOG_START_OFFSET,
+              wants.size() == 1 ? Brokers.FETCH_BYTES : PARTITION_BYTES,
+              Optional.of(want.leaderEpoch()),
+              want.lastEpoch()));
+    }
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, data)
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .setMaxBytes(Brokers.FETCH_BYTES);
+    brokers.send(
+        broker,
+        request,
+        FetchResponse.class,
+        response -> {
+          Map<Integer, Fetched> answers = new HashMap<>();
+          for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
+            topic.partitions().forEach(part -> answers.put(part.partitionIndex(), parse(part)));
+          }
+          handler.accept(answers);
+        });
+  }
+
+  private Fetched parse(FetchResponseData.PartitionData data) {
+    Errors error = Errors.forCode(data.errorCode());
+    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+      throw error.exception("Not authorised to read " + brokers.topic());
+    } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      return Fetched.failed(Outcome.OUT_OF_RANGE);
+    } else if (error != Errors.NONE) {
+      brokers.refresh();
+      return Fetched.failed(Outcome.RETRY);
+    } else if (FetchResponse.isDivergingEpoch(data)) {
+      return Fetched.failed(Outcome.DIVERGED);
+    }
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    Aborts aborts = new Aborts(data.abortedTransactions());
+    ByteBuffer bytes = records.buffer();
+    List<Batch> batches = new ArrayList<>();
+    int at = bytes.position();
+    for (RecordBatch any : records.batches()) {
+      if (!(any instanceof DefaultRecordBatch batch) || !batch.isValid()) {
+        return new Fetched(Outcome.READ, batches, data.lastStableOffset(), any.nextOffset());
+      }
+      int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+      ByteBuffer body = bytes.slice(at + header, batch.sizeInBytes() - header);
+      batches.add(new Batch(batch, body, aborts.isVisible(batch), unpacker));
+      at += batch.sizeInBytes();
+    }
+    return new Fetched(Outcome.READ, batches, data.lastStableOffset(), -1);
+  }
+
+  /** Follows the aborted transactions that a response lists, through its batches in order. */
+  private static final class Aborts {
+    private final PriorityQueue<AbortedTransaction> ahead =
+        new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    private final Set<Long> abortedProducers = new HashSet<>();
+
+    Aborts(List<AbortedTransaction> listed) {
+      if (listed != null) {
+        ahead.addAll(listed);
+      }
+    }
+
+    boolean isVisible(DefaultRecordBatch batch) {
+      while (!ahead.isEmpty() && ahead.peek().firstOffset() <= batch.lastOffset()) {
+        abortedProducers.add(ahead.remove().producerId());
+      }
+      if (batch.isControlBatch()) {
+        abortedProducers.remove(batch.producerId());
+        return false;
+      }
+      return !batch.isTransactional() || !abortedProducers.contains(batch.producerId());
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.weir.engine.log;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+
+/** Questions to a broker about where things are in the log. Unanswered partitions are left out. */
+public final class Offsets {
+
+  /** From a replica that agrees on who the leader is, and is not it. */
+  public static final long FOLLOWER = -1;
+
+  /** A question about a partition, which a broker answers only in this leader epoch. */
+  public record Question(int partition, int leaderEpoch, long timeMs) {}
+
+  /**
+   * Where a window starts in a partition.
+   *
+   * @param offset the first that is stamped at or after the time, or if none is visible yet, one
+   *     that no such record can come before
+   */
+  public record Place(long offset, long logStart, long visibleEnd) {}
+
+  private final Brokers brokers;
+
+  public Offsets(Brokers brokers) {
+    this.brokers = brokers;
+  }
+
+  /** The order matters: the end is taken before the search, and the start after it. */
+  public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    Map<Integer, Long> ends = new HashMap<>();
+    Map<Integer, Long> found = new HashMap<>();
+    list(broker, at(questions, ListOffsetsRequest.LATEST_TIMESTAMP), ends::putAll);
+    list(broker, questions, found::putAll);
+    list(
+        broker,
+        at(questions, ListOffsetsRequest.EARLIEST_TIMESTAMP),
+        starts -> {
+          Map<Integer, Place> places = new HashMap<>();
+          starts.forEach(
+              (partition, start) -> {
+                Long end = ends.get(partition);
+                Long offset = found.get(partition);
+                if (end != null && offset != null) {
+                  places.put(partition, new Place(offset < 0 ? end : offset, start, end));
+                }
+              });
+          handler.accept(places);
+        });
+  }
+
+  private static List<Question> at(List<Question> questions, long timeMs) {
+    return questions.stream()
+        .map(q -> new Question(q.partition(), q.leaderEpoch(), timeMs))
+        .toList();
+  }
+
+  private void list(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(brokers.topic());
+    for (Question question : questions) {
+      topic
+          .partitions()
+          .add(
+              new ListOffsetsPartition()
+                  .setPartitionIndex(question.partition())
+                  .setCurrentLeaderEpoch(question.leaderEpoch())
+                  .setTimestamp(question.timeMs()));
+    }
+    brokers.send(
+        broker,
+        ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_COMMITTED)
+            .setTargetTimes(List.of(topic)),
+        ListOffsetsResponse.class,
+        response -> {
+          Map<Integer, Long> offsets = new HashMap<>();
+          for (var answered : response.map(ListOffsetsResponse::topics).orElse(List.of())) {
+            for (var part : answered.partitions()) {
+              if (part.errorCode() == Errors.NONE.code()) {
+                offsets.put(part.partitionIndex(), part.offset());
+              } else {
+                brokers.refresh();
+              }
+            }
+          }
+          handler.accept(offsets);
+        });
+  }
+
+  /**
+   * Asks a replica where the current leader epoch ends. For the leader that is the very end of its
+   * log, records that are still replicating included; another replica gives {@link #FOLLOWER}.
+   */
+  public void logEnds(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    List<OffsetForLeaderPartition> partitions = new ArrayList<>();
+    for (Question question : questions) {
+      partitions.add(
+          new OffsetForLeaderPartition()
+              .setPartition(question.partition())
+              .setCurrentLeaderEpoch(question.leaderEpoch())
+              .setLeaderEpoch(question.leaderEpoch()));
+    }
+    OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
+    topics.add(new OffsetForLeaderTopic().setTopic(brokers.topic()).setPartitions(partitions));
+    brokers.send(
+        broker,
+        OffsetsForLeaderEpochRequest.Builder.forConsumer(topics),
+        OffsetsForLeaderEpochResponse.class,
+        response -> {
+          Map<Integer, Long> ends = new HashMap<>();
+          response.ifPresent(
+              r ->
+                  r.data()
+                      .topics()
+                      .forEach(
+                          topic -> {
+                            for (var part : topic.partitions()) {
+                              if (part.errorCode() == Errors.NONE.code() && part.endOffset() >= 0) {
+                                ends.put(part.partition(), part.endOffset());
+                              } else if (part.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()) {
+                                ends.put(part.partition(), FOLLOWER);
+                              }
+                            }
+                          }));
+          handler.accept(ends);
+        });
+  }
+}

@@ -1,0 +1,237 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.read.Cursor;
+import dev.weir.core.read.Reader;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.log.Batch;
+import dev.weir.engine.log.Brokers;
+import dev.weir.engine.log.Fetcher;
+import dev.weir.engine.log.Offsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.apache.kafka.common.Node;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a reader's live cursors, or its late ones, supplied from Kafka: finds their places and
+ * fetches for them, with one exchange at a time under way with each broker.
+ *
+ * <p>Fetches never wait on the broker. The feed paces itself instead, which makes for few and full
+ * responses, and leaves the connection free for other questions.
+ */
+final class Feed {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+  private static final long PAUSE_MS = 60;
+  private static final long PAUSE_AT_CLOSE_MS = 10;
+  private static final long CLOSE_LASTS_MS = 300;
+
+  /** A broker this slow may be frozen, and someone else may lead its partitions by now. */
+  private static final long SUSPECT_AFTER_MS = 300;
+
+  /** A cursor as it stood when a broker was asked about it. */
+  private record Asked(Cursor cursor, int leaderEpoch, long windowMs, long position) {}
+
+  private record LastBatch(long nextOffset, int leaderEpoch) {}
+
+  /** The exchange with one broker. */
+  private static final class Line {
+    boolean busy;
+    boolean moreWaits;
+    long askedMs;
+    int turn;
+  }
+
+  private final Reader reader;
+  private final Brokers brokers;
+  private final Fetcher fetcher;
+  private final Offsets offsets;
+  private final LogClock clock;
+  private final Map<Integer, Line> lines = new HashMap<>();
+  private final Map<Cursor, LastBatch> lastBatches = new WeakHashMap<>();
+  private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
+
+  Feed(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock) {
+    this.reader = reader;
+    this.brokers = brokers;
+    this.fetcher = fetcher;
+    this.clock = clock;
+    offsets = new Offsets(brokers);
+  }
+
+  /** Asks whatever is due for these cursors, and says when something next will be. */
+  long ask(List<Cursor> cursors, long nowMs) {
+    Map<Node, List<Asked>> byLeader = new HashMap<>();
+    for (Cursor cursor : cursors) {
+      Optional<Brokers.Leader> leader = brokers.leaderOf(cursor.partition());
+      if (leader.isPresent()) {
+        byLeader
+            .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
+            .add(new Asked(cursor, leader.get().epoch(), cursor.windowMs(), cursor.position()));
+      }
+    }
+    long nextMs = Long.MAX_VALUE;
+    for (var entry : byLeader.entrySet()) {
+      Line line = lines.computeIfAbsent(entry.getKey().id(), id -> new Line());
+      if (line.busy) {
+        if (nowMs - line.askedMs > SUSPECT_AFTER_MS) {
+          brokers.refresh();
+        }
+        continue;
+      }
+      long dueMs = dueMs(line, entry.getValue(), nowMs);
+      if (dueMs <= nowMs) {
+        ask(entry.getKey(), line, entry.getValue(), nowMs);
+      } else {
+        nextMs = Math.min(nextMs, dueMs);
+      }
+    }
+    return nextMs;
+  }
+
+  private static long dueMs(Line line, List<Asked> asked, long nowMs) {
+    long dueMs = Math.min(line.askedMs, nowMs) + PAUSE_MS;
+    for (Asked each : asked) {
+      if (line.moreWaits && each.cursor().backlog() > 0) {
+        return nowMs;
+      }
+      long endMs = each.cursor().windowEndMs();
+      if (line.askedMs < endMs + CLOSE_LASTS_MS) {
+        dueMs = Math.min(dueMs, Math.max(endMs, line.askedMs) + PAUSE_AT_CLOSE_MS);
+      }
+    }
+    return dueMs;
+  }
+
+  private void ask(Node broker, Line line, List<Asked> asked, long nowMs) {
+    line.busy = true;
+    line.moreWaits = false;
+    line.askedMs = nowMs;
+    List<Asked> lost =
+        asked.stream()
+            .filter(each -> !each.cursor().isLocated() || outOfRange.contains(each.cursor()))
+            .toList();
+    if (!lost.isEmpty() && line.turn++ % 2 == 0) { // By turns, so that one cannot starve the rest.
+      locate(broker, line, lost);
+      return;
+    }
+    asked.removeAll(lost);
+    if (asked.isEmpty()) {
+      locate(broker, line, lost);
+      return;
+    }
+    // The broker fills the response in order, so whoever has waited longest goes first.
+    asked.sort((a, b) -> Long.compare(a.cursor().readToMs(), b.cursor().readToMs()));
+    fetcher.fetch(
+        broker,
+        asked.stream().map(this::want).toList(),
+        answers -> {
+          line.busy = false;
+          for (Asked each : asked) {
+            Fetcher.Fetched fetched = answers.get(each.cursor().partition());
+            if (fetched != null && isCurrent(each)) {
+              line.moreWaits |= !fetched.batches().isEmpty();
+              take(each.cursor(), fetched);
+            }
+          }
+        });
+  }
+
+  private Fetcher.Want want(Asked asked) {
+    Optional<Integer> lastEpoch =
+        Optional.ofNullable(lastBatches.get(asked.cursor()))
+            .filter(last -> last.nextOffset() == asked.position())
+            .map(LastBatch::leaderEpoch);
+    return new Fetcher.Want(
+        asked.cursor().partition(), asked.leaderEpoch(), asked.position(), lastEpoch);
+  }
+
+  private void take(Cursor cursor, Fetcher.Fetched fetched) {
+    long nowMs = clock.nowMs();
+    switch (fetched.outcome()) {
+      case READ -> {
+        cursor.sawEnd(fetched.visibleEnd(), nowMs);
+        long expected = cursor.position();
+        if (!fetched.batches().isEmpty()) {
+          Batch last = fetched.batches().get(fetched.batches().size() - 1);
+          expected = last.nextOffset();
+          lastBatches.put(cursor, new LastBatch(expected, last.leaderEpoch()));
+          reader.deliver(cursor, fetched.batches(), nowMs);
+        }
+        if (fetched.corruptUntil() >= 0 && cursor.position() == expected) {
+          lose(
+              cursor,
+              Math.max(expected + 1, Math.min(fetched.corruptUntil(), fetched.visibleEnd())),
+              "corrupt");
+        }
+      }
+      case OUT_OF_RANGE -> outOfRange.add(cursor);
+      case DIVERGED -> truncate(cursor);
+      case RETRY -> {}
+    }
+  }
+
+  private void locate(Node broker, Line line, List<Asked> asked) {
+    offsets.locate(
+        broker,
+        asked.stream()
+            .map(a -> new Offsets.Question(a.cursor().partition(), a.leaderEpoch(), a.windowMs()))
+            .toList(),
+        places -> {
+          line.busy = false;
+          for (Asked each : asked) {
+            Offsets.Place place = places.get(each.cursor().partition());
+            if (place != null && isCurrent(each)) {
+              line.moreWaits = true;
+              place(each.cursor(), place);
+            }
+          }
+        });
+  }
+
+  private void place(Cursor cursor, Offsets.Place place) {
+    outOfRange.remove(cursor);
+    if (!cursor.isLocated()) {
+      cursor.located(place.offset(), place.logStart(), clock.nowMs());
+    } else if (cursor.position() < place.logStart()) {
+      lose(cursor, place.logStart(), "deleted before they were read");
+    } else if (cursor.position() > place.visibleEnd()) {
+      truncate(cursor);
+    }
+    cursor.sawEnd(place.visibleEnd(), clock.nowMs());
+  }
+
+  private void lose(Cursor cursor, long resumeAt, String why) {
+    LOG.warn(
+        "Offsets {} to {} of partition {} are {}; their windows will be missing input",
+        cursor.position(),
+        resumeAt,
+        cursor.partition(),
+        why);
+    cursor.lost(resumeAt, clock.nowMs());
+  }
+
+  private void truncate(Cursor cursor) {
+    LOG.warn(
+        "Partition {} has lost records before offset {}. Was a leader elected uncleanly?",
+        cursor.partition(),
+        cursor.position());
+    cursor.truncated(clock.nowMs());
+  }
+
+  /** A slow broker's answer may come after another's, or after the partition has moved. */
+  private boolean isCurrent(Asked asked) {
+    Cursor cursor = asked.cursor();
+    return reader.owns(cursor)
+        && cursor.position() == asked.position()
+        && (cursor.isLocated() || cursor.windowMs() == asked.windowMs());
+  }
+}

@@ -1,0 +1,185 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.control.Governor;
+import dev.weir.core.control.Plans;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Schedule;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Cursor;
+import dev.weir.core.read.Reader;
+import dev.weir.core.sample.Scanner;
+import dev.weir.engine.Context;
+import dev.weir.engine.CpuShares;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.Worker;
+import dev.weir.engine.log.Brokers;
+import dev.weir.engine.log.Fetcher;
+import dev.weir.query.JsonDecoder;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+
+/** One thread that runs a {@link Reader} on Kafka. Other threads talk to it through its inbox. */
+final class Lane implements Worker.Task {
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final long HANDOVER_MS = 1000;
+  private static final double STOLEN_WEIGHT = 0.2;
+
+  /**
+   * What a node's lanes share.
+   *
+   * @param room how many strata one partition's partial may hold
+   */
+  record Shared(
+      CpuShares cpu,
+      Supplier<Plans> plans,
+      IntSupplier room,
+      BiConsumer<Integer, Checkpoint> checkpoints,
+      long outboxBytes) {}
+
+  private final Shared shared;
+  private final LogClock clock;
+  private final Brokers brokers;
+  private final KafkaOutbox outbox;
+  private final Reader reader;
+  private final Feed liveFeed;
+  private final Feed lateFeed;
+  private final IdleProofs proofs;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+
+  private volatile Reader.Stats stats;
+  private long cpuAtTickNs;
+  private long tickedNs = System.nanoTime();
+  private long tickedMs;
+  private long idleNs;
+  private double stolen;
+
+  Lane(Context context, Shared shared) {
+    this.shared = shared;
+    Job job = context.layout().job();
+    clock = context.clock();
+    brokers = new Brokers(context.kafka(), job.topic());
+    outbox = new KafkaOutbox(context, shared.checkpoints(), brokers::wakeUp, shared.outboxBytes());
+    Scanner.Setup scanning =
+        new Scanner.Setup(
+            context.layout(),
+            new JsonDecoder(job),
+            context.charter().seed(),
+            context.charter().shards(),
+            new DeadLetters(context));
+    reader =
+        new Reader(
+            new Reader.Setup(
+                scanning,
+                new Governor(new Schedule(job), context.exact()),
+                context.exact(),
+                outbox,
+                new SplittableRandom(new SecureRandom().nextLong())::nextLong,
+                THREADS::getCurrentThreadCpuTime));
+    Fetcher fetcher = new Fetcher(brokers);
+    liveFeed = new Feed(reader, brokers, fetcher, clock);
+    lateFeed = new Feed(reader, brokers, fetcher, clock);
+    proofs = new IdleProofs(reader, brokers, clock);
+    stats = reader.stats();
+  }
+
+  void assign(int partition, Checkpoint checkpoint) {
+    inbox.add(
+        () -> {
+          reader.room(shared.room().getAsInt());
+          reader.assign(partition, checkpoint);
+          tickedMs = 0; // It may be far behind, and that should be found out before any is read.
+        });
+    wakeUp();
+  }
+
+  void release(int partition) {
+    inbox.add(() -> reader.release(partition));
+    wakeUp();
+  }
+
+  Reader.Stats stats() {
+    return stats;
+  }
+
+  @Override
+  public void step() {
+    for (Runnable order = inbox.poll(); order != null; order = inbox.poll()) {
+      order.run();
+    }
+    long nowMs = clock.nowMs();
+    if (Math.abs(nowMs - tickedMs) >= Reader.TICK_MS) {
+      tick(nowMs);
+    }
+    outbox.pump();
+    long nextMs = tickedMs + Reader.TICK_MS;
+    if (!outbox.isFull()) {
+      nextMs = Math.min(nextMs, serve(liveFeed, reader.liveToRead(nowMs), nowMs));
+      nextMs = Math.min(nextMs, serve(lateFeed, reader.lateToRead(nowMs), nowMs));
+    }
+    idleNs -= offCpuNs();
+    var responses = brokers.await(Math.max(0, nextMs - nowMs));
+    idleNs += offCpuNs();
+    brokers.dispatch(responses);
+  }
+
+  /** A clock that runs while this thread does not. */
+  private static long offCpuNs() {
+    return System.nanoTime() - THREADS.getCurrentThreadCpuTime();
+  }
+
+  private long serve(Feed feed, List<Cursor> cursors, long nowMs) {
+    if (cursors.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    proofs.attempt(cursors, nowMs);
+    return feed.ask(cursors, nowMs);
+  }
+
+  private void tick(long nowMs) {
+    long nowNs = System.nanoTime();
+    long cpuNs = THREADS.getCurrentThreadCpuTime();
+    long elapsedNs = Math.max(1, nowNs - tickedNs);
+    long spentNs = cpuNs - cpuAtTickNs;
+    // Time in which it had work and was not running: the machine is giving less than it promised.
+    stolen +=
+        STOLEN_WEIGHT * (Math.max(0, elapsedNs - idleNs - spentNs) / (double) elapsedNs - stolen);
+    double demand = stats.eventsPerSecond() + (double) stats.backlogEvents();
+    double cores = shared.cpu().grant(this, demand, spentNs, elapsedNs);
+    Plans plans = shared.plans().get();
+    reader.follow(plans, plans.settledBeforeMs());
+    reader.room(shared.room().getAsInt());
+    reader.tick(nowMs, Math.min(cores, Math.max(0.05, 1 - stolen)));
+    stats = reader.stats();
+    tickedMs = nowMs;
+    tickedNs = nowNs;
+    cpuAtTickNs = cpuNs;
+    idleNs = 0;
+  }
+
+  /** Saves what it has read, so that the next owner need not read it again. */
+  @Override
+  public void finish() {
+    try (brokers) {
+      reader.partitions().forEach(reader::release);
+      long untilMs = clock.nowMs() + HANDOVER_MS;
+      while (!outbox.isEmpty() && clock.nowMs() < untilMs) {
+        Worker.rest(5);
+        outbox.pump();
+      }
+    }
+  }
+
+  @Override
+  public void wakeUp() {
+    brokers.wakeUp();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.control.Plans;
+import dev.weir.core.job.Layout;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Reader;
+import dev.weir.engine.Context;
+import dev.weir.engine.CpuShares;
+import dev.weir.engine.Worker;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** A node's reader role: spreads its partitions over threads. For any thread. */
+public final class Lanes implements AutoCloseable {
+
+  private static final int MOST_LANES = 16;
+
+  // Strata in one partition's partial: bounded by the heap, and by the size of a Kafka record.
+  private static final int LEAST_ROOM = 1024;
+  private static final int MOST_ROOM = 1 << 16;
+  private static final int MOST_PARTIAL_BYTES = 10 << 20;
+
+  private final Context context;
+  private final Lane.Shared shared;
+  private final int mostLanes;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final Map<Integer, Lane> laneOf = new TreeMap<>();
+  private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
+  private volatile int room;
+
+  public Lanes(Context context, CpuShares cpu, double cpus, Supplier<Plans> plans) {
+    this.context = context;
+    // Twice the cores, so that the system can even out lanes that have hot partitions.
+    mostLanes = cpus <= 1 ? 1 : (int) Math.min(MOST_LANES, 2 * Math.ceil(cpus));
+    long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
+    shared = new Lane.Shared(cpu, plans, () -> room, this::reached, outboxBytes);
+  }
+
+  public synchronized void assign(int partition, Checkpoint checkpoint) {
+    if (lanes.size() < mostLanes && lanes.stream().allMatch(laneOf::containsValue)) {
+      Lane lane = new Lane(context, shared);
+      workers.add(context.start("lane-" + lanes.size(), lane));
+      lanes.add(lane);
+    }
+    Lane emptiest =
+        Collections.min(
+            lanes, Comparator.comparingInt(lane -> Collections.frequency(laneOf.values(), lane)));
+    laneOf.put(partition, emptiest);
+    room = roomFor(context.layout(), laneOf.size());
+    emptiest.assign(partition, checkpoint);
+  }
+
+  private static int roomFor(Layout layout, int partitions) {
+    long heapBytesEach = 400 + 200L * layout.terms().size() + 60L * layout.channels();
+    long wireBytesEach = 80 + 110L * layout.terms().size();
+    long byHeap = Runtime.getRuntime().maxMemory() / 4 / partitions / heapBytesEach;
+    long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach);
+    return (int) Math.max(LEAST_ROOM, Math.min(most, byHeap));
+  }
+
+  public synchronized void release(int partition) {
+    laneOf.remove(partition).release(partition);
+  }
+
+  public synchronized Set<Integer> partitions() {
+    return Set.copyOf(laneOf.keySet());
+  }
+
+  public synchronized List<Reader.Stats> stats() {
+    return lanes.stream().map(Lane::stats).toList();
+  }
+
+  private synchronized void reached(int partition, Checkpoint checkpoint) {
+    checkpoints.put(partition, checkpoint);
+  }
+
+  /** The checkpoints reached since the last call. */
+  public synchronized Map<Integer, Checkpoint> takeCheckpoints() {
+    Map<Integer, Checkpoint> taken = Map.copyOf(checkpoints);
+    checkpoints.clear();
+    return taken;
+  }
+
+  @Override
+  public void close() {
+    List<Worker> all;
+    synchronized (this) {
+      all = List.copyOf(workers);
+    }
+    all.forEach(Worker::stop);
+    all.forEach(Worker::close);
+  }
+}

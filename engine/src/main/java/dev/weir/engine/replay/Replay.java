@@ -1,0 +1,148 @@
+package dev.weir.engine.replay;
+
+import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Tiling;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Trail;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.log.BatchFetcher;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.query.JobFile;
+import dev.weir.query.JsonDecoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+
+/**
+ * Makes past results again from the input log, the charter and the decisions topic. It runs the
+ * readers' and mergers' own code, with each recorded choice in place of the one that timing made.
+ */
+public final class Replay implements AutoCloseable {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** Trails are loaded for so many windows at a time. */
+  private static final int WINDOWS_AT_ONCE = 120;
+
+  /** Hears of each window, oldest first. */
+  public interface Listener {
+    /** Gets the records of a shard's result, as they were published. */
+    void replayed(long windowMs, int shard, List<byte[]> records);
+
+    void impossible(long windowMs, String why);
+  }
+
+  private final KafkaSettings kafka;
+  private final Charter charter;
+  private final Layout layout;
+  private final DecisionLog decisions;
+  private final Queue<BatchFetcher> idleFetchers = new ConcurrentLinkedQueue<>();
+
+  public Replay(KafkaSettings kafka, Charter charter) {
+    this.kafka = kafka;
+    this.charter = charter;
+    layout = new Layout(JobFile.parse(charter.jobFile()));
+    decisions = new DecisionLog(kafka, new Topics(layout.job().namespace()));
+  }
+
+  /** Replays the published windows that start in [fromMs, toMs). */
+  public void run(long fromMs, long toMs, Listener listener) {
+    NavigableMap<Long, List<Decision>> left = decisions.results(fromMs, toMs);
+    while (!left.isEmpty()) {
+      List<List<Decision>> windows = left.values().stream().limit(WINDOWS_AT_ONCE).toList();
+      windows.forEach(shards -> left.remove(shards.get(0).windowMs()));
+      Map<Long, Trail> trails = decisions.trails(windows.stream().flatMap(List::stream).toList());
+      windows.forEach(shards -> replay(shards, trails, listener));
+    }
+  }
+
+  private void replay(List<Decision> shards, Map<Long, Trail> trails, Listener listener) {
+    long windowMs = shards.get(0).windowMs();
+    List<Long> spans = DecisionLog.spansOf(shards);
+    if (!spans.stream().allMatch(trails::containsKey)) {
+      listener.impossible(windowMs, "some of its readers' decisions have been deleted");
+      return;
+    }
+    Map<Long, Optional<List<Partial>>> partials =
+        spans.parallelStream().collect(Collectors.toMap(id -> id, id -> rescan(trails.get(id))));
+    if (partials.containsValue(Optional.empty())) {
+      listener.impossible(windowMs, "some of its input has been deleted");
+      return;
+    }
+    for (Decision decision : shards) {
+      List<Tiling> tilings = new ArrayList<>();
+      for (Decision.Used used : decision.used()) {
+        List<Partial> chain =
+            used.spans().stream()
+                .map(id -> partials.get(id).orElseThrow().get(decision.shard()))
+                .toList();
+        tilings.add(Tiling.chosen(chain, used.lossy()));
+      }
+      WindowSums sums = new WindowSums(layout, tilings, decision.room());
+      Result result = Answering.result(layout, windowMs, decision.shard(), sums, decision.doubts());
+      listener.replayed(
+          windowMs,
+          decision.shard(),
+          ResultJson.records(layout.job(), charter.shards(), result, decision.late()));
+    }
+  }
+
+  /** Empty if the log no longer holds the span. */
+  private Optional<List<Partial>> rescan(Trail trail) {
+    Scanner.Setup setup =
+        new Scanner.Setup(
+            layout,
+            new JsonDecoder(layout.job()),
+            charter.seed(),
+            charter.shards(),
+            (p, o, r) -> {});
+    Scanner scanner = new Scanner(setup, trail.span().partition());
+    scanner.begin(trail);
+    BatchFetcher fetcher =
+        Optional.ofNullable(idleFetchers.poll())
+            .orElseGet(() -> new BatchFetcher(kafka, layout.job().topic()));
+    try {
+      fetcher.read(
+          trail.span().partition(),
+          trail.readFrom(),
+          trail.span().to(),
+          PATIENCE,
+          batch -> {
+            if (batch.events() > 0) {
+              scanner.offer(batch, trail.budgetAt(batch.baseOffset()));
+            }
+          });
+    } catch (OffsetOutOfRangeException e) {
+      return Optional.empty();
+    } finally {
+      idleFetchers.add(fetcher);
+    }
+    Scanner.Output output = scanner.finish(trail.span());
+    if (!Arrays.equals(output.trail().toBytes(), trail.toBytes())) {
+      throw new IllegalStateException(
+          "Replay did not reach the same decisions for " + trail.span());
+    }
+    return Optional.of(output.partials());
+  }
+
+  @Override
+  public void close() {
+    idleFetchers.forEach(BatchFetcher::close);
+    decisions.close();
+  }
+}
