@@ -1,7 +1,7 @@
 package dev.weir.cli;
-import dev.weir.engine.Charter;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.replay.Replay;
@@ -49,15 +49,16 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
   @Override
   public Integer call() {
     KafkaSettings settings = kafka.connect();
-Charter charter = job.charter(settings);
-Topics topics = job.topics();
+    Charter charter = job.charter(settings);
+    Topics topics = job.topics();
     if (topics.all().contains(into) || into.equals(JobFile.parse(charter.jobFile()).topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     long fromMs = from == null ? 0 : Times.parseMs("--from", from);
     long toMs = to == null ? Long.MAX_VALUE : Times.parseMs("--to", to);
     try (Replay replay = new Replay(settings, charter);
-        var writer = settings.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
+        var writer =
+            settings.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
       create(settings, charter.shards());
       producer = writer;
       partitions = writer.partitionsFor(into).size();

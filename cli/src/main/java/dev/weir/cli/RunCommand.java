@@ -29,7 +29,7 @@ final class RunCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(RunCommand.class);
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();
-  
+
   @Mixin private HttpOptions http = new HttpOptions();
 
   @Option(
@@ -40,9 +40,10 @@ final class RunCommand implements Callable<Integer> {
   private Path dataDir;
 
   @Option(names = "--job", paramLabel = "FILE", description = "Default: the pacing example.")
- private Path job;
+  private Path job;
 
-@Option( names = "--roles",
+  @Option(
+      names = "--roles",
       split = ",",
       paramLabel = "ROLE",
       defaultValue = "reader,merger,gateway",
@@ -103,18 +104,19 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private String jobText() {
- try {
-  return job == null ? JobFile.defaultText() : Files.readString(job);
- } catch (IOException e) {
-  throw new SetupException("Cannot read the job file " + job + ". Check the path in --job.", e);
- }
-}
+    try {
+      return job == null ? JobFile.defaultText() : Files.readString(job);
+    } catch (IOException e) {
+      throw new SetupException("Cannot read the job file " + job + ". Check the path in --job.", e);
+    }
+  }
 
-private OptionalLong startMs() {
+  private OptionalLong startMs() {
     if (start == null) {
       return OptionalLong.empty();
     }
-    return OptionalLong.of(start.equals("earliest") ? Node.EARLIEST : Times.parseMs("--start", start));
+    return OptionalLong.of(
+        start.equals("earliest") ? Node.EARLIEST : Times.parseMs("--start", start));
   }
 
   /** The folder's name, so that people can tell nodes apart, and something unique to this run. */
@@ -128,7 +130,8 @@ private OptionalLong startMs() {
       Files.createDirectories(dir);
       Files.writeString(
           dir.resolve("node.txt"),
-          "name %s%npid %d%nstarted %s%n".formatted(name, ProcessHandle.current().pid(), Instant.now()));
+          "name %s%npid %d%nstarted %s%n"
+              .formatted(name, ProcessHandle.current().pid(), Instant.now()));
     } catch (IOException e) {
       LOG.warn("Cannot write in {} ({}); carrying on without it", dir, e.toString());
     }

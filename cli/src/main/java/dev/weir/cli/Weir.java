@@ -15,7 +15,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     version = "weir 0.1.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {RunCommand.class, ReplayCommand.class, 
+    subcommands = {
+      RunCommand.class,
+      ReplayCommand.class,
       TailCommand.class,
       StatusCommand.class,
       DoctorCommand.class,

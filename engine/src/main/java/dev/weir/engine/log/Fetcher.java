@@ -31,6 +31,8 @@ public final class Fetcher {
   private static final int PARTITION_BYTES = 1 << 20;
 
   /**
+   * Where to read a partition from.
+   *
    * @param lastEpoch the leader epoch of the batch before the offset, if known. It lets the broker
    *     notice that this reader has read records which the log has since lost.
    */
@@ -48,6 +50,8 @@ public final class Fetcher {
   }
 
   /**
+   * One partition's part of a response.
+   *
    * @param batches good only until the handler returns
    * @param visibleEnd how far the partition could be read
    * @param corruptUntil if the batch after these failed its checksum, the offset after it; else -1
