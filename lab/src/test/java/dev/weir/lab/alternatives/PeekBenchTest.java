@@ -1,0 +1,29 @@
+package dev.weir.lab.alternatives;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PeekBenchTest {
+
+  @ParameterizedTest
+  @EnumSource
+  void everyDesignFindsTheTrueCost(PeekEvents.Shape shape) {
+    PeekEvents events = PeekEvents.generate(shape, 1200, 7);
+
+    assertThat(new PeekBench.Designs().all().values())
+        .isNotEmpty()
+        .allSatisfy(design -> assertThat(PeekBench.nsPerEvent(design, events)).isNotNegative());
+  }
+
+  @Test
+  void aDesignThatIsWrongGetsNoTime() {
+    PeekEvents events = PeekEvents.generate(PeekEvents.Shape.REFERENCE, 10, 7);
+
+    assertThatThrownBy(() -> PeekBench.nsPerEvent((buffer, start, end) -> 1, events))
+        .hasMessageContaining("found a cost of 10");
+  }
+}
