@@ -36,7 +36,7 @@ public final class NameSearch {
 
   /**
    * A bit for each slot that some gram hashes to. Every probe reads it, so it has to stay in cache:
-   * with a byte for each slot, a search took up to twice as long.
+   * with a byte for each slot and a cold cache, a search took 60% longer.
    */
   private final long[] occupied = new long[(1 << SLOT_BITS) / Long.SIZE];
 
@@ -78,10 +78,19 @@ public final class NameSearch {
 
   public void search(byte[] buffer, int start, int end) {
     Arrays.fill(valueStarts, ABSENT);
-    for (int probe = start + stride - 1; probe < end; probe += stride) {
-      int slot = slot(Words.loadInt(buffer, probe));
-      if (((occupied[slot >>> 6] >>> slot) & 1) != 0) {
-        examine(slot, buffer, probe, end);
+    int probe = start + stride - 1;
+    while (probe < end) {
+      // Hits wait in a word, because with the examining inside this loop some runs of the JVM
+      // compiled it to take twice as long.
+      long hits = 0;
+      for (int limit = Math.min(end, probe + Long.SIZE * stride); probe < limit; probe += stride) {
+        int slot = slot(Words.loadInt(buffer, probe));
+        hits = 2 * hits + ((occupied[slot >>> 6] >>> slot) & 1);
+      }
+      while (hits != 0) {
+        int probesAgo = Long.SIZE - Long.numberOfLeadingZeros(hits);
+        hits ^= Long.highestOneBit(hits);
+        examine(buffer, probe - probesAgo * stride, end);
       }
     }
   }
@@ -90,7 +99,8 @@ public final class NameSearch {
     return (gram * 0x9E3779B1) >>> (Integer.SIZE - SLOT_BITS);
   }
 
-  private void examine(int slot, byte[] buffer, int probe, int end) {
+  private void examine(byte[] buffer, int probe, int end) {
+    int slot = slot(Words.loadInt(buffer, probe));
     for (int left = offsets[slot]; left != 0; left &= left - 1) {
       int quote = probe + 1 - Integer.numberOfTrailingZeros(left);
       // A closing quote is never followed by a name, so an unescaped quote here opens a string.
