@@ -1,6 +1,7 @@
 package dev.weir.lab;
 
 import dev.weir.cli.Weir;
+import dev.weir.lab.bench.BenchCommand;
 import dev.weir.lab.generate.GenerateCommand;
 import dev.weir.lab.verify.VerifyCommand;
 import picocli.CommandLine;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpAutoWidth = true,
-    subcommands = {GenerateCommand.class, VerifyCommand.class})
+    subcommands = {GenerateCommand.class, VerifyCommand.class, BenchCommand.class})
 public final class Lab {
 
   private Lab() {}

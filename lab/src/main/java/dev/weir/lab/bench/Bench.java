@@ -1,0 +1,134 @@
+package dev.weir.lab.bench;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.Json;
+import dev.weir.lab.bench.Contender.Unit;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Measures any number of contenders, in as few trials as the machine's cores allow. */
+final class Bench {
+
+  /** Less than the slowest engine gets through on one core. */
+  private static final int EVENTS_PER_AMPLE_CORE = 500_000;
+
+  private static final int ATTEMPTS = 3;
+
+  private final BenchOptions options;
+  private final PrintWriter out;
+  private final Cores cores = Cores.allowed();
+  private final Path folder;
+  private final List<Measurement> everything = new ArrayList<>();
+  private int trials;
+
+  Bench(BenchOptions options, PrintWriter out) throws IOException {
+    this.options = options;
+    this.out = out;
+    this.folder = Files.createTempDirectory(Files.createDirectories(options.workDir()), "run-");
+    out.println("Output of every process, and measurements.json, are in " + folder);
+  }
+
+  /** Builds the contenders and turns their budgets into CPUs, with a trial if that takes one. */
+  List<Contender> prepare(List<Contender> contenders, Workload workload)
+      throws IOException, InterruptedException {
+    List<Contender> yardsticks = new ArrayList<>();
+    if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.EXACT_IN_BURST)) {
+      yardsticks.add(Contender.parse("exact").inCpus(ampleCpus(workload)));
+    }
+    if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.FLINK_AT_NORMAL)) {
+      // With few tasks, since idle ones cost CPU too and would inflate what Flink is said to need.
+      double cpus = Math.ceil(workload.load().eventsPerSecond() / EVENTS_PER_AMPLE_CORE);
+      yardsticks.add(Contender.parse("flink").inCpus(cpus));
+    }
+    Launcher launcher = new Launcher(options);
+    contenders.forEach(contender -> launcher.build(contender.engine()));
+    yardsticks.forEach(contender -> launcher.build(contender.engine()));
+
+    double exactCpus = 0;
+    double flinkCpus = 0;
+    for (Contender yardstick : yardsticks) {
+      boolean flink = yardstick.engine().isFlink();
+      Workload load = flink ? workload.withoutBurst() : workload;
+      Measurement found = measure("Yardstick", List.of(yardstick), load).get(0);
+      if (!found.qualifies()) {
+        throw new SetupException(
+            yardstick.name() + " did not keep up, so its need is unknown. Give budgets in CPUs.");
+      }
+      // Without a burst, all of this is normal load, and by now Flink is fully warm.
+      flinkCpus = flink ? found.burstCpus() : flinkCpus;
+      exactCpus = flink ? exactCpus : found.burstCpus();
+    }
+    List<Contender> ready = new ArrayList<>();
+    for (Contender contender : contenders) {
+      ready.add(
+          contender.inCpus(
+              switch (contender.unit()) {
+                case CPUS -> 1;
+                case AMPLE -> ampleCpus(workload);
+                case EXACT_IN_BURST -> exactCpus;
+                case FLINK_AT_NORMAL -> flinkCpus;
+              }));
+    }
+    return ready;
+  }
+
+  /** Every contender meets the same events, also when they do not all fit into one trial. */
+  List<Measurement> measure(String title, List<Contender> contenders, Workload workload)
+      throws IOException, InterruptedException {
+    List<Measurement> measurements = new ArrayList<>();
+    for (List<Contender> heat : heats(contenders, cores.count() - workload.loadCores())) {
+      out.println();
+      out.println(title + ": " + workload);
+      List<Measurement> found = attempt(heat, workload);
+      Tables.trial(found, out);
+      measurements.addAll(found);
+      everything.addAll(found);
+      Files.write(folder.resolve("measurements.json"), Json.write(everything));
+    }
+    return measurements;
+  }
+
+  /** Puts each contender into the first heat that has cores for it, or else into a new one. */
+  static List<List<Contender>> heats(List<Contender> contenders, int cores) {
+    List<List<Contender>> heats = new ArrayList<>();
+    for (Contender contender : contenders) {
+      var room =
+          heats.stream()
+              .filter(
+                  heat ->
+                      heat.stream().mapToInt(Contender::cores).sum() + contender.cores() <= cores)
+              .findFirst();
+      room.ifPresentOrElse(
+          heat -> heat.add(contender), () -> heats.add(new ArrayList<>(List.of(contender))));
+    }
+    return heats;
+  }
+
+  /** Only the generator's failure is tried again. Whatever a contender does is its result. */
+  private List<Measurement> attempt(List<Contender> heat, Workload workload)
+      throws IOException, InterruptedException {
+    if (heat.get(0).cores() > cores.count()) {
+      throw new SetupException(
+          heat.get(0).name() + " needs more cores than there are. Lower --scale.");
+    }
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return new Trial(options, workload, folder.resolve("trial-" + ++trials)).run(heat, cores);
+      } catch (Trial.Spoiled e) {
+        if (attempt == ATTEMPTS) {
+          throw new SetupException(
+              "The generator failed " + ATTEMPTS + " times. " + e.getMessage(), e);
+        }
+        out.println("Starting again, as the generator failed. " + e.getMessage());
+      }
+    }
+  }
+
+  private static double ampleCpus(Workload workload) {
+    return Math.ceil(workload.peakRate() / EVENTS_PER_AMPLE_CORE);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.weir.lab.bench;
+
+import dev.weir.cli.local.Home;
+import dev.weir.core.job.SetupException;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+
+/** The options that every benchmark takes. */
+final class BenchOptions {
+
+  @Option(names = "--scale", description = "The share of the reference load. Default: 0.05.")
+  private double scale = 0.05;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "EVENTS",
+      description = "Events a second outside the burst, instead of the scale's.")
+  private Double rate;
+
+  @Option(names = "--campaigns", paramLabel = "N", description = "Instead of the scale's.")
+  private Integer campaigns;
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Instead of the scale's.")
+  private Integer partitions;
+
+  @Option(
+      names = "--scenario",
+      split = ",",
+      paramLabel = "NAME",
+      description = "As for generate, such as no-keys or heavy-tail. Default: reference.")
+  private List<Scenario> scenarios = List.of(Scenario.REFERENCE);
+
+  @Option(names = "--seed", description = "Of the first run. Default: a fresh one.")
+  private long seed = ThreadLocalRandom.current().nextInt(1_000_000_000);
+
+  @Option(names = "--warm-up", paramLabel = "SECONDS", description = "At least this. Default: 25.")
+  int warmUpSeconds = 25;
+
+  @Option(
+      names = "--rehearsal",
+      paramLabel = "SECONDS",
+      description = "A burst during the warm-up, for the compilers. Default: 3; in a sweep, 0.")
+  Integer rehearsalSeconds;
+
+  @Option(names = "--burst", paramLabel = "SECONDS", description = "Its length. Default: 25.")
+  int burstSeconds = 25;
+
+  @Option(names = "--heap", paramLabel = "SIZE", description = "Of each Weir node. Default: 1g.")
+  String heap = "1g";
+
+  @Option(
+      names = "--java-opts",
+      paramLabel = "FLAGS",
+      description = "For Weir's nodes, such as a profiler's.")
+  String javaOptions = "";
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Weir nodes that share a budget. Default: 1.")
+  int nodes = 1;
+
+  @Option(
+      names = "--checkout",
+      paramLabel = "DIR",
+      description = "The other Weir that the engine 'checkout' runs.")
+  Path checkout;
+
+  @Option(
+      names = "--work-dir",
+      paramLabel = "DIR",
+      description =
+          "For output and Kafka's log, which takes about 200 bytes an event while a trial lasts. Default: .weir/bench.")
+  private Path workDir;
+
+  /** The traffic of a run, counting from 0. */
+  Workload workload(int run, double burstFactor) {
+    Load load = Load.reference(scale);
+    load = rate == null ? load : load.withRate(rate);
+    load = campaigns == null ? load : load.withCampaigns(campaigns);
+    load = partitions == null ? load : load.withPartitions(partitions);
+    if (!(load.eventsPerSecond() > 0) || burstFactor < 1 || burstSeconds < 1 || nodes < 1) {
+      throw new SetupException(
+          "The rate must be above 0, and --burst, its factor and --nodes at least 1.");
+    }
+    return new Workload(load, scenarios, burstFactor, seed + 2L * run);
+  }
+
+  Path workDir() {
+    return (workDir == null ? Home.path().resolve(".weir/bench") : workDir).toAbsolutePath();
+  }
+}

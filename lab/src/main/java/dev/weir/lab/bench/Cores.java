@@ -1,0 +1,66 @@
+package dev.weir.lab.bench;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.core.job.SetupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A set of cores that processes can be pinned to. */
+record Cores(List<Integer> ids) {
+
+  /** The cores that this process may run on, so that {@code taskset} confines a whole benchmark. */
+  static Cores allowed() {
+    try {
+      return Files.readAllLines(Path.of("/proc/self/status")).stream()
+          .filter(line -> line.startsWith("Cpus_allowed_list:"))
+          .map(line -> parse(line.substring(line.indexOf(':') + 1).strip()))
+          .findFirst()
+          .orElseThrow(IOException::new);
+    } catch (IOException e) {
+      throw new SetupException("The benchmark needs Linux, for /proc and taskset.", e);
+    }
+  }
+
+  /** Reads a list such as {@code 0-3,8}. */
+  static Cores parse(String list) {
+    return new Cores(
+        Arrays.stream(list.split(","))
+            .map(range -> range.split("-", -1))
+            .flatMapToInt(
+                ends ->
+                    IntStream.rangeClosed(
+                        Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
+            .boxed()
+            .toList());
+  }
+
+  int count() {
+    return ids.size();
+  }
+
+  Cores first(int count) {
+    return new Cores(ids.subList(0, count));
+  }
+
+  Cores skip(int count) {
+    return new Cores(ids.subList(count, ids.size()));
+  }
+
+  /** The command, confined to these cores. Its process id stays the same. */
+  List<String> pin(List<String> command) {
+    List<String> pinned = new ArrayList<>(List.of("taskset", "-c", toString()));
+    pinned.addAll(command);
+    return pinned;
+  }
+
+  @Override
+  public String toString() {
+    return ids.stream().map(String::valueOf).collect(joining(","));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.weir.lab.bench;
+
+import java.util.Locale;
+
+/** What can be measured. */
+enum Engine {
+  WEIR("Weir"),
+  EXACT("Weir --exact"),
+  /** Weir as it is in another folder, such as a checkout of the first version. */
+  CHECKOUT("Weir, other checkout"),
+  UNIFORM("Uniform shedding"),
+  FLINK("Flink"),
+  FLINK_FASTEST("Flink, fastest"),
+  FLINK_SQL("Flink SQL");
+
+  private final String title;
+
+  Engine(String title) {
+    this.title = title;
+  }
+
+  String title() {
+    return title;
+  }
+
+  boolean isFlink() {
+    return this == FLINK || this == FLINK_FASTEST || this == FLINK_SQL;
+  }
+
+  /** The name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,117 @@
+package dev.weir.lab.bench;
+
+import static dev.weir.lab.bench.Schedule.DEADLINE_MS;
+import static dev.weir.lab.bench.Schedule.WINDOW_MS;
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.job.Job;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.lab.Part;
+import dev.weir.lab.verify.Verifier;
+import dev.weir.lab.verify.audit.Audit;
+import dev.weir.lab.verify.audit.Report;
+import dev.weir.lab.verify.truth.Census;
+import dev.weir.query.JobFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+
+/** Verifies a finished trial, reading its input once for all contenders, and scores each. */
+final class Judge {
+
+  private final Job job = JobFile.parse(JobFile.defaultText());
+  private final KafkaSettings kafka;
+  private final Workload workload;
+  private final Schedule schedule;
+
+  Judge(KafkaSettings kafka, Workload workload, Schedule schedule) {
+    this.kafka = kafka;
+    this.workload = workload;
+    this.schedule = schedule;
+  }
+
+  List<Measurement> measure(List<Entrant> entrants) throws InterruptedException {
+    int threads = Runtime.getRuntime().availableProcessors();
+    Census census = verifier(entrants.get(0)).census(Part.WHOLE, List.of(), threads);
+    long burstEvents = eventsBefore(schedule.burstEndMs()) - eventsBefore(schedule.burstStartMs());
+    List<Measurement> measurements = new ArrayList<>();
+    for (Entrant entrant : entrants) {
+      measurements.add(score(entrant, verifier(entrant).audit(List.of(census)), burstEvents));
+    }
+    return measurements;
+  }
+
+  private Verifier verifier(Entrant entrant) {
+    return new Verifier(
+        kafka,
+        job,
+        new Verifier.Options(
+            Optional.of(entrant.results()),
+            OptionalLong.of(schedule.firstWindowMs()),
+            OptionalLong.of(schedule.burstEndMs()),
+            Audit.Scope.EVERYTHING,
+            Duration.ZERO));
+  }
+
+  private Measurement score(Entrant entrant, Report report, long burstEvents) {
+    List<Report.Window> burst =
+        report.windows().stream()
+            .filter(w -> w.windowStart() >= schedule.firstBurstWindowMs())
+            .toList();
+    // The verifier goes by the commit's stamp. A good answer must also have reached the client.
+    List<Report.Window> onTime =
+        burst.stream().filter(w -> delayMs(entrant, w) <= DEADLINE_MS).toList();
+    List<Report.Window> published = burst.stream().filter(w -> w.delayMs() != null).toList();
+    long startMs = schedule.burstStartMs();
+    long endMs = schedule.burstEndMs();
+    OptionalLong finishedMs = entrant.arrivals().of(endMs - WINDOW_MS);
+    Contender contender = entrant.contender();
+    return new Measurement(
+        contender.name(),
+        contender.engine(),
+        workload.seed(),
+        contender.cpus(),
+        entrant.isHeldToBudget(),
+        entrant.cpuSeconds(startMs - WINDOW_MS, startMs) * 1000 / WINDOW_MS,
+        entrant.cpuSeconds(startMs, endMs) * 1000 / (endMs - startMs),
+        burstEvents,
+        finishedMs.isPresent() ? entrant.cpuSeconds(startMs, finishedMs.getAsLong()) : Double.NaN,
+        sum(onTime, Report.Window::goodGroups) / sum(burst, Report.Window::groups),
+        sum(onTime, Report.Window::goodSpend) / sum(burst, Report.Window::spend),
+        sum(published, Report.Window::eventsDecoded) / sum(published, Report.Window::events),
+        Spread.of(published, w -> w.medianArm() == null ? Double.POSITIVE_INFINITY : w.medianArm())
+            .median(),
+        burst.stream().map(window -> delayMs(entrant, window)).sorted().toList(),
+        burst.size() - published.size(),
+        report.violations());
+  }
+
+  private long delayMs(Entrant entrant, Report.Window window) {
+    long arrivedMs = entrant.arrivals().of(window.windowStart()).orElse(schedule.giveUpMs());
+    return arrivedMs - window.windowStart() - WINDOW_MS;
+  }
+
+  /** By the log's offsets and clock, and not by what the generator meant to send. */
+  private long eventsBefore(long timeMs) {
+    Map<TopicPartition, Long> times =
+        IntStream.range(0, workload.load().partitions())
+            .mapToObj(partition -> new TopicPartition(Trial.INPUT, partition))
+            .collect(toMap(partition -> partition, partition -> timeMs));
+    try (var consumer = kafka.consumer(Map.of("request.timeout.ms", 15_000))) {
+      var ends = consumer.endOffsets(times.keySet());
+      return consumer.offsetsForTimes(times).entrySet().stream()
+          .mapToLong(at -> at.getValue() == null ? ends.get(at.getKey()) : at.getValue().offset())
+          .sum();
+    }
+  }
+
+  private static double sum(List<Report.Window> windows, ToDoubleFunction<Report.Window> value) {
+    return windows.stream().mapToDouble(value).sum();
+  }
+}

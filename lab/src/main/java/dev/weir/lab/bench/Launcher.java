@@ -1,0 +1,95 @@
+package dev.weir.lab.bench;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.Ports;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Starts each engine through the same command that a user would type. */
+final class Launcher {
+
+  private static final Duration BUILD_TIMEOUT = Duration.ofMinutes(20);
+
+  private final BenchOptions options;
+
+  Launcher(BenchOptions options) {
+    this.options = options;
+  }
+
+  /** Has a launcher build whatever it needs now, and not while a trial is under way. */
+  void build(Engine engine) {
+    if (engine.isFlink() || engine == Engine.CHECKOUT) {
+      Path log = options.workDir().resolve("build.log");
+      Child help =
+          Child.start(List.of(program(engine), "--help"), Map.of("WEIR_NO_BUILD", "0"), log);
+      if (help.awaitExit(BUILD_TIMEOUT) != 0) {
+        throw new SetupException("Cannot build " + engine + ":\n" + help.lastLines(20));
+      }
+    }
+  }
+
+  /** Starts the processes of a contender that publishes to the namespace's results topic. */
+  List<Child> start(Contender contender, Cores cores, String bootstrap, Topics topics, Path folder)
+      throws IOException {
+    Engine engine = contender.engine();
+    int processes = engine.isFlink() || engine == Engine.UNIFORM ? 1 : options.nodes;
+    Path job = Files.createDirectories(folder).resolve("job.yaml");
+    Files.writeString(job, JobFile.defaultText() + "\nnamespace: " + topics.namespace() + "\n");
+    String jvm = "-Xmx" + options.heap + " " + options.javaOptions;
+
+    List<Child> children = new ArrayList<>();
+    for (int i = 0; i < processes; i++) {
+      Path data = folder.resolve("data-" + i);
+      String cpus = "--cpus=" + contender.cpus() / processes;
+      List<String> command = new ArrayList<>(List.of(program(engine)));
+      command.addAll(
+          switch (engine) {
+            case WEIR, CHECKOUT -> node(job, data, cpus);
+            case EXACT -> node(job, data, cpus, "--exact");
+            case UNIFORM -> List.of("bench", "uniform", "--results=" + topics.results());
+            case FLINK -> flink("standard", cores, topics, data);
+            case FLINK_FASTEST -> flink("fastest", cores, topics, data);
+            case FLINK_SQL -> flink("sql", cores, topics, data);
+          });
+      command.add("--bootstrap=" + bootstrap);
+      Path log = folder.resolve("node-" + i + ".log");
+      children.add(Child.start(cores.pin(command), Map.of("WEIR_JAVA_OPTS", jvm), log));
+    }
+    return children;
+  }
+
+  private String program(Engine engine) {
+    if (engine != Engine.CHECKOUT) {
+      return Home.path().resolve(engine.isFlink() ? "scripts/flink-baseline" : "weir").toString();
+    }
+    if (options.checkout == null || !Files.isExecutable(options.checkout.resolve("weir"))) {
+      throw new SetupException("The engine 'checkout' needs --checkout DIR, with a Weir in DIR.");
+    }
+    return options.checkout.toAbsolutePath().resolve("weir").toString();
+  }
+
+  private static List<String> node(Path job, Path data, String... more) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("run", "--job=" + job, "--data-dir=" + data, "--http-port=" + Ports.free()));
+    arguments.addAll(List.of(more));
+    return arguments;
+  }
+
+  private static List<String> flink(String variant, Cores cores, Topics topics, Path data) {
+    return List.of(
+        "--variant=" + variant,
+        "--parallelism=" + cores.count(),
+        "--results=" + topics.results(),
+        "--data-dir=" + data);
+  }
+}

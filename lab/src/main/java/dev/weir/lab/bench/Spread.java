@@ -1,0 +1,30 @@
+package dev.weir.lab.bench;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** A few values in ascending order. A quantile is always one of them, or NaN if there are none. */
+record Spread(List<Double> sorted) {
+
+  static <T> Spread of(Collection<T> items, ToDoubleFunction<T> value) {
+    return new Spread(items.stream().mapToDouble(value).sorted().boxed().toList());
+  }
+
+  double quantile(double share) {
+    int rank = Math.max(1, (int) Math.ceil(share * sorted.size()));
+    return sorted.isEmpty() ? Double.NaN : sorted.get(rank - 1);
+  }
+
+  double median() {
+    return quantile(0.5);
+  }
+
+  double min() {
+    return quantile(0);
+  }
+
+  double max() {
+    return quantile(1);
+  }
+}

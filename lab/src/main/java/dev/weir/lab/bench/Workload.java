@@ -1,0 +1,101 @@
+package dev.weir.lab.bench;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.cli.local.Home;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import java.util.List;
+
+/** The traffic of one trial, as commands for the generator. */
+record Workload(Load load, List<Scenario> scenarios, double burstFactor, long seed) {
+
+  /** What the generator and the broker together get through on one core. */
+  private static final int EVENTS_PER_LOAD_CORE = 500_000;
+
+  private static final int EVENTS_PER_THREAD = 200_000;
+
+  /** A cold generator and a cold broker may fall behind, as long as they catch up. */
+  private static final long WARM_UP_LAG_MS = 15_000;
+
+  private static final long LAG_MS = 3000;
+
+  Workload withoutBurst() {
+    return new Workload(load, scenarios, 1, seed);
+  }
+
+  double peakRate() {
+    return load.eventsPerSecond() * burstFactor;
+  }
+
+  /** The fewest cores on which the generator and the broker keep to the schedule. */
+  int loadCores() {
+    return Math.max(1, (int) Math.ceil(peakRate() / EVENTS_PER_LOAD_CORE));
+  }
+
+  List<String> warmUp(String bootstrap, Schedule schedule, long rehearsalMs) {
+    long lengthMs = schedule.warmMs() - schedule.startMs();
+    return generate(
+        bootstrap,
+        seed + 1,
+        schedule.startMs(),
+        lengthMs,
+        lengthMs / 2,
+        rehearsalMs,
+        WARM_UP_LAG_MS);
+  }
+
+  List<String> measured(String bootstrap, Schedule schedule) {
+    long startMs = schedule.warmMs();
+    long burstMs = schedule.burstEndMs() - schedule.burstStartMs();
+    return generate(
+        bootstrap,
+        seed,
+        startMs,
+        schedule.endMs() - startMs,
+        schedule.burstStartMs() - startMs,
+        burstMs,
+        LAG_MS);
+  }
+
+  private List<String> generate(
+      String bootstrap,
+      long seed,
+      long startMs,
+      long lengthMs,
+      long burstAfterMs,
+      long burstMs,
+      long lagMs) {
+    return Home.weir(
+        "generate",
+        "--bootstrap=" + bootstrap,
+        "--seed=" + seed,
+        "--scenario=" + scenarioNames(),
+        "--rate=" + load.eventsPerSecond(),
+        "--campaigns=" + load.campaigns(),
+        "--partitions=" + load.partitions(),
+        "--start-at=" + startMs,
+        "--duration=" + lengthMs / 1000.0,
+        "--burst-start=" + burstAfterMs / 1000.0,
+        "--burst-length=" + burstMs / 1000.0,
+        "--burst-factor=" + (burstMs == 0 ? 1 : burstFactor),
+        "--threads=" + (int) Math.ceil(peakRate() / EVENTS_PER_THREAD),
+        "--max-lag=" + lagMs / 1000.0);
+  }
+
+  private String scenarioNames() {
+    return scenarios.stream().map(Scenario::toString).collect(joining(","));
+  }
+
+  @Override
+  public String toString() {
+    return "%s, %,.0f to %,.0f events/s, %d campaigns, %d partitions, seed %d"
+        .formatted(
+            scenarioNames(),
+            load.eventsPerSecond(),
+            peakRate(),
+            load.campaigns(),
+            load.partitions(),
+            seed);
+  }
+}
