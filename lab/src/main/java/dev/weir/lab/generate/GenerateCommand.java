@@ -81,6 +81,11 @@ public final class GenerateCommand implements Callable<Integer> {
   private double maxLag = 3;
 
   @Option(
+      names = "--stock-producer",
+      description = "Send through KafkaProducer, which costs more CPU. Transactions always do.")
+  private boolean stock;
+
+  @Option(
       names = "--acks",
       paramLabel = "FILE",
       description = "Record what the log acknowledged, for verify --acks.")
@@ -102,6 +107,7 @@ public final class GenerateCommand implements Callable<Integer> {
             part,
             threads == null ? Generator.threadsFor(traffic, part) : positive("--threads", threads),
             millis(positive("--max-lag", maxLag)),
+            stock,
             Optional.ofNullable(acks));
 
     CompletableFuture<Void> finished = new CompletableFuture<>();

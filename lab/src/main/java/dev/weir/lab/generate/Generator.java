@@ -7,7 +7,6 @@ import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +14,14 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import org.apache.kafka.clients.producer.Producer;
 
 /**
- * Plays traffic into a topic in real time, through stock producers. The calling thread supervises
- * the sending ones, so a lane that is stuck inside its producer is still found to be behind.
+ * Plays traffic into a topic in real time. The calling thread supervises the sending ones, so a
+ * lane that is stuck inside its sink is still found to be behind.
  */
 public final class Generator implements AutoCloseable {
 
-  /** The peak rate to plan for each thread: well under what one can do, for busy machines' sake. */
+  /** The peak rate to plan for each thread: under what one can do on a busy machine. */
   private static final int EVENTS_PER_THREAD = 300_000;
 
   private static final int BUFFER_BYTES = 64 << 20;
@@ -34,6 +32,7 @@ public final class Generator implements AutoCloseable {
    *
    * @param part this process's share of the traffic
    * @param maxLagMs how far behind its schedule a thread may fall before the run fails
+   * @param stock whether to send through stock producers even if the traffic does not need them
    * @param acks where to record what the log acknowledged
    */
   public record Options(
@@ -43,6 +42,7 @@ public final class Generator implements AutoCloseable {
       Part part,
       int threads,
       long maxLagMs,
+      boolean stock,
       Optional<Path> acks) {}
 
   /**
@@ -62,16 +62,16 @@ public final class Generator implements AutoCloseable {
       String kind, long start, long end, long events, int threads, long maxLagMs) {}
 
   private final Options options;
-  private final List<Producer<byte[], byte[]>> producers = new ArrayList<>();
+  private final List<Sink> sinks = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
 
   public Generator(KafkaSettings kafka, Options options) {
     this.options = options;
     Optional<AckFile> ackFile = options.acks().map(AckFile::new);
     for (int i = 0; i < options.threads(); i++) {
-      Producer<byte[], byte[]> producer = kafka.producer(producerSettings(kafka));
-      producers.add(producer);
-      lanes.add(new Lane(options, new Part(i, options.threads()), producer, ackFile));
+      sinks.add(sink(kafka));
+      lanes.add(new Lane(options, new Part(i, options.threads()), sinks.get(i), ackFile));
     }
   }
 
@@ -90,9 +90,9 @@ public final class Generator implements AutoCloseable {
    */
   public Summary run(LongUnaryOperator startFromReady, Consumer<Change> listener)
       throws InterruptedException {
-    lanes.forEach(Lane::connect);
+    sinks.forEach(Sink::connect);
     Stopwatch clock = Stopwatch.startingAt(startFromReady.applyAsLong(System.currentTimeMillis()));
-    List<Thread> threads = lanes.stream().map(lane -> start(lane, clock)).toList();
+    lanes.forEach(lane -> threads.add(start(lane, clock)));
     listener.accept(change("start", clock, 0, 1));
 
     long announcedMs = 0;
@@ -126,7 +126,30 @@ public final class Generator implements AutoCloseable {
   @Override
   public void close() {
     stop();
-    producers.forEach(producer -> producer.close(Duration.ZERO));
+    threads.forEach(Thread::interrupt);
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    sinks.forEach(Sink::close);
+  }
+
+  private Sink sink(KafkaSettings kafka) {
+    Map<String, Object> settings = producerSettings(kafka);
+    boolean transactional = options.traffic().has(Scenario.TRANSACTIONAL);
+    boolean keepsReceipts = options.acks().isPresent();
+    if (transactional) {
+      settings.put("transactional.id", "weir-generate-" + UUID.randomUUID());
+    }
+    if (transactional || options.stock()) {
+      return new ProducerSink(
+          kafka.producer(settings), options.topic(), transactional, keepsReceipts);
+    }
+    int partitions = options.traffic().load().partitions();
+    return new BatchSink(settings, options.topic(), partitions, keepsReceipts);
   }
 
   private Map<String, Object> producerSettings(KafkaSettings kafka) {
@@ -141,9 +164,6 @@ public final class Generator implements AutoCloseable {
     int patienceMs = (int) Math.min(Integer.MAX_VALUE, options.maxLagMs() + 60_000);
     settings.putIfAbsent("max.block.ms", patienceMs);
     settings.putIfAbsent("delivery.timeout.ms", patienceMs);
-    if (options.traffic().has(Scenario.TRANSACTIONAL)) {
-      settings.put("transactional.id", "weir-generate-" + UUID.randomUUID());
-    }
     return settings;
   }
 

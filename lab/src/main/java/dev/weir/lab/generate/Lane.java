@@ -5,32 +5,26 @@ import static dev.weir.lab.traffic.Traffic.TRANSACTION_MS;
 import dev.weir.lab.Part;
 import dev.weir.lab.traffic.AdEvent;
 import dev.weir.lab.traffic.EventWriter;
-import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.producer.Callback;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 
 /**
- * One thread and its producer, sending their share of every millisecond's events. The loop is open:
+ * One thread and its sink, sending their share of every millisecond's events. The loop is open:
  * after a hold-up it sends all that has fallen due, as fast as it can, and skips nothing.
  */
 final class Lane {
 
+  /** Waking for every millisecond would cost more than a light load does. */
+  private static final long NAP_MS = 4;
+
   private final Generator.Options options;
   private final Traffic traffic;
   private final Part share;
-  private final Producer<byte[], byte[]> producer;
+  private final Sink sink;
   private final Optional<AckFile> ackFile;
-  private final boolean transactional;
   private final EventWriter writer;
   private final AdEvent event = new AdEvent();
-  private final Receipts receipts = new Receipts();
-  private final Callback noteFailure = this::noteFailure;
 
   // Read or written by the supervising thread.
   private volatile long positionMs;
@@ -38,26 +32,13 @@ final class Lane {
   private volatile boolean stopping;
   private volatile Exception failure;
 
-  Lane(
-      Generator.Options options,
-      Part share,
-      Producer<byte[], byte[]> producer,
-      Optional<AckFile> ackFile) {
+  Lane(Generator.Options options, Part share, Sink sink, Optional<AckFile> ackFile) {
     this.options = options;
     this.traffic = options.traffic();
     this.share = share;
-    this.producer = producer;
+    this.sink = sink;
     this.ackFile = ackFile;
-    this.transactional = traffic.has(Scenario.TRANSACTIONAL);
     this.writer = new EventWriter(traffic);
-  }
-
-  /** Does what would otherwise hold up the first event. */
-  void connect() {
-    producer.partitionsFor(options.topic());
-    if (transactional) {
-      producer.initTransactions();
-    }
   }
 
   /** Returns once every event is acknowledged, or sending has failed. */
@@ -67,10 +48,10 @@ final class Lane {
       for (long fromMs = 0; fromMs < durationMs && !stopping; fromMs += TRANSACTION_MS) {
         sendStretch(clock, fromMs, Math.min(durationMs, fromMs + TRANSACTION_MS));
       }
-      producer.flush();
-      keep(receipts.take());
+      sink.flush();
+      keep(sink.endStretch(false));
     } catch (RuntimeException e) {
-      noteFailure(null, e);
+      failure = e;
     }
   }
 
@@ -79,7 +60,7 @@ final class Lane {
     stopping = true;
   }
 
-  /** The time on the schedule before which everything has been handed to the producer. */
+  /** The time on the schedule before which everything has been handed to the sink. */
   long positionMs() {
     return positionMs;
   }
@@ -93,29 +74,16 @@ final class Lane {
   }
 
   private void sendStretch(Stopwatch clock, long fromMs, long toMs) {
-    if (transactional) {
-      producer.beginTransaction();
-    }
     long count = sent;
-    for (long timeMs = fromMs; timeMs < toMs; timeMs++) {
-      for (long early; (early = timeMs - clock.elapsedMs()) > 0 && !stopping; ) {
-        // Waking for every millisecond would cost more than a light load does.
-        LockSupport.parkNanos(Math.min(early + 3, 100) * 1_000_000);
-      }
-      count += stopping ? 0 : sendMillisecond(timeMs);
+    for (long timeMs = fromMs; timeMs < toMs && !stopping; timeMs++) {
+      do {
+        sink.idle(timeMs > clock.elapsedMs() ? NAP_MS : 0);
+      } while (timeMs > clock.elapsedMs() && !stopping);
+      count += sendMillisecond(timeMs);
       positionMs = timeMs + 1;
       sent = count;
     }
-    if (traffic.isAborted(fromMs)) {
-      producer.flush(); // Or the events might never reach the log, and readers would have it easy.
-      producer.abortTransaction();
-      receipts.take();
-      return;
-    }
-    if (transactional) {
-      producer.commitTransaction();
-    }
-    keep(receipts.take());
+    keep(sink.endStretch(traffic.isAborted(fromMs)));
   }
 
   private long sendMillisecond(long timeMs) {
@@ -127,34 +95,12 @@ final class Lane {
     long to = share.end(processFrom, processTo);
     for (long number = from; number < to; number++) {
       traffic.describe(number, timeMs, event);
-      send(writer.key(event), writer.value(event));
+      sink.send(event.partition(), writer.key(event), writer.value(event));
     }
     return to - from;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback hears of failures.
-  private void send(byte[] key, byte[] value) {
-    Callback callback = ackFile.isEmpty() ? noteFailure : receipt(AckedRange.digest(key, value));
-    producer.send(new ProducerRecord<>(options.topic(), event.partition(), key, value), callback);
-  }
-
-  private Callback receipt(int digest) {
-    return (metadata, error) -> {
-      noteFailure(metadata, error);
-      // A broker may confirm a retried batch without saying where it is.
-      if (error == null && metadata.hasOffset()) {
-        receipts.add(metadata.partition(), metadata.offset(), digest);
-      }
-    };
-  }
-
   private void keep(List<AckedRange> ranges) {
     ackFile.ifPresent(file -> file.append(ranges));
-  }
-
-  private void noteFailure(RecordMetadata unused, Exception error) {
-    if (error != null && failure == null) {
-      failure = error;
-    }
   }
 }

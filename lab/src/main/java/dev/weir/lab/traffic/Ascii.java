@@ -2,13 +2,18 @@ package dev.weir.lab.traffic;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
 /** A reusable buffer of text. It does not grow, and one thread owns it. */
 final class Ascii {
 
-  private static final byte[] HEX_DIGITS = bytes("0123456789abcdef");
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
 
   private final byte[] buffer;
   private int length;
@@ -62,13 +67,22 @@ final class Ascii {
     return this;
   }
 
-  /** Adds the lowest {@code digits} hexadecimal digits of {@code bits}. */
+  /** Adds the lowest {@code digits} hexadecimal digits of {@code bits}, at most sixteen. */
   Ascii hex(long bits, int digits) {
-    for (int i = 0; i < digits; i++) {
-      buffer[length + i] = HEX_DIGITS[(int) (bits >>> (4 * i)) & 15];
-    }
+    WORDS.set(buffer, length, eightHexDigits(bits));
+    WORDS.set(buffer, length + 8, eightHexDigits(bits >>> 32));
     length += digits;
     return this;
+  }
+
+  /** Spreads the lowest eight nibbles over eight bytes, and turns them all into digits at once. */
+  private static long eightHexDigits(long bits) {
+    long nibbles = bits & 0xFFFFFFFFL;
+    nibbles = (nibbles | (nibbles << 16)) & 0x0000FFFF0000FFFFL;
+    nibbles = (nibbles | (nibbles << 8)) & 0x00FF00FF00FF00FFL;
+    nibbles = (nibbles | (nibbles << 4)) & 0x0F0F0F0F0F0F0F0FL;
+    long letters = ((nibbles + 6 * ONES) >>> 4) & ONES;
+    return nibbles + '0' * ONES + ('a' - '0' - 10) * letters;
   }
 
   int length() {

@@ -114,11 +114,15 @@ public final class EventWriter {
       case COST -> cost(event);
       case DEVICE -> out.add(DEVICES[event.device]);
       case PUBLISHER -> out.add(PUBLISHERS[event.publisher]);
-      case CREATIVE -> out.add(Filler.CREATIVES[upTo(Filler.VARIANTS)]);
-      case USER -> out.add(Filler.USERS[upTo(Filler.VARIANTS)]);
-      case PAGE -> out.add(Filler.PAGES[upTo(Filler.VARIANTS)]);
-      case AUCTION -> out.add(Filler.AUCTIONS[upTo(Filler.VARIANTS)]);
+      case CREATIVE -> filler(Filler.CREATIVES, 6).add('}');
+      case USER -> filler(Filler.USERS, 16).add('}');
+      case PAGE -> filler(Filler.PAGES, 8);
+      case AUCTION -> filler(Filler.AUCTIONS, 16).add('}');
     }
+  }
+
+  private Ascii filler(byte[][] variants, int idDigits) {
+    return out.add(variants[upTo(Filler.VARIANTS)]).hex(random.nextLong(), idDigits).add('"');
   }
 
   private void id() {

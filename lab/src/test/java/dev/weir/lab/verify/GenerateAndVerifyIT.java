@@ -10,13 +10,16 @@ import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.Json;
 import dev.weir.lab.Lab;
 import dev.weir.lab.Part;
+import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.lab.verify.audit.Delivery;
+import dev.weir.lab.verify.truth.AckTally;
 import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -108,7 +112,7 @@ class GenerateAndVerifyIT {
   void aWrongAnswerFailsUnlessRetentionHasTakenItsInput() throws Exception {
     Path job = jobFile("lie");
     weir("generate --topic lie --rate 1000 --partitions 1 --duration 4 --max-lag 60");
-    long first = census(job).windows().firstKey();
+    long first = census(job, List.of()).windows().firstKey();
     publish(
         job,
         record -> {
@@ -156,6 +160,27 @@ class GenerateAndVerifyIT {
   }
 
   @Test
+  void generateSavesEveryEventExactlyOnceAcrossABrokersDeath() throws Exception {
+    Path job = jobFile("crash");
+    Path acks = folder.resolve("crash.acks");
+    String generate =
+        "generate --topic crash --rate 10000 --duration 5 --scenario steady,broken,mixed-keys"
+            + " --max-lag 120 --acks %s";
+    var sending = CompletableFuture.supplyAsync(() -> weir(generate, acks));
+    await().atMost(Duration.ofSeconds(60)).until(() -> acks.toFile().length() > 0);
+    kafka.broker(0).kill();
+    assertThat(sending).as("still sending when the broker died").isNotDone();
+    kafka.broker(0).start();
+    kafka.awaitReady();
+    assertThat(sending.get().exitCode()).as(sending.get().err()).isZero();
+
+    Census census = census(job, AckedRange.read(acks));
+    assertThat(census.acks()).isEqualTo(new AckTally(50_000, 0, 0));
+    assertThat(census.windows().values().stream().mapToLong(WindowTruth::events).sum())
+        .isEqualTo(50_000);
+  }
+
+  @Test
   void generateFailsLoudlyWhenItCannotKeepItsSchedule() {
     Outcome outcome = weir("generate --topic fast --rate 1e8 --threads 1 --max-lag 0.2");
 
@@ -173,17 +198,17 @@ class GenerateAndVerifyIT {
     return Files.writeString(folder.resolve(name + ".yaml"), text);
   }
 
-  private static Census census(Path jobFile) throws Exception {
+  private static Census census(Path jobFile, List<AckedRange> acked) throws Exception {
     Job job = JobFile.parse(Files.readString(jobFile));
     return new Verifier(kafka.settings(), job, Verifier.Options.EVERYTHING)
-        .census(Part.WHOLE, List.of(), 2);
+        .census(Part.WHOLE, acked, 2);
   }
 
   /** Publishes exact results, marked late as they are, after one transaction that is aborted. */
   @SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any of its sends did.
   private static void publish(Path jobFile, Consumer<ObjectNode> edit) throws Exception {
     Job job = JobFile.parse(Files.readString(jobFile));
-    Census census = census(jobFile);
+    Census census = census(jobFile, List.of());
     String topic = job.namespace() + ".results";
     new InputTopic(topic, 1, 0, 0).ensure(kafka.settings());
     try (var producer = transactionalProducer(topic)) {
