@@ -23,12 +23,7 @@ import org.apache.kafka.common.PartitionInfo;
  */
 public final class LogClock implements Worker.Task {
 
-  /**
-   * A broker stamps a batch a moment before it extends its log. So a reading is used only once a
-   * second one, this much later, shows that the broker has been running since.
-   */
-  private static final long SETTLE_MS = 50;
-
+  private static final long RETRY_MS = 20;
   private static final long LONGEST_USEFUL_ROUND_TRIP_MS = 100;
   private static final long LONGEST_GAP_MS = 10_000;
   private static final long SILENCE_MS = 2000;
@@ -67,7 +62,7 @@ public final class LogClock implements Worker.Task {
     return monotonicMs() + offsetMs;
   }
 
-  /** Everything that a broker stamped before this time is in its log by now. For any thread. */
+  /** A time that a broker's clock is known to have passed. For any thread. */
   public long passedMs(int broker) {
     Dial dial = dials.get(broker);
     return dial == null ? 0 : dial.passedMs;
@@ -102,7 +97,8 @@ public final class LogClock implements Worker.Task {
     if (offsets.length > 0 && Math.abs(offsets[offsets.length / 2] - offsetMs) > 5) {
       offsetMs = offsets[offsets.length / 2];
     }
-    Worker.rest(unsettled ? 20 : Math.min(SILENCE_MS, lastEndMs + windowMs + 3 - nowMs));
+    Worker.rest(
+        unsettled ? RETRY_MS : Math.min(SILENCE_MS, lastEndMs + windowMs + RETRY_MS - nowMs));
   }
 
   /** Finds each broker's partition, and adds one for any broker that has input and none. */
@@ -145,7 +141,7 @@ public final class LogClock implements Worker.Task {
     private volatile long passedMs;
     private volatile boolean timed;
     private volatile long offsetMs;
-    private long lastStampMs;
+
     private long doneAtMs = Long.MIN_VALUE / 2;
     private boolean failing;
 
@@ -156,7 +152,7 @@ public final class LogClock implements Worker.Task {
     @SuppressWarnings("FutureReturnValueIgnored") // The callback has the outcome.
     void readIfReady() {
       long sentAtMs = monotonicMs();
-      if (!reading && sentAtMs - doneAtMs >= SETTLE_MS) {
+      if (!reading && sentAtMs - doneAtMs >= RETRY_MS) {
         reading = true;
         producer.send(
             new ProducerRecord<>(topics.clock(), partition, null, new byte[0]),
@@ -176,8 +172,7 @@ public final class LogClock implements Worker.Task {
           offsetMs = Math.max(least, Math.min(most, LogClock.this.offsetMs));
           timed = true;
         }
-        passedMs = Math.min(lastStampMs, stamp.timestamp());
-        lastStampMs = stamp.timestamp();
+        passedMs = stamp.timestamp();
       }
       failing = stamp == null;
       reading = false;

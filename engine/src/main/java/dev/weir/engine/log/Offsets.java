@@ -2,17 +2,22 @@ package dev.weir.engine.log;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
@@ -103,9 +108,43 @@ public final class Offsets {
 
   /**
    * Asks a replica where the current leader epoch ends. For the leader that is the very end of its
-   * log, records that are still replicating included; another replica gives {@link #FOLLOWER}.
+   * log, with every record that it has stamped so far, even those still replicating; another
+   * replica gives {@link #FOLLOWER}.
+   *
+   * <p>A broker stamps a batch and extends the log under one lock, and may stall in between, say to
+   * roll a segment. The epoch's end is read without that lock. Listing a partition's producers
+   * takes it, so that request goes first, only to wait out any append that has begun.
    */
   public void logEnds(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    DescribeProducersRequest.Builder barrier =
+        new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
+    barrier
+        .addTopic(brokers.topic())
+        .setPartitionIndexes(questions.stream().map(Question::partition).toList());
+    Set<Integer> waitedOut = new HashSet<>();
+    brokers.send(
+        broker,
+        barrier,
+        DescribeProducersResponse.class,
+        response -> {
+          for (var topic : response.map(r -> r.data().topics()).orElse(List.of())) {
+            topic.partitions().stream()
+                .filter(part -> part.errorCode() == Errors.NONE.code())
+                .forEach(part -> waitedOut.add(part.partitionIndex()));
+          }
+        });
+    epochEnds(
+        broker,
+        questions,
+        ends -> {
+          ends.entrySet()
+              .removeIf(end -> end.getValue() != FOLLOWER && !waitedOut.contains(end.getKey()));
+          handler.accept(ends);
+        });
+  }
+
+  private void epochEnds(
+      Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
     List<OffsetForLeaderPartition> partitions = new ArrayList<>();
     for (Question question : questions) {
       partitions.add(

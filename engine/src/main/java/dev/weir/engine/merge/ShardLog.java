@@ -7,6 +7,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,10 +45,18 @@ final class ShardLog implements AutoCloseable {
             .kafka()
             .consumer(
                 Map.of(
-                    "fetch.max.wait.ms", 900,
-                    "max.partition.fetch.bytes", 4 << 20,
-                    "max.poll.records", 5000,
-                    "receive.buffer.bytes", -1));
+                    "fetch.max.wait.ms",
+                    900,
+                    // Kafka would stop at a bad batch for ever. Each record has a checksum of its
+                    // own.
+                    "check.crcs",
+                    false,
+                    "max.partition.fetch.bytes",
+                    4 << 20,
+                    "max.poll.records",
+                    5000,
+                    "receive.buffer.bytes",
+                    -1));
     consumer.assign(List.of(ledger));
   }
 
@@ -88,12 +97,17 @@ final class ShardLog implements AutoCloseable {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(timeoutMs))) {
       if (record.topic().equals(partials.topic())) {
         listener.partial(Partial.parse(record.value()), record.offset());
-      } else if (new String(record.key(), UTF_8).equals(Publisher.CLAIM_KEY)) {
+      } else if (isKeyed(record, Publisher.CLAIM_KEY)) {
         listener.claimed(new String(record.value(), UTF_8), record.offset());
-      } else {
+      } else if (isKeyed(record, Publisher.LEDGER_KEY)) {
         listener.published(Ledger.parse(record.value()), record.offset());
       }
     }
+  }
+
+  /** False for a tombstone, which cannot unpublish a window. */
+  private static boolean isKeyed(ConsumerRecord<byte[], byte[]> record, String key) {
+    return record.value() != null && Arrays.equals(record.key(), key.getBytes(UTF_8));
   }
 
   @Override
