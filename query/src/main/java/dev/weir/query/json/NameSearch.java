@@ -36,7 +36,7 @@ public final class NameSearch {
 
   /**
    * A bit for each slot that some gram hashes to. Every probe reads it, so it has to stay in cache:
-   * with a byte for each slot and a cold cache, a search took 60% longer.
+   * with a byte for each slot and a cold cache, a search took half as long again.
    */
   private final long[] occupied = new long[(1 << SLOT_BITS) / Long.SIZE];
 
