@@ -155,12 +155,16 @@ class ApiTest {
             .row(phone, Map.of("spend", bound(90, 80, 100), "impressions", exact(9)))
             .row(noDevice, Map.of("spend", exact(5), "impressions", exact(1)))
             .commit(),
-        log.window(0, 1).with("query", "pacing_by_device").commit());
+        log.window(0, 1).with("query", "pacing_by_device").unlisted(1_000_000).commit());
+    publish(0);
 
     JsonNode rows = ask("breakdown?by=device&campaign_id=c1").get("rows");
 
     assertThat(rows.findValuesAsText("device")).containsExactly("phone", "null");
     assertThat(rows.at("/0/measures/spend"))
+        .as("any of the 20 spent in the west, which has no rows, may have been on phones")
+        .isEqualTo(Served.parse("{\"estimate\":90,\"low\":80,\"high\":120}"));
+    assertThat(ask("breakdown?by=device&campaign_id=c1&region=east").at("/rows/0/measures/spend"))
         .isEqualTo(Served.parse("{\"estimate\":90,\"low\":80,\"high\":100}"));
     assertThat(ask("breakdown?by=device&device=").get("rows")).hasSize(1);
   }

@@ -155,14 +155,18 @@ public final class Log {
       ResultParser parser = new ResultParser(JOB, groups);
       try {
         for (Map<String, Object> row : rows) {
-          parser.read(Json.write(row), nextOffsets[shard]++);
+          read(parser, Json.write(row));
         }
-        parser.read(Json.write(with("rows", rows.size()).window), nextOffsets[shard]++);
+        read(parser, Json.write(with("rows", rows.size()).window));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       nextOffsets[shard]++;
       return parser.commit(startMs + WINDOW + delayMs).get(0);
+    }
+
+    private void read(ResultParser parser, byte[] json) throws IOException {
+      parser.read(json, 0, json.length, nextOffsets[shard]++);
     }
   }
 }

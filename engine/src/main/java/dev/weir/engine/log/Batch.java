@@ -50,6 +50,10 @@ public final class Batch implements Block {
     return header.isControlBatch();
   }
 
+  public boolean isTransactional() {
+    return header.isTransactional();
+  }
+
   public long producerId() {
     return header.producerId();
   }

@@ -74,6 +74,12 @@ public final class Fetcher {
    * each partition that was answered; none if the request failed.
    */
   public void fetch(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched>> handler) {
+    fetch(broker, wants, 0, handler);
+  }
+
+  /** The same, but a broker that has nothing may wait this long for something. */
+  public void fetch(
+      Node broker, List<Want> wants, int waitMs, Consumer<Map<Integer, Fetched>> handler) {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
     for (Want want : wants) {
       data.put(
@@ -87,7 +93,7 @@ public final class Fetcher {
               want.lastEpoch()));
     }
     FetchRequest.Builder request =
-        FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, data)
+        FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(Brokers.FETCH_BYTES);
     brokers.send(

@@ -6,7 +6,7 @@ import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Rows;
-import dev.weir.gateway.store.Span;
+import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Window;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -63,7 +63,7 @@ final class CsvFormat {
     return csv.body.then(
         totals.rows().size(),
         (out, index) -> {
-          Span.Total total = totals.rows().get(index);
+          Total total = totals.rows().get(index);
           StringJoiner line = csv.start(range.fromMs(), range.toMs(), total.group());
           out.writeRaw(
               csv.finish(line, total.bounds()::get, total.reasons(), totals.lateWindows() > 0));

@@ -8,7 +8,7 @@ import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Rows;
-import dev.weir.gateway.store.Span;
+import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Window;
 import java.io.IOException;
 import java.util.List;
@@ -71,7 +71,7 @@ final class JsonFormat {
         .then(
             totals.rows().size(),
             (out, index) -> {
-              Span.Total total = totals.rows().get(index);
+              Total total = totals.rows().get(index);
               out.writeStartObject();
               group(out, totals.by(), total.group());
               measures(out, totals.measures(), total.bounds()::get);

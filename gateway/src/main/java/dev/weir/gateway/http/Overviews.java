@@ -70,7 +70,7 @@ final class Overviews {
 
   private static QueryView query(Job job, Query query, Access access) {
     List<String> groupBy = Selection.names(job, query);
-    List<Measure> totalled = new Totalling(query).measures();
+    List<Measure> totalled = new Totalling(job, query).measures();
     return new QueryView(
         query.name(),
         groupBy,

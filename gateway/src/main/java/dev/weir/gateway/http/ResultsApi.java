@@ -4,15 +4,18 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.store.Breakdown;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.Span;
 import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Totalling;
 import dev.weir.gateway.store.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The questions that can be asked about one query's results. */
@@ -21,9 +24,9 @@ final class ResultsApi {
   private static final int MOST_HISTORY_ROWS = 100_000;
   private static final int MOST_TOTALS = 10_000;
 
-  private static final Comparator<Span.Total> LARGEST_FIRST =
-      Comparator.<Span.Total>comparingDouble(total -> -total.bounds().get(0).estimate())
-          .thenComparing(Span.Total::group);
+  private static final Comparator<Total> LARGEST_FIRST =
+      Comparator.<Total>comparingDouble(total -> -total.bounds().get(0).estimate())
+          .thenComparing(Total::group);
 
   private final Store store;
   private final Job job;
@@ -108,7 +111,7 @@ final class ResultsApi {
     if (!names.containsAll(by)) {
       throw Problem.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
     }
-    var measures = new Totalling(query).measures();
+    var measures = new Totalling(job, query).measures();
     if (measures.isEmpty()) {
       throw Problem.badRequest(
           "Ratios cannot be added up. Add their numerators and denominators to the query.");
@@ -116,9 +119,9 @@ final class ResultsApi {
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
     Range range = resolve(asked, query);
-    Span span = store.span(query, range.fromMs(), range.toMs());
-    List<Span.Total> all =
-        span.totals(selection.filter(), positions).stream()
+    Sum sum = add(selection, range, positions);
+    List<Total> all =
+        sum.totals.stream()
             .filter(total -> search.isEmpty() || mentions(total.group(), search))
             .sorted(LARGEST_FIRST)
             .toList();
@@ -127,13 +130,34 @@ final class ResultsApi {
             query,
             range,
             windowsIn(range),
-            span.missingWindows(),
-            span.lateWindows(),
+            sum.missingWindows,
+            sum.lateWindows,
             byFields,
             measures,
             all.size(),
             all.stream().limit(top).toList());
     return csv ? CsvFormat.totals(totals) : JsonFormat.totals(totals);
+  }
+
+  private record Sum(List<Total> totals, int missingWindows, int lateWindows) {}
+
+  private Sum add(Selection selection, Range range, int[] by) {
+    Query query = selection.query();
+    for (Query whole : job.queries()) {
+      Optional<Breakdown> breakdown = Breakdown.of(job, whole, query);
+      if (breakdown.isPresent() && by.length > 0) {
+        List<Breakdown.Pair> pairs =
+            Breakdown.Pair.match(
+                store.windows(whole, range.fromMs(), range.toMs()),
+                store.windows(query, range.fromMs(), range.toMs()));
+        int missing = (int) windowsIn(range) - pairs.size();
+        int late = (int) pairs.stream().filter(pair -> pair.parts().late()).count();
+        return new Sum(
+            breakdown.get().totals(pairs, missing, selection.filter(), by), missing, late);
+      }
+    }
+    Span span = store.span(query, range.fromMs(), range.toMs());
+    return new Sum(span.totals(selection.filter(), by), span.missingWindows(), span.lateWindows());
   }
 
   private static boolean mentions(Group group, String lowerCase) {

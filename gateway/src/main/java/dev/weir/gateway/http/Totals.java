@@ -3,7 +3,7 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.Span;
+import dev.weir.gateway.store.Total;
 import java.util.List;
 
 /**
@@ -20,4 +20,4 @@ record Totals(
     List<Field> by,
     List<Measure> measures,
     int groups,
-    List<Span.Total> rows) {}
+    List<Total> rows) {}

@@ -1,76 +1,141 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.sample.Block;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.log.Batch;
 import dev.weir.gateway.store.Cluster;
-import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.*;
-import java.util.stream.*;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InterruptException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.apache.kafka.clients.admin.Admin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads the results and status topics from their start. Commit times are approximated. */
+/**
+ * Keeps a store up with the results topic, and a view of the cluster up with the status topic, on
+ * one thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is
+ * soon ready, and leaves the past to a {@link Rebuild}.
+ */
 public final class Follower implements AutoCloseable {
 
-  private final Thread thread;
-  private volatile boolean current;
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
+  private static final long RECENT_MS = 2 * 60_000;
+
+  /** Long enough to ride out a change of leader. */
+  private static final long STALE_MS = 5000;
+
+  private final KafkaSettings kafka;
+  private final Topics topics;
+  private final Store store;
+  private final Cluster cluster;
+  private final double rebuildCpus;
+  private final Runnable onWindow;
+  private final Groups groups = new Groups();
+  private final Persistent following = new Persistent("weir-results", this::follow);
+
+  private volatile Persistent rebuilding;
+  private volatile long completeAsOfMs;
+
+  // Owned by the thread, and kept from one attempt to the next.
+  private Start start;
+  private Loader loader;
+  private long[] positions;
+
+  /** Where following began, the time for which that was found, and whether anything is older. */
+  private static final class Start {
+    final long timeMs;
+    final long[] offsets;
+    final boolean hasPast;
+
+    Start(Landmarks results) throws InterruptedException {
+      timeMs = results.newestMs() - RECENT_MS;
+      offsets = results.at(timeMs);
+      hasPast = !Arrays.equals(offsets, results.earliest());
+    }
+  }
+
+  /** Calls {@code onWindow} whenever a window has been completed. */
   public Follower(
       KafkaSettings kafka, Store store, Cluster cluster, double rebuildCpus, Runnable onWindow) {
-    thread = new Thread(() -> follow(kafka, store, cluster, onWindow), "weir-results");
+    this.kafka = kafka;
+    this.topics = new Topics(store.job().namespace());
+    this.store = store;
+    this.cluster = cluster;
+    this.rebuildCpus = rebuildCpus;
+    this.onWindow = onWindow;
   }
 
   public void start() {
-    thread.start();
+    following.start();
   }
 
+  /** Whether the store was lately seen to hold the end of the results topic. */
   public boolean current() {
-    return current;
+    return System.currentTimeMillis() - completeAsOfMs < STALE_MS;
   }
 
-  private void follow(KafkaSettings kafka, Store store, Cluster cluster, Runnable onWindow) {
-    Topics topics = new Topics(store.job().namespace());
-    Groups groups = new Groups();
-    List<TopicPartition> results =
-        IntStream.range(0, store.shards())
-            .mapToObj(shard -> new TopicPartition(topics.results(), shard))
-            .toList();
-    List<ResultParser> parsers =
-        results.stream().map(shard -> new ResultParser(store.job(), groups)).toList();
-    try (var consumer = kafka.consumer(Map.of())) {
-      List<TopicPartition> all = new ArrayList<>(results);
-      all.add(new TopicPartition(topics.status(), 0));
-      consumer.assign(all);
-      Map<TopicPartition, Long> ends = consumer.endOffsets(results);
-      while (true) {
-        if (!current && results.stream().allMatch(p -> consumer.position(p) >= ends.get(p))) {
-          store.loaded(new Cursor(results.stream().mapToLong(p -> -1).toArray()), 0);
-          current = true;
-        }
-        for (var record : consumer.poll(Duration.ofSeconds(1))) {
-          if (record.topic().equals(topics.status())) {
-            cluster.add(Json.read(record.value(), NodeStatus.class));
-          } else {
-            ResultParser parser = parsers.get(record.partition());
-            parser.read(record.value(), record.offset());
-            if (parser.hasUncommitted() && store.add(parser.commit(record.timestamp()).get(0))) {
-              onWindow.run();
-            }
-          }
-        }
+  private void follow() throws InterruptedException {
+    long[] statusPosition;
+    try (Admin admin = kafka.admin()) {
+      if (start == null) {
+        start = new Start(new Landmarks(admin, topics.results(), store.shards()));
+        positions = start.offsets.clone();
+        loader = new Loader(store, groups, positions, onWindow);
       }
-    } catch (InterruptException | IOException e) {
-      current = false;
+      long sinceMs = System.currentTimeMillis() - Cluster.TIMELINE_MS;
+      statusPosition = new Landmarks(admin, topics.status(), 1).at(sinceMs);
+    }
+    try (Tail results = new Tail(kafka, topics.results(), positions, loader::take);
+        Tail statuses = new Tail(kafka, topics.status(), statusPosition, this::takeStatuses)) {
+      while (true) {
+        Persistent.stopIfClosed();
+        results.poll(shard -> true, Tail.WAIT_MS);
+        if (results.completeAsOfMs() > completeAsOfMs) {
+          if (completeAsOfMs == 0) {
+            caughtUp();
+          }
+          completeAsOfMs = results.completeAsOfMs();
+        }
+        statuses.poll(partition -> true, 0);
+      }
+    }
+  }
+
+  private void caughtUp() {
+    store.loaded(loader.wholeAfter(), start.hasPast ? start.timeMs : 0);
+    if (start.hasPast) {
+      rebuilding =
+          new Persistent(
+              "weir-rebuild",
+              new Rebuild(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
+      rebuilding.start();
+    }
+  }
+
+  private void takeStatuses(Batch batch, int partition) {
+    if (batch.events() == 0) {
+      return;
+    }
+    for (Block.Events at = batch.open(); at.next(); ) {
+      int end = at.valueStart() + at.valueLength();
+      try {
+        cluster.add(
+            Json.read(Arrays.copyOfRange(at.buffer(), at.valueStart(), end), NodeStatus.class));
+      } catch (UncheckedIOException e) {
+        LOG.debug("Skipping offset {} of {}-{}", at.offset(), topics.status(), partition, e);
+      }
     }
   }
 
   @Override
   public void close() {
-    thread.interrupt();
+    following.close();
+    if (rebuilding != null) {
+      rebuilding.close();
+    }
   }
 }

@@ -16,13 +16,14 @@ import dev.weir.gateway.store.Rows;
 import dev.weir.gateway.store.Summary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Turns the records of one shard's partition into results, a transaction at a time. A shard has one
- * writer at a time, so its transactions never interleave. Owned by one thread.
+ * Turns the committed records of one shard's partition into results, a transaction at a time. A
+ * shard has one writer at a time, so its transactions never interleave. Owned by one thread.
  */
 public final class ResultParser {
 
@@ -50,13 +51,13 @@ public final class ResultParser {
   }
 
   /** Reads one record. Kinds, queries and fields that this job does not know are passed over. */
-  public void read(byte[] json, long offset) throws IOException {
+  public void read(byte[] buffer, int start, int length, long offset) throws IOException {
     String kind = "";
     Query query = null;
     group.clear();
     measures.clear();
     reasons.clear();
-    try (JsonParser in = JSON.createParser(json)) {
+    try (JsonParser in = JSON.createParser(buffer, start, length)) {
       in.nextToken();
       for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
         in.nextToken();
@@ -73,27 +74,29 @@ public final class ResultParser {
     if (query != null && kind.equals("row")) {
       addRow(query);
     } else if (query != null && kind.equals("window")) {
-      endWindow(Json.read(json, Summary.class), offset);
+      endWindow(
+          Json.read(Arrays.copyOfRange(buffer, start, start + length), Summary.class), offset);
     }
   }
 
-  /** Ends a transaction that was committed at a time, and gives its results. */
+  /** Gives the results read since the last call, which the log committed at a time. */
   public List<Result> commit(long committedMs) {
     List<Result> results =
         uncommitted.stream()
             .map(result -> new Result(result.summary, result.rows, result.offset, committedMs))
             .toList();
-    abort();
+    uncommitted.clear();
     return results;
   }
 
-  boolean hasUncommitted() {
-    return !uncommitted.isEmpty();
+  /** Forgets rows whose window record never came, so that they cannot join the next window. */
+  void endTransaction() {
+    rowsByQuery.clear();
   }
 
-  public void abort() {
-    uncommitted.clear();
-    rowsByQuery.clear();
+  /** Whether every record read so far has been given out in a result. */
+  boolean isIdle() {
+    return uncommitted.isEmpty() && rowsByQuery.isEmpty();
   }
 
   /** The offset of the last result left out because reading began among its rows, or -1. */

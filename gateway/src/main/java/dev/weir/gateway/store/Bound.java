@@ -3,9 +3,5 @@ package dev.weir.gateway.store;
 /** An estimate and its bound. What JSON writes as null is NaN, or for {@code high} infinity. */
 public record Bound(double estimate, double low, double high) {
 
-  public static final Bound ZERO = new Bound(0, 0, 0);
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.POSITIVE_INFINITY);
-
-  /** Something that is never negative, and about which nothing else is known. */
-  public static final Bound OPEN = new Bound(0, 0, Double.POSITIVE_INFINITY);
 }

@@ -32,6 +32,17 @@ public final class Filter {
     return Optional.ofNullable(allowed.get(position));
   }
 
+  /** The same restrictions, for groups that have only some of the positions. */
+  Filter project(int[] positions) {
+    SortedMap<Integer, NavigableSet<String>> kept = new TreeMap<>();
+    for (int i = 0; i < positions.length; i++) {
+      if (allowed.containsKey(positions[i])) {
+        kept.put(i, allowed.get(positions[i]));
+      }
+    }
+    return new Filter(kept);
+  }
+
   boolean test(Group group) {
     for (var restriction : allowed.entrySet()) {
       if (!restriction.getValue().contains(group.value(restriction.getKey()))) {

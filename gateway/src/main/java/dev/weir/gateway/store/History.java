@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,11 +40,11 @@ final class History {
   private long resultsFromMs;
   private long rollupsFromMs;
 
-  History(Query query, int shards, long windowMs) {
+  History(Job job, Query query, int shards) {
     this.query = query;
-    this.totalling = new Totalling(query);
+    this.totalling = new Totalling(job, query);
     this.shards = shards;
-    this.windowMs = windowMs;
+    this.windowMs = job.windowMs();
     this.forgotten = Cursor.start(shards);
     for (int shard = 0; shard < shards; shard++) {
       byOffset.add(new TreeMap<>());
@@ -92,7 +93,7 @@ final class History {
       rollupBytes += shards * rollups[0].bytes();
     }
     Rollup before = rollups[result.shard()];
-    rollups[result.shard()] = before.plus(result, result.late(query.deadlineMs()), totalling);
+    rollups[result.shard()] = before.plus(result, result.late(query.deadlineMs()));
     rollupBytes += rollups[result.shard()].bytes() - before.bytes();
   }
 
@@ -181,7 +182,7 @@ final class History {
           wholePeriod && period >= rollupsFromMs
               ? addRollups(span, period)
               : addResults(span, at, endMs);
-      span.missingWindows += (int) ((endMs - at) / windowMs) - complete;
+      span.addMissing((int) ((endMs - at) / windowMs) - complete);
       at = endMs;
     }
     return span;
@@ -195,11 +196,10 @@ final class History {
     BitSet complete = (BitSet) rollups[0].published.clone();
     BitSet late = new BitSet();
     for (Rollup rollup : rollups) {
-      span.rollups.add(rollup);
       complete.and(rollup.published);
       late.or(rollup.late);
     }
-    span.lateWindows += late.cardinality();
+    span.add(List.of(rollups), late.cardinality());
     return complete.cardinality();
   }
 
@@ -208,8 +208,8 @@ final class History {
     int complete = 0;
     for (Result[] parts : byWindow.subMap(fromMs, toMs).values()) {
       List<Result> present = Arrays.stream(parts).filter(Objects::nonNull).toList();
-      span.results.addAll(present);
-      span.lateWindows += present.stream().anyMatch(r -> r.late(query.deadlineMs())) ? 1 : 0;
+      boolean late = present.stream().anyMatch(result -> result.late(query.deadlineMs()));
+      span.add(present.stream().map(r -> new Piece.Single(r, totalling)).toList(), late ? 1 : 0);
       complete += present.size() == shards ? 1 : 0;
     }
     return complete;

@@ -1,28 +1,55 @@
 package dev.weir.gateway.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * The rollups and results that together cover a range of windows, each window at most once. They
- * are gathered under the store's lock, and added up outside it.
+ * The pieces that together cover a range of windows, each window at most once. They are gathered
+ * under the store's lock, and added up outside it.
+ *
+ * <p>Nothing says which groups went unlisted, so any total may be owed all that they had. But a
+ * row's upper bound already allows for every event that was not seen, as if they were its own. So a
+ * window's {@code unlisted} is added only to the totals that have no row in it.
  */
 public final class Span {
 
-  /** The totals of one group, with a bound for each of {@link Totalling#measures}. */
-  public record Total(Group group, List<Bound> bounds, List<String> reasons) {}
-
-  final List<Rollup> rollups = new ArrayList<>();
-  final List<Result> results = new ArrayList<>();
-  int missingWindows;
-  int lateWindows;
-
   private final Totalling totalling;
+  private final Set<String> reasons = new HashSet<>();
+
+  /** The pieces in each list are in doubt about the same unseen events. */
+  private final List<List<Piece>> doubts = new ArrayList<>();
+
+  private int missingWindows;
+  private int lateWindows;
 
   Span(Totalling totalling) {
     this.totalling = totalling;
+  }
+
+  /** Adds the shards of one window or period. */
+  void add(List<? extends Piece> shards, int late) {
+    lateWindows += late;
+    shards.forEach(piece -> reasons.addAll(piece.reasons()));
+    // A skipped block is unseen by every shard alike. Input can go missing for one shard alone.
+    double[] first = shards.get(0).unlisted();
+    if (shards.stream()
+        .allMatch(
+            piece ->
+                Arrays.equals(piece.unlisted(), first)
+                    && !piece.reasons().contains(Totalling.MISSING_INPUT))) {
+      doubts.add(List.copyOf(shards));
+    } else {
+      shards.forEach(piece -> doubts.add(List.of(piece)));
+    }
+  }
+
+  void addMissing(int windows) {
+    missingWindows += windows;
   }
 
   /** The windows for which some shard has published nothing. Any one opens every total. */
@@ -40,38 +67,33 @@ public final class Span {
    * @param by the positions of the group fields to keep apart; with none there is exactly one total
    */
   public List<Total> totals(Filter filter, int... by) {
-    Map<Group, double[]> byGroup = new HashMap<>();
+    Map<Group, double[]> sums = new HashMap<>();
     if (by.length == 0) {
-      byGroup.put(new Group(), totalling.zero());
+      sums.put(new Group(), totalling.zero());
     }
-    // Nothing says which groups went unlisted, so any total may be owed all that they had.
-    double[] unlisted = totalling.zero();
-    for (Rollup rollup : rollups) {
-      for (int row : rollup.sums.select(filter)) {
-        Sums.addAll(sumsOf(byGroup, rollup.sums.group(row).project(by)), rollup.sums.cells(row));
+    for (List<Piece> pieces : doubts) {
+      for (Piece piece : pieces) {
+        for (int row : piece.select(filter)) {
+          Group key = piece.group(row).project(by);
+          piece.addRow(sums.computeIfAbsent(key, k -> totalling.zero()), row);
+        }
       }
-      Sums.addAll(unlisted, rollup.unlisted);
     }
-    for (Result result : results) {
-      for (int row : result.rows().select(filter)) {
-        totalling.addRow(sumsOf(byGroup, result.rows().group(row).project(by)), result, row);
-      }
-      totalling.addUnlisted(unlisted, result.summary());
-    }
-    if (missingWindows > 0) {
-      totalling.addUnknown(unlisted);
-    }
-    List<Total> totals = new ArrayList<>();
-    byGroup.forEach(
-        (group, sums) -> {
-          Sums.addAll(sums, unlisted);
-          List<Bound> bounds = totalling.bounds(sums);
-          totals.add(new Total(group, bounds, totalling.reasons(sums, bounds)));
-        });
-    return totals;
+    doubts.forEach(pieces -> addUnlisted(pieces, filter, by, sums));
+    return totalling.finish(sums, reasons, missingWindows);
   }
 
-  private double[] sumsOf(Map<Group, double[]> byGroup, Group group) {
-    return byGroup.computeIfAbsent(group, g -> totalling.zero());
+  private void addUnlisted(List<Piece> pieces, Filter filter, int[] by, Map<Group, double[]> sums) {
+    double[] unlisted = pieces.get(0).unlisted();
+    if (Arrays.equals(unlisted, totalling.noCeilings())) {
+      return;
+    }
+    Map<Group, double[]> owed = new HashMap<>();
+    for (Piece piece : pieces) {
+      for (int row : piece.select(filter)) {
+        owed.merge(piece.group(row).project(by), piece.unlistedBeside(row), Sums::least);
+      }
+    }
+    sums.forEach((key, own) -> totalling.addCeilings(own, owed.getOrDefault(key, unlisted)));
   }
 }

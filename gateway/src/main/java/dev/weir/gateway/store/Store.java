@@ -45,7 +45,7 @@ public final class Store {
     this.tail = Cursor.start(shards);
     this.head = tail;
     for (Query query : job.queries()) {
-      histories.put(query.name(), new History(query, shards, job.windowMs()));
+      histories.put(query.name(), new History(job, query, shards));
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.Map;
 /**
  * A {@code window} record of the results topic: what one shard says about one query's window.
  *
- * @param eventsMissing null if even their number is unknown
  * @param eventsUnopened the events in blocks that were skipped
  */
 public record Summary(
@@ -17,10 +16,7 @@ public record Summary(
     int shard,
     int rows,
     long events,
-    long eventsDecoded,
     long eventsUnopened,
-    Long eventsMissing,
-    long eventsInvalid,
     Map<String, Ceiling> unlisted,
     List<String> reasons,
     boolean late) {
@@ -28,9 +24,18 @@ public record Summary(
   /** The most that a group without a row can have; null if there is no such limit. */
   public record Ceiling(Double high) {}
 
-  /** The bound on an additive measure of the groups that have no row. */
-  public Bound unlisted(String measure) {
+  /** The most that the groups without a row can add up to in a sum or a count. */
+  public double unlisted(String measure) {
     Ceiling ceiling = unlisted.get(measure);
-    return ceiling == null || ceiling.high() == null ? Bound.OPEN : new Bound(0, 0, ceiling.high());
+    return ceiling == null || ceiling.high() == null ? Double.POSITIVE_INFINITY : ceiling.high();
+  }
+
+  boolean listsEveryGroup() {
+    for (String measure : unlisted.keySet()) {
+      if (unlisted(measure) > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.gateway.store;
 
+import java.util.Arrays;
+
 /**
  * Adds up bounds, for a fixed number of measures at once. This is the rule for totals.
  *
@@ -37,10 +39,6 @@ final class Sums {
     return new double[WIDTH * measures];
   }
 
-  static void addWorstCase(double[] sums, int measure, Bound term) {
-    add(sums, measure, term, false);
-  }
-
   static void add(double[] sums, int measure, Bound term, boolean independent) {
     int at = WIDTH * measure;
     double below = term.estimate() - term.low();
@@ -63,6 +61,12 @@ final class Sums {
     for (int i = 0; i < sums.length; i++) {
       sums[i] += more[i];
     }
+  }
+
+  static double[] least(double[] some, double[] others) {
+    double[] least = new double[some.length];
+    Arrays.setAll(least, i -> Math.min(some[i], others[i]));
+    return least;
   }
 
   static Bound bound(double[] sums, int measure) {

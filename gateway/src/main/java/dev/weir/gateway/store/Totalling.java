@@ -1,103 +1,137 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * How a query's measures are totalled. Sums and counts add up. A ratio is the ratio of two totals,
- * so it has a total only if the query also lists its numerator and its denominator.
+ * How a query's measures are totalled. Sums and counts add up, each in a <em>slot</em> of its own
+ * and in the events' own whole units, in which exact terms add exactly. A ratio is the ratio of two
+ * totals, so it has a total only if the query also lists its numerator and its denominator.
  */
 public final class Totalling {
 
-  private static final String MISSING_INPUT = "missing_input";
+  static final String MISSING_INPUT = "missing_input";
+  private static final String ACCURACY = "accuracy";
 
-  /** After the measures, one more sum for each of these counts the terms that carried it. */
-  private static final List<String> REASONS = List.of("invalid_input", MISSING_INPUT);
-
-  private static final Bound ONCE = new Bound(1, 1, 1);
-
-  private final double target;
-  private final List<Measure> measures;
-  private final int[] additive;
+  private final Query query;
+  private final boolean breakdown;
+  private final int[] measureOfSlot;
   private final List<Measure> totalled;
 
-  public Totalling(Query query) {
-    target = query.target();
-    measures = query.measures();
-    additive =
-        IntStream.range(0, measures.size())
-            .filter(m -> measures.get(m).denominator().isEmpty())
+  public Totalling(Job job, Query query) {
+    this.query = query;
+    breakdown = job.isBreakdown(query);
+    measureOfSlot =
+        IntStream.range(0, query.measures().size())
+            .filter(m -> query.measures().get(m).denominator().isEmpty())
             .toArray();
     totalled =
-        measures.stream()
+        query.measures().stream()
             .filter(m -> slotOf(m.numerator()) >= 0)
             .filter(m -> m.denominator().map(d -> slotOf(d) >= 0).orElse(true))
             .toList();
   }
 
-  /** The measures that have totals, in the order of {@link #bounds}. */
+  /** The measures that have totals. */
   public List<Measure> measures() {
     return totalled;
   }
 
   double[] zero() {
-    return Sums.zero(additive.length + REASONS.size());
+    return Sums.zero(measureOfSlot.length);
+  }
+
+  void addRow(double[] sums, Result result, int row) {
+    boolean independent = isIndependent(result, row);
+    for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      Sums.add(sums, slot, term(result.rows(), row, slot), independent);
+    }
   }
 
   /**
-   * Adds one row. Only a sampled row that is on target is taken as independent: a degraded one may
-   * be a worst case or a guess from too few decodes, and groups share the luck of a skipped block.
+   * Whether a row's error is luck alone, and its own. Groups share the luck of a skipped block. A
+   * row that is off target may rest on too few decodes to be unbiased, except in a breakdown, whose
+   * estimator is unbiased at any size.
    */
-  void addRow(double[] sums, Result result, int row) {
-    boolean independent =
-        result.rows().reasons(row).isEmpty() && result.summary().eventsUnopened() == 0;
-    for (int slot = 0; slot < additive.length; slot++) {
-      Sums.add(sums, slot, unscaled(result.rows().bound(row, additive[slot]), slot), independent);
+  private boolean isIndependent(Result result, int row) {
+    Summary window = result.summary();
+    List<String> reasons = result.rows().reasons(row);
+    if (window.eventsUnopened() > 0) {
+      return false;
     }
-    addReasons(sums, result.rows().reasons(row));
+    return breakdown
+        ? reasons.isEmpty() || reasons.equals(List.of(ACCURACY))
+        : reasons.isEmpty() && window.listsEveryGroup();
   }
 
-  /** Adds what the groups without a row may have had. */
-  void addUnlisted(double[] sums, Summary summary) {
-    for (int slot = 0; slot < additive.length; slot++) {
-      Bound unlisted = summary.unlisted(measures.get(additive[slot]).name());
-      Sums.addWorstCase(sums, slot, unscaled(unlisted, slot));
-    }
-    addReasons(sums, summary.reasons());
+  /** A breakdown's row allows for what its own group's sample missed, but not for other groups'. */
+  boolean rowsAllowForUnlisted() {
+    return !breakdown;
   }
 
-  /** Adds a result that has not been published. */
-  void addUnknown(double[] sums) {
-    for (int slot = 0; slot < additive.length; slot++) {
-      Sums.addWorstCase(sums, slot, Bound.OPEN);
-    }
-    addReasons(sums, List.of(MISSING_INPUT));
+  // Ceilings are upper limits on something unseen, one for each slot.
+
+  double[] noCeilings() {
+    return new double[measureOfSlot.length];
   }
 
-  private void addReasons(double[] sums, List<String> reasons) {
-    for (int i = 0; i < REASONS.size(); i++) {
-      if (reasons.contains(REASONS.get(i))) {
-        Sums.addWorstCase(sums, additive.length + i, ONCE);
-      }
+  double[] unlisted(Summary summary) {
+    return bySlot(slot -> unscaled(summary.unlisted(measure(slot).name()), slot));
+  }
+
+  double[] highs(Rows rows, int row) {
+    return bySlot(slot -> term(rows, row, slot).high());
+  }
+
+  double[] widths(Rows rows, int row) {
+    return bySlot(slot -> term(rows, row, slot).high() - term(rows, row, slot).low());
+  }
+
+  void addCeilings(double[] sums, double[] ceilings) {
+    for (int slot = 0; slot < ceilings.length; slot++) {
+      Sums.add(sums, slot, new Bound(0, 0, ceilings[slot]), false);
     }
   }
 
-  /** A total inherits trouble with its input, but its accuracy is judged by its own bounds. */
-  List<String> reasons(double[] sums, List<Bound> bounds) {
-    List<String> reasons = new ArrayList<>();
-    if (bounds.stream().anyMatch(this::offTarget)) {
-      reasons.add("accuracy");
-    }
-    for (int i = 0; i < REASONS.size(); i++) {
-      if (Sums.bound(sums, additive.length + i).estimate() > 0) {
-        reasons.add(REASONS.get(i));
-      }
-    }
-    return reasons;
+  boolean hasAllOf(Totalling other) {
+    return other.totalled.stream().allMatch(measure -> slotOf(measure.numerator()) >= 0);
+  }
+
+  /** Puts ceilings in the slots of a query that this one {@link #hasAllOf}. */
+  double[] rearrange(double[] ceilings, Totalling other) {
+    return other.bySlot(slot -> ceilings[slotOf(other.measure(slot).numerator())]);
+  }
+
+  /** Totals inherit their windows' trouble with input, but accuracy is judged on their own. */
+  List<Total> finish(Map<Group, double[]> sums, Set<String> windowReasons, int missingWindows) {
+    List<Total> totals = new ArrayList<>();
+    sums.forEach(
+        (group, own) -> {
+          if (missingWindows > 0) {
+            addCeilings(own, bySlot(slot -> Double.POSITIVE_INFINITY));
+          }
+          List<Bound> bounds = totalled.stream().map(measure -> bound(own, measure)).toList();
+          Set<String> reasons = new TreeSet<>(windowReasons);
+          reasons.remove(ACCURACY);
+          if (bounds.stream().anyMatch(this::offTarget)) {
+            reasons.add(ACCURACY);
+          }
+          if (missingWindows > 0) {
+            reasons.add(MISSING_INPUT);
+          }
+          totals.add(new Total(group, bounds, List.copyOf(reasons)));
+        });
+    return totals;
   }
 
   private boolean offTarget(Bound bound) {
@@ -105,11 +139,7 @@ public final class Totalling {
       return !Double.isNaN(bound.low());
     }
     double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
-    return arm > target * bound.estimate();
-  }
-
-  List<Bound> bounds(double[] sums) {
-    return totalled.stream().map(measure -> bound(sums, measure)).toList();
+    return arm > query.target() * bound.estimate();
   }
 
   private Bound bound(double[] sums, Measure measure) {
@@ -127,26 +157,36 @@ public final class Totalling {
     return new Bound(
         bottom.estimate() == 0 ? Double.NaN : top.estimate() / bottom.estimate(),
         top.low() / bottom.high(),
-        top.high() == 0 ? 0 : top.high() / bottom.low());
+        bottom.low() == 0 ? Double.POSITIVE_INFINITY : top.high() / bottom.low());
   }
 
-  /** Sums are kept in the events' own whole units, in which exact terms add up exactly. */
-  private Bound unscaled(Bound bound, int slot) {
-    double scale = measures.get(additive[slot]).scale();
-    double low = Double.isNaN(bound.low()) ? 0 : unscaled(bound.low(), scale);
-    double estimate = Double.isNaN(bound.estimate()) ? low : unscaled(bound.estimate(), scale);
-    return new Bound(estimate, low, unscaled(bound.high(), scale));
+  private Bound term(Rows rows, int row, int slot) {
+    Bound bound = rows.bound(row, measureOfSlot[slot]);
+    return new Bound(
+        unscaled(bound.estimate(), slot),
+        unscaled(bound.low(), slot),
+        unscaled(bound.high(), slot));
   }
 
-  private static double unscaled(double value, double scale) {
-    double units = value / scale;
+  private double unscaled(double value, int slot) {
+    double units = value / measure(slot).scale();
     double whole = Math.rint(units);
     return Math.abs(units - whole) <= 4 * Math.ulp(units) ? whole : units;
   }
 
+  private double[] bySlot(IntToDoubleFunction value) {
+    double[] values = noCeilings();
+    Arrays.setAll(values, value);
+    return values;
+  }
+
+  private Measure measure(int slot) {
+    return query.measures().get(measureOfSlot[slot]);
+  }
+
   private int slotOf(Aggregate aggregate) {
-    for (int slot = 0; slot < additive.length; slot++) {
-      if (measures.get(additive[slot]).numerator().equals(aggregate)) {
+    for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      if (measure(slot).numerator().equals(aggregate)) {
         return slot;
       }
     }

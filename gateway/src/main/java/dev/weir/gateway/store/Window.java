@@ -36,7 +36,7 @@ public record Window(Query query, List<Result> shards) {
   public double unlisted(String measure) {
     double most = 0;
     for (Result result : shards) {
-      most = Math.max(most, result.summary().unlisted(measure).high());
+      most = Math.max(most, result.summary().unlisted(measure));
     }
     return most;
   }

@@ -1,0 +1,57 @@
+package dev.weir.gateway.log;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** Finds places in a topic by time. Arrays have an offset for each partition. */
+record Landmarks(Admin admin, String topic, int partitions) {
+
+  /** The log's time for its newest record, or 0 if it has none. */
+  long newestMs() throws InterruptedException {
+    long[] times = list(OffsetSpec.maxTimestamp(), ListOffsetsResultInfo::timestamp);
+    return Math.max(0, Arrays.stream(times).max().orElseThrow());
+  }
+
+  long[] earliest() throws InterruptedException {
+    return list(OffsetSpec.earliest(), ListOffsetsResultInfo::offset);
+  }
+
+  /** The first committed offsets stamped at or after a time; where there is none, the end. */
+  long[] at(long timeMs) throws InterruptedException {
+    long[] ends = list(OffsetSpec.latest(), ListOffsetsResultInfo::offset);
+    long[] found =
+        list(OffsetSpec.forTimestamp(Math.max(0, timeMs)), ListOffsetsResultInfo::offset);
+    Arrays.setAll(found, partition -> found[partition] < 0 ? ends[partition] : found[partition]);
+    return found;
+  }
+
+  private long[] list(OffsetSpec spec, ToLongFunction<ListOffsetsResultInfo> part)
+      throws InterruptedException {
+    List<TopicPartition> all =
+        IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(topic, p)).toList();
+    Map<TopicPartition, OffsetSpec> specs =
+        all.stream().collect(Collectors.toMap(p -> p, p -> spec));
+    try {
+      var answers =
+          admin
+              .listOffsets(specs, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+              .all()
+              .get();
+      return all.stream().map(answers::get).mapToLong(part).toArray();
+    } catch (ExecutionException e) {
+      throw new KafkaException(e.getCause());
+    }
+  }
+}

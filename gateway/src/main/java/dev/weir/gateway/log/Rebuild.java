@@ -1,0 +1,96 @@
+package dev.weir.gateway.log;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.gateway.store.Store;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+
+/**
+ * Reads the day before a gateway's start into its store, newest first because that is the order in
+ * which people miss it. A day is gigabytes of JSON and a reader may share the process, so it keeps
+ * to a share of one core.
+ */
+final class Rebuild implements Persistent.Work {
+
+  private static final long STEP_MS = 5 * 60_000;
+
+  /** A small job's whole day fits in this, and need not be drawn out. */
+  private static final long FREE_CPU_NS = 200_000_000;
+
+  private final KafkaSettings kafka;
+  private final Store store;
+  private final Groups groups;
+  private final double cpus;
+  private final String topic;
+  private final long oldestMs;
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
+  private long[] loadedFrom;
+  private long loadedFromMs;
+  private long paidCpuNs = FREE_CPU_NS;
+
+  /** Reads backward from offsets, which were found for a time. */
+  Rebuild(KafkaSettings kafka, Store store, Groups groups, double cpus, long[] from, long fromMs) {
+    this.kafka = kafka;
+    this.store = store;
+    this.groups = groups;
+    this.cpus = cpus;
+    this.topic = new Topics(store.job().namespace()).results();
+    this.oldestMs = fromMs - store.horizonMs();
+    this.loadedFrom = from;
+    this.loadedFromMs = fromMs;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    try (Admin admin = kafka.admin()) {
+      Landmarks landmarks = new Landmarks(admin, topic, store.shards());
+      while (store.rebuilding()) {
+        long fromMs = loadedFromMs - STEP_MS;
+        long[] from = landmarks.at(fromMs);
+        boolean last = fromMs < oldestMs || Arrays.equals(from, landmarks.earliest());
+        Loader loader = new Loader(store, groups, from, () -> {});
+        read(from.clone(), loader);
+        store.loaded(loader.wholeAfter(), last ? 0 : fromMs);
+        loadedFrom = from;
+        loadedFromMs = fromMs;
+      }
+    }
+  }
+
+  /** Reads up to what is loaded, and on to the end of any transaction that straddles it. */
+  private void read(long[] positions, Loader loader) throws InterruptedException {
+    IntPredicate unfinished =
+        shard -> positions[shard] < loadedFrom[shard] || !loader.isIdle(shard);
+    try (Tail tail =
+        new Tail(
+            kafka,
+            topic,
+            positions,
+            (batch, shard) -> {
+              if (unfinished.test(shard)) {
+                loader.take(batch, shard);
+                rest();
+              }
+            })) {
+      while (IntStream.range(0, positions.length).anyMatch(unfinished)) {
+        Persistent.stopIfClosed();
+        tail.poll(unfinished, Tail.WAIT_MS);
+      }
+    }
+  }
+
+  private void rest() {
+    long owedNs = threads.getCurrentThreadCpuTime() - paidCpuNs;
+    if (owedNs > 0) {
+      paidCpuNs += owedNs;
+      LockSupport.parkNanos((long) (owedNs * (1 / cpus - 1)));
+    }
+  }
+}

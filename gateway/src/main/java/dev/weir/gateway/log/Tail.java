@@ -1,0 +1,119 @@
+package dev.weir.gateway.log;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.log.Batch;
+import dev.weir.engine.log.Brokers;
+import dev.weir.engine.log.Fetcher;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+
+/**
+ * Reads a topic onward from given offsets. It uses the engine's fetcher because {@code
+ * KafkaConsumer} hides two things that a gateway needs: commit markers, whose timestamps say when a
+ * result became visible, and whether a quiet broker is idle or gone. For one thread.
+ */
+final class Tail implements AutoCloseable {
+
+  /** How long an idle broker holds a fetch. New records end the wait at once. */
+  static final int WAIT_MS = 500;
+
+  private static final long OVERDUE_MS = 3 * WAIT_MS;
+  private static final long BACKOFF_MS = 50;
+
+  private final Brokers brokers;
+  private final Fetcher fetcher;
+  private final ObjIntConsumer<Batch> onBatch;
+  private final long[] positions;
+  private final long[] atEndMs;
+  private final Map<Node, Long> askedMs = new HashMap<>();
+  private long retryMs;
+
+  /** Advances {@code positions}, one for each partition, in place. */
+  Tail(KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<Batch> onBatch) {
+    this.brokers = new Brokers(kafka, topic);
+    this.fetcher = new Fetcher(brokers);
+    this.onBatch = onBatch;
+    this.positions = positions;
+    this.atEndMs = new long[positions.length];
+  }
+
+  /** Asks for more of the wanted partitions, and hands over whatever arrives within a time. */
+  void poll(IntPredicate wanted, long timeoutMs) {
+    long nowMs = System.currentTimeMillis();
+    if (nowMs < retryMs) {
+      brokers.poll(Math.min(timeoutMs, BACKOFF_MS));
+      return;
+    }
+    Map<Node, List<Fetcher.Want>> wants = new HashMap<>();
+    for (int partition = 0; partition < positions.length; partition++) {
+      Optional<Brokers.Leader> leader = brokers.leaderOf(partition);
+      if (leader.isPresent() && wanted.test(partition)) {
+        wants
+            .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
+            .add(
+                new Fetcher.Want(
+                    partition, leader.get().epoch(), positions[partition], Optional.empty()));
+      }
+    }
+    wants.forEach((broker, itsWants) -> ask(broker, itsWants, nowMs));
+    brokers.poll(timeoutMs);
+  }
+
+  private void ask(Node broker, List<Fetcher.Want> wants, long nowMs) {
+    Long sinceMs = askedMs.putIfAbsent(broker, nowMs);
+    if (sinceMs == null) {
+      fetcher.fetch(
+          broker,
+          wants,
+          WAIT_MS,
+          answers -> {
+            askedMs.remove(broker);
+            wants.forEach(want -> take(want, answers.get(want.partition()), nowMs));
+          });
+    } else if (nowMs - sinceMs > OVERDUE_MS) {
+      brokers.refresh(); // If the broker is frozen, another leads by now.
+    }
+  }
+
+  private void take(Fetcher.Want want, Fetcher.Fetched fetched, long askedAtMs) {
+    int partition = want.partition();
+    if (positions[partition] != want.offset()) {
+      return; // A new leader has answered meanwhile.
+    }
+    if (fetched != null && fetched.outcome() == Fetcher.Outcome.OUT_OF_RANGE) {
+      throw new OffsetOutOfRangeException(
+          "%s-%d has no offset %d".formatted(brokers.topic(), partition, want.offset()));
+    }
+    if (fetched == null || fetched.outcome() != Fetcher.Outcome.READ) {
+      retryMs = System.currentTimeMillis() + BACKOFF_MS;
+      return;
+    }
+    for (Batch batch : fetched.batches()) {
+      onBatch.accept(batch, partition);
+      positions[partition] = batch.nextOffset();
+    }
+    // A result that loses rows to corruption is left out, and its window counts as missing.
+    positions[partition] = Math.max(positions[partition], fetched.corruptUntil());
+    if (positions[partition] >= fetched.visibleEnd()) {
+      atEndMs[partition] = askedAtMs;
+    }
+  }
+
+  /** Everything that was committed before this time has been handed over; 0 at first. */
+  long completeAsOfMs() {
+    return Arrays.stream(atEndMs).min().orElseThrow();
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
+  }
+}

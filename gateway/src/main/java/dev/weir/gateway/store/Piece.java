@@ -1,0 +1,56 @@
+package dev.weir.gateway.store;
+
+import java.util.Set;
+
+/** One shard's part of a total: a window's rows, or a {@link Rollup} of many windows. */
+interface Piece {
+
+  int[] select(Filter filter);
+
+  Group group(int row);
+
+  void addRow(double[] sums, int row);
+
+  /** For each additive measure, the most that all groups without a row can add up to. */
+  double[] unlisted();
+
+  /** The part of {@link #unlisted} that a row's own bound does not allow for. */
+  double[] unlistedBeside(int row);
+
+  /** Those of its windows. */
+  Set<String> reasons();
+
+  /** A single window's rows. */
+  record Single(Result result, Totalling totalling) implements Piece {
+
+    @Override
+    public int[] select(Filter filter) {
+      return result.rows().select(filter);
+    }
+
+    @Override
+    public Group group(int row) {
+      return result.rows().group(row);
+    }
+
+    @Override
+    public void addRow(double[] sums, int row) {
+      totalling.addRow(sums, result, row);
+    }
+
+    @Override
+    public double[] unlisted() {
+      return totalling.unlisted(result.summary());
+    }
+
+    @Override
+    public double[] unlistedBeside(int row) {
+      return totalling.rowsAllowForUnlisted() ? totalling.noCeilings() : unlisted();
+    }
+
+    @Override
+    public Set<String> reasons() {
+      return Set.copyOf(result.summary().reasons());
+    }
+  }
+}
