@@ -1,0 +1,108 @@
+package dev.weir.gateway.store;
+
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static dev.weir.gateway.store.SampledHour.WINDOWS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Query;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** How often totals hold the truth. For the journal's table, run it with -Dhours=20. */
+class CoverageTest {
+
+  private static final int HOURS = Integer.getInteger("hours", 1);
+
+  private final Map<String, Score> scores = new LinkedHashMap<>();
+
+  private static final class Score {
+    final List<Double> widths = new ArrayList<>();
+    int covered;
+
+    double coverage() {
+      return (double) covered / widths.size();
+    }
+
+    double medianWidth() {
+      return widths.stream().sorted().toList().get(widths.size() / 2);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void totalsHoldTheTruthOverGroupsAndOver360Windows(SampledHour.Trouble trouble)
+      throws IOException {
+    for (int seed = 0; seed < HOURS; seed++) {
+      SampledHour hour = new SampledHour(trouble, seed);
+      total(hour, "a group for an hour", 0, WINDOWS, 0, 1);
+      total(hour, "a campaign for an hour", 0, WINDOWS, 0);
+      total(hour, "a region for an hour", 0, WINDOWS, 1);
+      for (int nth = 0; nth < WINDOWS; nth++) {
+        total(hour, "a campaign for a window", nth, nth + 1, 0);
+        total(hour, "everything for a window", nth, nth + 1);
+      }
+      breakDown(hour, "a publisher for an hour", 0, WINDOWS);
+      for (int nth = 0; nth < WINDOWS; nth += 6) {
+        breakDown(hour, "a publisher for a minute", nth, nth + 6);
+      }
+    }
+
+    scores.forEach(
+        (name, score) ->
+            System.out.printf(
+                "%-15s %-25s %6d totals, %5.1f%% covered, median width %.2f%%%n",
+                trouble,
+                name,
+                score.widths.size(),
+                100 * score.coverage(),
+                100 * score.medianWidth()));
+    assertThat(scores)
+        .allSatisfy(
+            (name, score) -> assertThat(score.coverage()).as(name).isGreaterThanOrEqualTo(0.95));
+    if (trouble == SampledHour.Trouble.NONE) {
+      assertThat(scores.get("a campaign for an hour").medianWidth())
+          .isLessThan(scores.get("a campaign for a window").medianWidth() / 3);
+    }
+  }
+
+  private void total(SampledHour hour, String name, int from, int to, int... by) {
+    Query wholes = hour.job.queries().get(0);
+    Span span = hour.store.span(wholes, START + from * WINDOW, START + to * WINDOW);
+    score(name, span.totals(Filter.ALL, by), hour.truth.subList(from, to), by);
+  }
+
+  private void breakDown(SampledHour hour, String name, int from, int to) {
+    Query wholes = hour.job.queries().get(0);
+    Query parts = hour.job.queries().get(1);
+    List<Breakdown.Pair> windows =
+        Breakdown.Pair.match(
+            hour.store.windows(wholes, START + from * WINDOW, START + to * WINDOW),
+            hour.store.windows(parts, START + from * WINDOW, START + to * WINDOW));
+    Breakdown breakdown = Breakdown.of(hour.job, wholes, parts).orElseThrow();
+    for (int campaign = 0; campaign < SampledHour.CAMPAIGNS; campaign++) {
+      Filter filter = Filter.ALL.and(0, List.of("c" + campaign));
+      score(name, breakdown.totals(windows, 0, filter, 0, 2), hour.truth.subList(from, to), 0, 2);
+    }
+  }
+
+  private void score(String name, List<Total> totals, List<Map<Group, Long>> windows, int... by) {
+    Map<Group, Long> truth = new HashMap<>();
+    for (Map<Group, Long> window : windows) {
+      window.forEach((group, spend) -> truth.merge(group.project(by), spend, Long::sum));
+    }
+    Score score = scores.computeIfAbsent(name, n -> new Score());
+    for (Total total : totals) {
+      Bound bound = total.bounds().get(0);
+      double actual = (double) truth.getOrDefault(total.group(), 0L);
+      score.covered += bound.low() <= actual && actual <= bound.high() ? 1 : 0;
+      score.widths.add((bound.high() - bound.low()) / actual);
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package dev.weir.gateway.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.Tiling;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Budget;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.gateway.Log;
+import dev.weir.gateway.log.Groups;
+import dev.weir.gateway.log.ResultParser;
+import dev.weir.query.JobFile;
+import dev.weir.query.JsonDecoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * 360 windows of made-up events, put through the engine's own sampler and estimator into a store,
+ * with the truth kept beside them. Groups are tiny and the target is loose to match, so that rows
+ * pass as on target with a handful of decodes: that is where an estimator's bias is largest.
+ */
+final class SampledHour {
+
+  static final int WINDOWS = 360;
+  static final int CAMPAIGNS = 12;
+  static final int REGIONS = 3;
+
+  private static final int SHARDS = 2;
+  private static final int BLOCKS = 30;
+  private static final int BLOCK_EVENTS = 100;
+  private static final int CAP = 10_000;
+
+  /** What happens to the input. */
+  enum Trouble {
+    /** Sizes are peeked, and every event is worth its size. */
+    NONE(30),
+    /** One event in 20,000 is invalid, so most windows show no sign of it. */
+    RARE_INVALID(30),
+    /** Only the cap is known, and prices are near it with a few far below. */
+    NO_PEEK(30),
+    /**
+     * The same, but nearly all is decoded, and what is shed comes late in a window, when it is
+     * cheap.
+     */
+    CHEAP_TAIL(65),
+    /** Blocks are skipped in every tenth window, and each block favours one campaign. */
+    SKIPPED_BLOCKS(30),
+    /** A third of every tenth window never reaches the merger. */
+    MISSING_INPUT(30);
+
+    final int capacity;
+
+    Trouble(int capacity) {
+      this.capacity = capacity;
+    }
+  }
+
+  final Job job;
+  final Store store;
+
+  /** Spend by window, and by campaign, region and publisher. */
+  final List<Map<Group, Long>> truth = new ArrayList<>();
+
+  private final Trouble trouble;
+  private final SplittableRandom random;
+  private final Layout layout;
+  private final Scanner scanner;
+  private final ResultParser parser;
+  private long inputOffset;
+  private long resultOffset;
+
+  SampledHour(Trouble trouble, long seed) throws IOException {
+    this.trouble = trouble;
+    random = new SplittableRandom(seed);
+    job = JobFile.parse(jobFile(trouble != Trouble.NO_PEEK && trouble != Trouble.CHEAP_TAIL));
+    layout = new Layout(job);
+    var setup = new Scanner.Setup(layout, new JsonDecoder(job), seed, SHARDS, (p, o, why) -> {});
+    scanner = new Scanner(setup, 0);
+    parser = new ResultParser(job, new Groups());
+    store = new Store(job, SHARDS, Log.START, Long.MAX_VALUE);
+    store.loaded(Cursor.start(SHARDS), 0);
+    for (int nth = 0; nth < WINDOWS; nth++) {
+      truth.add(new HashMap<>());
+      publish(Log.START + nth * Log.WINDOW, nth % 10 == 9);
+    }
+  }
+
+  private static String jobFile(boolean peek) {
+    return """
+        topic: events
+        key: campaign|region
+        peek: %s
+        rows_per_stratum: 16
+        fields:
+          campaign: {type: text}
+          region: {type: text}
+          cost: {type: integer, min: 0, max: %d}
+          publisher: {type: text, optional: true}
+        queries:
+          wholes:
+            target: 20%%
+            sql: >
+              SELECT campaign, region, SUM(cost) AS spend FROM events
+              GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign, region
+          parts:
+            sql: >
+              SELECT campaign, region, publisher, SUM(cost) AS spend FROM events
+              GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign, region, publisher
+        """
+        .formatted(peek, CAP);
+  }
+
+  private void publish(long windowMs, boolean unlucky) throws IOException {
+    Budget budget = new Budget(unlucky && trouble == Trouble.SKIPPED_BLOCKS ? 0.4 : 1, 1);
+    List<List<Partial>> thirds = new ArrayList<>();
+    for (int third = 0; third < 3; third++) {
+      long from = inputOffset;
+      scanner.begin(
+          windowMs,
+          from,
+          1000,
+          (reservoir, stratum, shard, channel, keyed) ->
+              reservoir.resize(channel == 0 ? 1 : trouble.capacity, Float.POSITIVE_INFINITY, 1));
+      for (int block = 0; block < BLOCKS / 3; block++) {
+        scanner.offer(block(windowMs, third * BLOCKS / 3 + block), budget);
+      }
+      var span =
+          new dev.weir.core.sample.Span(
+              from, windowMs, 0, from, inputOffset, third == 0, third == 2, false);
+      thirds.add(scanner.finish(span).partials());
+    }
+    if (unlucky && trouble == Trouble.MISSING_INPUT) {
+      thirds.remove(1);
+    }
+    for (int shard = 0; shard < SHARDS; shard++) {
+      List<Partial> partials = new ArrayList<>();
+      for (List<Partial> third : thirds) {
+        partials.add(third.get(shard));
+      }
+      var sums = new WindowSums(layout, List.of(Tiling.of(partials)), 1000);
+      var doubts = new Doubts(false, List.of(new BitSet(), new BitSet()));
+      var result = Answering.result(layout, windowMs, shard, sums, doubts);
+      for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {
+        parser.read(json, 0, json.length, resultOffset++);
+      }
+      parser.commit(windowMs + Log.WINDOW).forEach(store::add);
+    }
+  }
+
+  private Block block(long windowMs, int nth) {
+    int favourite = random.nextInt(CAMPAIGNS);
+    List<Written> events = new ArrayList<>();
+    for (int i = 0; i < BLOCK_EVENTS; i++) {
+      boolean clumped = trouble == Trouble.SKIPPED_BLOCKS && random.nextInt(10) > 0;
+      String campaign = "c" + (clumped ? favourite : random.nextInt(CAMPAIGNS));
+      String region = "r" + random.nextInt(REGIONS);
+      String publisher = "p" + Integer.numberOfTrailingZeros(random.nextInt() | 1 << 7);
+      boolean cheap = trouble == Trouble.CHEAP_TAIL ? nth >= BLOCKS - 3 : random.nextInt(20) == 0;
+      long cost = cheap ? random.nextInt(CAP / 10) : CAP - random.nextInt(CAP / 4);
+      boolean valid = trouble != Trouble.RARE_INVALID || random.nextInt(20_000) > 0;
+      if (valid) {
+        truth.get(truth.size() - 1).merge(new Group(campaign, region, publisher), cost, Long::sum);
+      }
+      String key = campaign + "|" + region;
+      String value =
+          "{\"cost\":"
+              + cost
+              + ",\"campaign\":\""
+              + campaign
+              + "\",\"region\":\""
+              + region
+              + "\",\"publisher\":\""
+              + publisher
+              + (valid ? "\"}" : "\",}");
+      events.add(new Written(key, value));
+    }
+    inputOffset += BLOCK_EVENTS;
+    return new Listed(inputOffset - BLOCK_EVENTS, windowMs, events);
+  }
+
+  private record Written(String key, String value) {}
+
+  private record Listed(long baseOffset, long timestampMs, List<Written> all) implements Block {
+
+    @Override
+    public long nextOffset() {
+      return baseOffset + all.size();
+    }
+
+    @Override
+    public int events() {
+      return all.size();
+    }
+
+    @Override
+    public Events open() {
+      return new Events() {
+        private int at = -1;
+        private byte[] buffer;
+
+        @Override
+        public boolean next() {
+          if (++at == all.size()) {
+            return false;
+          }
+          buffer = Arrays.copyOf((all.get(at).key + all.get(at).value).getBytes(UTF_8), 160);
+          return true;
+        }
+
+        @Override
+        public long offset() {
+          return baseOffset + at;
+        }
+
+        @Override
+        public byte[] buffer() {
+          return buffer;
+        }
+
+        @Override
+        public int keyStart() {
+          return 0;
+        }
+
+        @Override
+        public int keyLength() {
+          return all.get(at).key.length();
+        }
+
+        @Override
+        public int valueStart() {
+          return keyLength();
+        }
+
+        @Override
+        public int valueLength() {
+          return all.get(at).value.length();
+        }
+      };
+    }
+  }
+}
