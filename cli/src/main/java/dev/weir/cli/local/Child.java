@@ -23,7 +23,7 @@ public final class Child implements AutoCloseable {
   private Child(Process process, Path logFile) {
     this.process = process;
     this.logFile = logFile;
-    LastWill will = LastWill.of("kill -9 \"$1\"", Long.toString(process.pid()));
+    LastWill will = LastWill.toKill(process);
     this.exitCode =
         process
             .onExit()

@@ -3,6 +3,7 @@ package dev.weir.cli.local;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
 
 /**
  * A shell command that runs when this process ends, even by SIGKILL, which skips shutdown hooks.
@@ -17,8 +18,17 @@ public final class LastWill {
     this.shell = shell;
   }
 
+  static LastWill toKill(Process process) {
+    return of("kill -9 \"$1\"", Long.toString(process.pid()));
+  }
+
+  /** Deletes a folder, after a moment in which the children that write to it are killed. */
+  public static LastWill toDelete(Path folder) {
+    return of("sleep 1; rm -rf \"$1\"", folder.toAbsolutePath().toString());
+  }
+
   /** The script finds the argument in {@code $1}, so that nothing has to be quoted. */
-  public static LastWill of(String script, String argument) {
+  private static LastWill of(String script, String argument) {
     // Ctrl-C and a closing terminal signal the whole process group, and the shell must survive it.
     String waiting = "trap '' INT TERM HUP; read -r line; " + script;
     try {

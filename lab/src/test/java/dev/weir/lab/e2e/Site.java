@@ -1,0 +1,187 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.Ports;
+import dev.weir.cli.watch.ClusterStatus;
+import dev.weir.cli.watch.Feed;
+import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.Summaries;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+
+/**
+ * One test's own job and processes on the shared broker, all started through the launcher.
+ *
+ * <p>The job is the pacing example with a short window, so that tests are quick, and a long
+ * deadline, so that a slow machine passes them too. A window that closes only when its deadline
+ * comes is still caught, because it is then missing input.
+ */
+final class Site implements AutoCloseable {
+
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final long WINDOW_MS = 2000;
+
+  private static final AtomicInteger SITES = new AtomicInteger();
+
+  private final String name = "site" + SITES.incrementAndGet();
+  private final KafkaSettings kafka = SharedKafka.get().settings();
+  private final List<Child> children = new ArrayList<>();
+  private final Path folder;
+  private final String jobText;
+  private final Path job;
+  private List<Object> connection = List.of("--bootstrap", kafka.bootstrap());
+
+  Site(Path folder) {
+    this(folder, "30s");
+  }
+
+  Site(Path folder, String deadline) {
+    this.folder = folder;
+    jobText =
+        JobFile.defaultText()
+            .replaceAll("(topic:|FROM) impressions", "$1 " + input())
+            .replace("'10' SECOND", "'2' SECOND")
+            .replace("deadline: 2s", "deadline: " + deadline)
+            .concat("\nnamespace: " + name + "\n");
+    job = write("job.yaml", jobText);
+  }
+
+  String input() {
+    return name + "_events";
+  }
+
+  Topics topics() {
+    return new Topics(name);
+  }
+
+  KafkaSettings kafka() {
+    return kafka;
+  }
+
+  Path write(String file, String text) {
+    try {
+      return Files.writeString(folder.resolve(file), text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Replaces the options that tell later commands how to reach Kafka. */
+  void connectWith(Object... options) {
+    connection = List.of(options);
+  }
+
+  void createInput(int partitions, String timestampType)
+      throws ExecutionException, InterruptedException {
+    try (Admin admin = kafka.admin()) {
+      NewTopic topic = new NewTopic(input(), partitions, (short) 1);
+      topic.configs(Map.of("message.timestamp.type", timestampType));
+      admin.createTopics(List.of(topic)).all().get();
+    }
+  }
+
+  /** Starts {@code ./weir} with these arguments and no others. */
+  Child launch(Object... arguments) {
+    Path log = folder.resolve(children.size() + "-" + arguments[0] + ".log");
+    Child child = Child.start(Home.weir(arguments), log);
+    children.add(child);
+    return child;
+  }
+
+  /** Starts a command that talks to Kafka. */
+  Child start(String command, Object... options) {
+    List<Object> arguments = new ArrayList<>(List.of(command));
+    arguments.addAll(connection);
+    Collections.addAll(arguments, options);
+    return launch(arguments.toArray());
+  }
+
+  /** Runs a command about this job, which must succeed, and returns what it printed. */
+  String run(String command, Object... options) {
+    List<Object> all = new ArrayList<>(List.of("--namespace", name));
+    Collections.addAll(all, options);
+    return succeed(start(command, all.toArray()));
+  }
+
+  static String succeed(Child command) {
+    assertThat(command.awaitExit(PATIENCE)).as(command::output).isZero();
+    return command.output();
+  }
+
+  Child startNode(Object... options) {
+    List<Object> all = new ArrayList<>(List.of("--job", job, "--http-port", Ports.free()));
+    Collections.addAll(all, "--data-dir", folder.resolve("node-" + children.size()));
+    Collections.addAll(all, options);
+    return start("run", all.toArray());
+  }
+
+  ClusterStatus status() {
+    return ClusterStatus.read(kafka, JobFile.parse(jobText), 1, System.currentTimeMillis());
+  }
+
+  /** Every committed record of a topic of results. */
+  List<Result> results(String topic) {
+    List<Result> results = new ArrayList<>();
+    try (Feed<Result> feed = new Feed<>(kafka, topic, 0, Result::of)) {
+      while (!feed.isCaughtUp()) {
+        results.addAll(feed.poll());
+      }
+    }
+    return results;
+  }
+
+  /** Waits until the windows published so far pass a test, and returns them. */
+  List<WindowSummary> awaitWindows(Predicate<List<WindowSummary>> enough) {
+    try {
+      return await().atMost(PATIENCE).pollInterval(Duration.ofMillis(300)).until(this::windows, enough);
+    } catch (RuntimeException e) {
+      children.forEach(child -> System.err.println(child.lastLines(30)));
+      throw e;
+    }
+  }
+
+  /** Waits until the first window after a time, and every window before it, is published. */
+  List<WindowSummary> awaitWindowsPast(long timeMs) {
+    return awaitWindows(
+        windows -> {
+          var starts = windows.stream().mapToLong(WindowSummary::windowStart).summaryStatistics();
+          return starts.getMax() > timeMs
+              && starts.getCount() > (starts.getMax() - starts.getMin()) / WINDOW_MS;
+        });
+  }
+
+  @Override
+  public void close() {
+    children.forEach(Child::kill);
+  }
+
+  private List<WindowSummary> windows() throws ExecutionException, InterruptedException {
+    try (Admin admin = kafka.admin()) {
+      if (!admin.listTopics().names().get().contains(topics().results())) {
+        return List.of();
+      }
+    }
+    Summaries summaries = new Summaries();
+    return results(topics().results()).stream().flatMap(r -> summaries.add(r).stream()).toList();
+  }
+}
