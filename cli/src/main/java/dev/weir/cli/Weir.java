@@ -16,7 +16,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
-      RunCommand.class,
+      DemoCommand.class, RunCommand.class,
       ReplayCommand.class,
       TailCommand.class,
       StatusCommand.class,

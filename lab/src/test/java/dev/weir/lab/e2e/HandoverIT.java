@@ -27,7 +27,8 @@ class HandoverIT {
       site.awaitWindows(
           windows -> {
             sent.send(producer, 200, 4);
-            return site.status().nodes().stream().filter(n -> !n.partitions().isEmpty()).count() == 2;
+            return site.status().nodes().stream().filter(n -> !n.partitions().isEmpty()).count()
+                == 2;
           });
 
       leaving.signal("TERM");

@@ -67,7 +67,8 @@ class OrdinaryClientsIT {
       for (String codec : List.of("none", "gzip", "snappy", "lz4", "zstd")) {
         try (var plain = Impressions.producer(Map.of("compression.type", codec));
             var transactional =
-                Impressions.producer(Map.of("compression.type", codec, "transactional.id", codec))) {
+                Impressions.producer(
+                    Map.of("compression.type", codec, "transactional.id", codec))) {
           transactional.initTransactions();
           transactional.beginTransaction();
           aborted.send(transactional, 300, 2);

@@ -67,7 +67,8 @@ final class SharedKafka {
     Path keystore = FOLDER.resolve("broker.p12");
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     String options =
-        "-genkeypair -keyalg EC -dname CN=broker -ext san=ip:127.0.0.1 -storepass " + STORE_PASSWORD;
+        "-genkeypair -keyalg EC -dname CN=broker -ext san=ip:127.0.0.1 -storepass "
+            + STORE_PASSWORD;
     List<String> command =
         Stream.of(
                 Stream.of(keytool),

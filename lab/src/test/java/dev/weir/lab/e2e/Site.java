@@ -153,7 +153,10 @@ final class Site implements AutoCloseable {
   /** Waits until the windows published so far pass a test, and returns them. */
   List<WindowSummary> awaitWindows(Predicate<List<WindowSummary>> enough) {
     try {
-      return await().atMost(PATIENCE).pollInterval(Duration.ofMillis(300)).until(this::windows, enough);
+      return await()
+          .atMost(PATIENCE)
+          .pollInterval(Duration.ofMillis(300))
+          .until(this::windows, enough);
     } catch (RuntimeException e) {
       children.forEach(child -> System.err.println(child.lastLines(30)));
       throw e;

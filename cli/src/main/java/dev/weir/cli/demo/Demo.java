@@ -1,0 +1,208 @@
+package dev.weir.cli.demo;
+
+import dev.weir.cli.demo.Controls.Answer;
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.Ports;
+import dev.weir.cli.watch.Feed;
+import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.Summaries;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.cli.watch.Words;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * A cluster on this machine under the reference load, with a burst in its first minute. The calling
+ * thread runs the show; the dashboard's buttons arrive on another.
+ */
+public final class Demo implements AutoCloseable {
+
+  private static final Topics TOPICS = new Topics("weir");
+  private static final String JOB = "examples/pacing-breakdown.yaml";
+  private static final String QUERY = "pacing";
+  private static final long WINDOW_MS = 10_000;
+  private static final int USUAL_HTTP_PORT = 8080;
+
+  private static final long FIRST_BURST_AFTER_MS = 20_000;
+  private static final long BURST_MS = 20_000;
+
+  /** How long a generator is given to start. */
+  private static final long LEAD_MS = 4000;
+
+  private static final long NODE_DOWN_MS = 20_000;
+  private static final long RESULT_PATIENCE_MS = 60_000;
+  private static final int RETAINED_MB = 2048;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Size size;
+  private final PrintStream out;
+  private final Stage stage = new Stage();
+  private final Controls controls = new Controls();
+  private final int httpPort = Ports.isFree(USUAL_HTTP_PORT) ? USUAL_HTTP_PORT : Ports.free();
+
+  // Guarded by this.
+  private long endMs = NEVER;
+  private long nextBurstMs = NEVER;
+  private long restartMs = NEVER;
+  private int bursts;
+
+  public Demo(Size size, PrintStream out) throws IOException {
+    this.size = size;
+    this.out = out;
+  }
+
+  /** Runs the load for so many seconds, or for ever. Returns the exit code of {@code verify}. */
+  public int run(OptionalLong seconds) throws InterruptedException {
+    out.println("Starting Kafka...");
+    KafkaSettings kafka = stage.startKafka();
+    out.printf(
+        "Starting %s Weir nodes with %s CPU each, and %s events/s...%n",
+        size.nodes(), size.nodeCpus(), Words.number((double) size.eventsPerSecond()));
+    long startMs = System.currentTimeMillis() + LEAD_MS;
+    generate("generator", 1, startMs, seconds.orElse(0), size.eventsPerSecond());
+    for (int node = 1; node <= size.nodes(); node++) {
+      startNode(node);
+    }
+    synchronized (this) {
+      endMs = seconds.isPresent() ? startMs + seconds.getAsLong() * 1000 : NEVER;
+      nextBurstMs = (startMs + FIRST_BURST_AFTER_MS + WINDOW_MS / 2) / WINDOW_MS * WINDOW_MS;
+    }
+    controls.add("burst", this::burstNow);
+    controls.add("kill-node", this::killNode);
+    while (Charter.read(kafka, TOPICS).isEmpty()) {
+      stage.requireHealthy();
+      Thread.sleep(500);
+    }
+
+    out.printf("%n  Dashboard: http://127.0.0.1:%s/%n", httpPort);
+    out.printf("  Kafka:     %s%n", kafka.bootstrap());
+    out.printf("  Ctrl-C stops everything and deletes %s%n%n", stage.folder());
+    out.println(WindowSummary.HEADING);
+    try (Feed<Result> feed = new Feed<>(kafka, TOPICS.results(), 0, Result::of)) {
+      show(feed);
+    }
+    return verify();
+  }
+
+  @Override
+  public void close() {
+    stage.close();
+    controls.close();
+  }
+
+  /** Prints windows until one has covered the end of the load. */
+  private void show(Feed<Result> feed) {
+    Summaries summaries = new Summaries();
+    long shownUpToMs = 0;
+    while (advance(System.currentTimeMillis(), shownUpToMs)) {
+      for (Result result : feed.poll()) {
+        if (result.query().equals(QUERY)) {
+          for (WindowSummary window : summaries.add(result).stream().toList()) {
+            out.println(window.line());
+            shownUpToMs = Math.max(shownUpToMs, window.windowEnd());
+          }
+        }
+      }
+    }
+  }
+
+  /** Does whatever has fallen due, and says whether the show goes on. */
+  private synchronized boolean advance(long nowMs, long shownUpToMs) {
+    stage.requireHealthy();
+    if (nowMs + LEAD_MS >= nextBurstMs) {
+      burst(nextBurstMs);
+    }
+    if (nowMs >= restartMs) {
+      restartMs = NEVER;
+      startNode(size.nodes());
+      announce("Node " + size.nodes() + " is starting again.");
+    }
+    if (nowMs - RESULT_PATIENCE_MS > endMs) {
+      throw new SetupException("The last window has no result, a minute after the load ended.");
+    }
+    return shownUpToMs < endMs;
+  }
+
+  private synchronized Answer burstNow() {
+    return burst(System.currentTimeMillis() + LEAD_MS);
+  }
+
+  private synchronized Answer burst(long startMs) {
+    nextBurstMs = NEVER;
+    long seconds = Math.min(BURST_MS, endMs - startMs) / 1000;
+    if (stage.isRunning("burst")) {
+      return new Answer(false, "A burst is already under way.");
+    }
+    if (seconds <= 0) {
+      return new Answer(false, "The demo is about to end.");
+    }
+    long extra = (Size.BURST_FACTOR - 1) * size.eventsPerSecond();
+    bursts++;
+    generate("burst", 1 + bursts, startMs, seconds, extra);
+    return announce(
+        "Burst: %s times the load for %s s, from %s."
+            .formatted(Size.BURST_FACTOR, seconds, Words.clock(startMs)));
+  }
+
+  private synchronized Answer killNode() {
+    if (restartMs != NEVER) {
+      return new Answer(false, "A node is already down.");
+    }
+    stage.kill("node-" + size.nodes());
+    restartMs = System.currentTimeMillis() + NODE_DOWN_MS;
+    return announce(
+        "Killed node %s with SIGKILL. It returns in %s s."
+            .formatted(size.nodes(), NODE_DOWN_MS / 1000));
+  }
+
+  private Answer announce(String message) {
+    out.println("-- " + message);
+    return new Answer(true, message);
+  }
+
+  /** The first node serves the dashboard, and the last is the one that gets killed. */
+  private void startNode(int node) {
+    String name = "node-" + node;
+    List<Object> options = new ArrayList<>();
+    Collections.addAll(options, "--job", Home.path().resolve(JOB), "--cpus", size.nodeCpus());
+    Collections.addAll(options, "--data-dir", stage.folder().resolve(name));
+    if (node == 1) {
+      Collections.addAll(options, "--http-port", httpPort, "--demo-control", controls.url());
+    } else {
+      Collections.addAll(options, "--http-port", Ports.free(), "--roles", "reader,merger");
+    }
+    stage.start(name, "run", options.toArray());
+  }
+
+  private void generate(String name, int seed, long startMs, long seconds, long eventsPerSecond) {
+    stage.start(
+        name,
+        "generate",
+        "--scenario=steady",
+        "--scale=" + size.scale(),
+        "--rate=" + eventsPerSecond,
+        "--seed=" + seed,
+        "--start-at=" + startMs,
+        "--duration=" + seconds,
+        "--retention-mb=" + RETAINED_MB,
+        "--max-lag=60"); // A laptop has other things to do.
+  }
+
+  private int verify() {
+    out.println("\nChecking the results against exact answers from the log...");
+    Child verifier = stage.start("verify", "verify");
+    int exitCode = verifier.awaitExit(Duration.ofMinutes(30));
+    out.print(verifier.output());
+    return exitCode == 0 ? 0 : 1;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.weir.cli.demo;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.LastWill;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The demo's processes and files, none of which outlasts it. Any thread may use it. */
+final class Stage implements AutoCloseable {
+
+  private final Path folder;
+  private final LastWill will;
+  private final LocalKafka kafka;
+  private final Map<String, Child> children = new HashMap<>();
+  private boolean closed;
+
+  Stage() throws IOException {
+    // Not the system's temporary folder, which is often memory.
+    folder =
+        Files.createTempDirectory(Files.createDirectories(Home.path().resolve(".weir")), "demo-");
+    will = LastWill.toDelete(folder);
+    kafka = LocalKafka.in(folder).heap("512m").set("log.retention.check.interval.ms", 1000).build();
+  }
+
+  Path folder() {
+    return folder;
+  }
+
+  KafkaSettings startKafka() {
+    kafka.broker(0).start();
+    synchronized (this) {
+      children.put("Kafka", kafka.broker(0).process());
+    }
+    kafka.awaitReady();
+    return kafka.settings();
+  }
+
+  /** Starts a {@code weir} command that must keep running, unless it ends with success. */
+  synchronized Child start(String name, String command, Object... options) {
+    if (closed) {
+      throw new SetupException("The demo has stopped.");
+    }
+    List<Object> arguments = new ArrayList<>(List.of(command, "--bootstrap", kafka.bootstrap()));
+    Collections.addAll(arguments, options);
+    Child child = Child.start(Home.weir(arguments.toArray()), folder.resolve(name + ".log"));
+    children.put(name, child);
+    return child;
+  }
+
+  synchronized boolean isRunning(String name) {
+    return children.containsKey(name) && children.get(name).isAlive();
+  }
+
+  synchronized void kill(String name) {
+    Child child = children.remove(name);
+    if (child != null) {
+      child.kill();
+    }
+  }
+
+  /** Throws if a process has failed, with its last words, since its log is about to be deleted. */
+  synchronized void requireHealthy() {
+    children.forEach(
+        (name, child) -> {
+          if (child.onExit().getNow(0) != 0) {
+            throw new SetupException(name + " has stopped. It last said:\n" + child.lastLines(20));
+          }
+        });
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    children.values().forEach(Child::kill);
+    children.clear();
+    kafka.close();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    will.revoke();
+  }
+}
