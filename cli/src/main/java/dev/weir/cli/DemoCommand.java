@@ -41,7 +41,7 @@ final class DemoCommand implements Callable<Integer> {
     if (nodes < 2 || !(scale > 0) || !(cpus > 0) || (duration != null && duration <= 0)) {
       throw new SetupException("--nodes must be at least 2, and every other number above 0.");
     }
-    try (Demo demo = new Demo(new Size(scale, nodes, cpus), System.out)) {
+    try (Demo demo = new Demo(new Size(scale, nodes, cpus))) {
       Runtime.getRuntime().addShutdownHook(new Thread(demo::close));
       return demo.run(duration == null ? OptionalLong.empty() : OptionalLong.of(duration));
     }

@@ -45,7 +45,7 @@ public final class Demo implements AutoCloseable {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Size size;
-  private final PrintStream out;
+  private final PrintStream out = System.out;
   private final Stage stage = new Stage();
   private final Controls controls = new Controls();
   private final int httpPort = Ports.isFree(USUAL_HTTP_PORT) ? USUAL_HTTP_PORT : Ports.free();
@@ -56,9 +56,8 @@ public final class Demo implements AutoCloseable {
   private long restartMs = NEVER;
   private int bursts;
 
-  public Demo(Size size, PrintStream out) throws IOException {
+  public Demo(Size size) throws IOException {
     this.size = size;
-    this.out = out;
   }
 
   /** Runs the load for so many seconds, or for ever. Returns the exit code of {@code verify}. */

@@ -1,0 +1,87 @@
+# The API and the dashboard. Put TLS in front of the service, or add --tls-keystore.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: weir-gateway
+spec:
+  replicas: 2
+  # A new pod's JIT has time to warm up before the next old one goes.
+  minReadySeconds: 30
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  selector:
+    matchLabels: {app: weir, role: gateway}
+  template:
+    metadata:
+      labels: {app: weir, role: gateway}
+    spec:
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: weir, role: gateway}
+      containers:
+        - name: weir
+          image: weir
+          args:
+            - run
+            - --roles=gateway
+            - --bootstrap=$(KAFKA_BOOTSTRAP)
+            - --kafka-config=/etc/weir/secrets/kafka.properties
+            - --job=/etc/weir/job/job.yaml
+            - --data-dir=/var/lib/weir
+            - --http-host=0.0.0.0
+            - --http-port=8080
+            - --jwt-secret-file=/etc/weir/secrets/jwt-secret
+          envFrom:
+            - configMapRef: {name: weir-kafka}
+          ports:
+            - {name: http, containerPort: 8080}
+          resources:
+            requests: {cpu: "2", memory: 1536Mi}
+            limits: {cpu: "2", memory: 1536Mi}
+          startupProbe:
+            httpGet: {path: /healthz, port: http}
+            periodSeconds: 2
+            failureThreshold: 60
+          livenessProbe:
+            httpGet: {path: /healthz, port: http}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            periodSeconds: 2
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: job, mountPath: /etc/weir/job, readOnly: true}
+            - {name: secrets, mountPath: /etc/weir/secrets, readOnly: true}
+            - {name: cache, mountPath: /var/lib/weir}
+            - {name: tmp, mountPath: /tmp} # Kafka's codecs unpack their native code here.
+      volumes:
+        - {name: job, configMap: {name: weir-job}}
+        - {name: secrets, secret: {secretName: weir}}
+        - {name: cache, emptyDir: {}}
+        - {name: tmp, emptyDir: {}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: weir-gateway
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: weir, role: gateway}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: weir
+spec:
+  selector: {app: weir, role: gateway}
+  ports:
+    - {name: http, port: 80, targetPort: http}

@@ -1,0 +1,8 @@
+resources: [nodes.yaml, gateways.yaml]
+
+images:
+  - {name: weir, newName: weir, newTag: 0.1.0} # Where you pushed the image.
+
+configMapGenerator:
+  - name: weir-kafka
+    literals: ["KAFKA_BOOTSTRAP=kafka:9092"]

@@ -1,0 +1,78 @@
+# Readers and mergers. Their state is in Kafka, and each takes its CPU limit as its budget.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: weir-node
+spec:
+  replicas: 3
+  # A new pod's JIT has time to warm up before the next old one goes.
+  minReadySeconds: 30
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  selector:
+    matchLabels: {app: weir, role: node}
+  template:
+    metadata:
+      labels: {app: weir, role: node}
+    spec:
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: weir, role: node}
+      containers:
+        - name: weir
+          image: weir
+          args:
+            - run
+            - --roles=reader,merger
+            - --bootstrap=$(KAFKA_BOOTSTRAP)
+            - --kafka-config=/etc/weir/secrets/kafka.properties
+            - --job=/etc/weir/job/job.yaml
+            - --data-dir=/var/lib/weir
+            - --http-host=0.0.0.0
+            - --http-port=8080
+            - --jwt-secret-file=/etc/weir/secrets/jwt-secret
+          envFrom:
+            - configMapRef: {name: weir-kafka}
+          ports:
+            - {name: http, containerPort: 8080}
+          resources:
+            requests: {cpu: "2", memory: 1536Mi}
+            limits: {cpu: "2", memory: 1536Mi}
+          startupProbe:
+            httpGet: {path: /healthz, port: http}
+            periodSeconds: 2
+            failureThreshold: 60
+          livenessProbe:
+            httpGet: {path: /healthz, port: http}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            periodSeconds: 2
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: job, mountPath: /etc/weir/job, readOnly: true}
+            - {name: secrets, mountPath: /etc/weir/secrets, readOnly: true}
+            - {name: cache, mountPath: /var/lib/weir}
+            - {name: tmp, mountPath: /tmp} # Kafka's codecs unpack their native code here.
+      volumes:
+        - {name: job, configMap: {name: weir-job}}
+        - {name: secrets, secret: {secretName: weir}}
+        - {name: cache, emptyDir: {}}
+        - {name: tmp, emptyDir: {}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: weir-node
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: weir, role: node}
