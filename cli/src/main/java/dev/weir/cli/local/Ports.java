@@ -27,6 +27,15 @@ public final class Ports {
     throw new IllegalStateException("No port is free");
   }
 
+  /** The lower of two free ports in a row. */
+  public static synchronized int freePair() {
+    int port = free();
+    for (int following; (following = free()) != port + 1; ) {
+      port = following;
+    }
+    return port;
+  }
+
   public static boolean isFree(int port) {
     try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return socket.isBound();

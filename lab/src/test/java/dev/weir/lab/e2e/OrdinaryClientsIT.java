@@ -85,7 +85,7 @@ class OrdinaryClientsIT {
       assertThat(Impressions.total(results, "impressions")).isEqualTo(counted.count());
       assertThat(Impressions.total(results, "spend")).isEqualTo(counted.spend());
       assertThat(windows).allMatch(window -> window.reasons().isEmpty());
-      site.run("verify");
+      site.verify();
     }
   }
 

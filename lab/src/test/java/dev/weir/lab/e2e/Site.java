@@ -123,6 +123,10 @@ final class Site implements AutoCloseable {
     return succeed(start(command, all.toArray()));
   }
 
+  void verify() {
+    succeed(start("verify", "--job", job));
+  }
+
   static String succeed(Child command) {
     assertThat(command.awaitExit(PATIENCE)).as(command::output).isZero();
     return command.output();

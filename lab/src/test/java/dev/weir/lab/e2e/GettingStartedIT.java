@@ -1,0 +1,75 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/getting-started.md as a reader would, changing only its ports and its folder. */
+class GettingStartedIT {
+
+  /** The commands that keep their terminal, and what each prints when the reader may go on. */
+  private static final Map<String, String> FOREGROUND =
+      Map.of("kafka", "Kafka is ready", "run", "RUNREADY", "tail", "");
+
+  @TempDir private Path folder;
+  private final Map<String, Child> terminals = new HashMap<>();
+
+  @AfterEach
+  void closeTerminals() {
+    terminals.values().forEach(Child::kill);
+  }
+
+  @Test
+  void everyCommandWorksAndTheResultsAreThoseShown() throws IOException {
+    String page =
+        Files.readString(Home.path().resolve("docs/getting-started.md"))
+            .replaceAll("\\b9092\\b", Integer.toString(Ports.freePair()))
+            .replaceAll("\\b8080\\b", Integer.toString(Ports.free()))
+            .replace("/tmp/weir", folder.toString());
+    List<String> before = blocks(page.substring(0, page.indexOf("```text")), "sh");
+    List<String> after = blocks(page.substring(page.indexOf("```text")), "sh");
+    List<String> shown = blocks(page, "text").get(0).lines().toList();
+
+    before.forEach(this::type);
+    await()
+        .atMost(Site.PATIENCE)
+        .untilAsserted(() -> assertThat(terminals.get("tail").output()).contains(shown));
+    after.forEach(this::type);
+  }
+
+  private void type(String block) {
+    String command = block.split(" ", -1)[1];
+    String script = "cd \"$0\" && exec " + block;
+    Path log = folder.resolve("terminal-" + Integer.toHexString(block.hashCode()));
+    Child terminal = Child.start(List.of("bash", "-c", script, Home.path().toString()), log);
+    if (FOREGROUND.containsKey(command)) {
+      terminals.put(command, terminal);
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(() -> assertThat(terminal.output()).contains(FOREGROUND.get(command)));
+    } else {
+      Site.succeed(terminal);
+    }
+  }
+
+  private static List<String> blocks(String page, String language) {
+    return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
+        .matcher(page)
+        .results()
+        .map(block -> block.group(1))
+        .toList();
+  }
+}
