@@ -45,7 +45,7 @@ class DemoIT {
 
   private static int press(URI dashboard, String button) throws Exception {
     HttpRequest request =
-        HttpRequest.newBuilder(dashboard.resolve("/api/v1/demo/" + button))
+        HttpRequest.newBuilder(dashboard.resolve("/api/demo/" + button))
             .header("X-Requested-With", "test")
             .POST(HttpRequest.BodyPublishers.noBody())
             .build();
