@@ -16,7 +16,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
-      DemoCommand.class, RunCommand.class,
+      DemoCommand.class,
+      RunCommand.class,
       ReplayCommand.class,
       TailCommand.class,
       StatusCommand.class,

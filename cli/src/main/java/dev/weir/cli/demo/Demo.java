@@ -178,7 +178,7 @@ public final class Demo implements AutoCloseable {
     if (node == 1) {
       Collections.addAll(options, "--http-port", httpPort, "--demo-control", controls.url());
     } else {
-      Collections.addAll(options, "--http-port", Ports.free(), "--roles", "reader,merger");
+      Collections.addAll(options, "--http-port", 0, "--roles", "reader,merger");
     }
     stage.start(name, "run", options.toArray());
   }

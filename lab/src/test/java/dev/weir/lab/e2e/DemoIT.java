@@ -29,7 +29,8 @@ class DemoIT {
       URI dashboard = URI.create(awaitText(demo, "Dashboard: (\\S+)"));
       Path files = Path.of(awaitText(demo, "deletes (.+)"));
       awaitText(demo, "(pacing) ");
-      List<ProcessHandle> processes = ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
+      List<ProcessHandle> processes =
+          ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
 
       assertThat(press(dashboard, "kill-node")).isEqualTo(200);
       assertThat(press(dashboard, "kill-node")).isEqualTo(409);
@@ -54,7 +55,9 @@ class DemoIT {
 
   private static String awaitText(Child demo, String regex) {
     Pattern pattern = Pattern.compile(regex);
-    await().atMost(Site.PATIENCE).untilAsserted(() -> assertThat(demo.output()).containsPattern(pattern));
+    await()
+        .atMost(Site.PATIENCE)
+        .untilAsserted(() -> assertThat(demo.output()).containsPattern(pattern));
     Matcher matcher = pattern.matcher(demo.output());
     return matcher.results().findFirst().orElseThrow().group(1);
   }

@@ -22,7 +22,7 @@ class GettingStartedIT {
 
   /** The commands that keep their terminal, and what each prints when the reader may go on. */
   private static final Map<String, String> FOREGROUND =
-      Map.of("kafka", "Kafka is ready", "run", "RUNREADY", "tail", "");
+      Map.of("kafka", "Kafka is ready", "run", "is running", "tail", "");
 
   @TempDir private Path folder;
   private final Map<String, Child> terminals = new HashMap<>();

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
-import dev.weir.cli.local.Ports;
 import dev.weir.cli.watch.ClusterStatus;
 import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
@@ -133,7 +132,7 @@ final class Site implements AutoCloseable {
   }
 
   Child startNode(Object... options) {
-    List<Object> all = new ArrayList<>(List.of("--job", job, "--http-port", Ports.free()));
+    List<Object> all = new ArrayList<>(List.of("--job", job, "--http-port", 0));
     Collections.addAll(all, "--data-dir", folder.resolve("node-" + children.size()));
     Collections.addAll(all, options);
     return start("run", all.toArray());
