@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
@@ -17,20 +18,18 @@ final class Controls implements AutoCloseable {
   /** What a press did, or why it did nothing, in words for whoever pressed. */
   record Answer(boolean done, String message) {}
 
-  private static final String LOOPBACK = "127.0.0.1";
-
   /** Unguessable, or any page open in a browser on this machine could press the buttons. */
   private final String secretPath = "/" + UUID.randomUUID();
 
   private final HttpServer server;
 
   Controls() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.start();
   }
 
   String url() {
-    return "http://" + LOOPBACK + ":" + server.getAddress().getPort() + secretPath;
+    return "http://localhost:" + server.getAddress().getPort() + secretPath;
   }
 
   void add(String button, Supplier<Answer> action) {
