@@ -3,14 +3,12 @@ package dev.weir.cli.demo;
 import dev.weir.cli.demo.Controls.Answer;
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
-import dev.weir.cli.local.Ports;
 import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.Summaries;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.cli.watch.Words;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import java.io.IOException;
@@ -19,7 +17,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 
 /**
  * A cluster on this machine under the reference load, with a burst in its first minute. The calling
@@ -31,24 +36,28 @@ public final class Demo implements AutoCloseable {
   private static final String JOB = "examples/pacing-breakdown.yaml";
   private static final String QUERY = "pacing";
   private static final long WINDOW_MS = 10_000;
-  private static final int USUAL_HTTP_PORT = 8080;
+  private static final Pattern RUNNING = Pattern.compile("is running, at (\\S+)\\R");
 
-  private static final long FIRST_BURST_AFTER_MS = 20_000;
+  private static final long FIRST_BURST_AFTER_MS = 18_000;
   private static final long BURST_MS = 20_000;
 
   /** How long a generator is given to start. */
-  private static final long LEAD_MS = 4000;
+  private static final long LEAD_MS = 3000;
+
+  /** How long nodes are given to start before they owe a window. */
+  private static final long NODE_LEAD_MS = 3000;
 
   private static final long NODE_DOWN_MS = 20_000;
   private static final long RESULT_PATIENCE_MS = 60_000;
-  private static final int RETAINED_MB = 2048;
+  private static final long RETAINED_BYTES = 2L << 30;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Size size;
   private final PrintStream out = System.out;
   private final Stage stage = new Stage();
   private final Controls controls = new Controls();
-  private final int httpPort = Ports.isFree(USUAL_HTTP_PORT) ? USUAL_HTTP_PORT : Ports.free();
+
+  private volatile long firstWindowMs;
 
   // Guarded by this.
   private long endMs = NEVER;
@@ -64,33 +73,23 @@ public final class Demo implements AutoCloseable {
   public int run(OptionalLong seconds) throws InterruptedException {
     out.println("Starting Kafka...");
     KafkaSettings kafka = stage.startKafka();
-    out.printf(
-        "Starting %s Weir nodes with %s CPU each, and %s events/s...%n",
-        size.nodes(), size.nodeCpus(), Words.number((double) size.eventsPerSecond()));
-    long startMs = System.currentTimeMillis() + LEAD_MS;
-    generate("generator", 1, startMs, seconds.orElse(0), size.eventsPerSecond());
-    for (int node = 1; node <= size.nodes(); node++) {
-      startNode(node);
-    }
-    synchronized (this) {
-      endMs = seconds.isPresent() ? startMs + seconds.getAsLong() * 1000 : NEVER;
-      nextBurstMs = (startMs + FIRST_BURST_AFTER_MS + WINDOW_MS / 2) / WINDOW_MS * WINDOW_MS;
-    }
+    createInput(kafka);
+    out.printf("Starting %s Weir nodes, with %s CPU each...%n", size.nodes(), size.nodeCpus());
+    firstWindowMs = nearestWindow(System.currentTimeMillis() + NODE_LEAD_MS + WINDOW_MS / 2);
+    List<Child> nodes = IntStream.rangeClosed(1, size.nodes()).mapToObj(this::startNode).toList();
+    String dashboard = awaitAddress(nodes.get(0));
+    startLoad(seconds);
     controls.add("burst", this::burstNow);
     controls.add("kill-node", this::killNode);
-    while (Charter.read(kafka, TOPICS).isEmpty()) {
-      stage.requireHealthy();
-      Thread.sleep(500);
-    }
 
-    out.printf("%n  Dashboard: http://127.0.0.1:%s/%n", httpPort);
+    out.printf("%n  Dashboard: %s/%n", dashboard);
     out.printf("  Kafka:     %s%n", kafka.bootstrap());
+    out.printf("  Load:      %s events/s%n", Words.number((double) size.eventsPerSecond()));
     out.printf("  Ctrl-C stops everything and deletes %s%n%n", stage.folder());
     out.println(WindowSummary.HEADING);
     try (Feed<Result> feed = new Feed<>(kafka, TOPICS.results(), 0, Result::of)) {
-      show(feed);
+      return verify(show(feed));
     }
-    return verify();
   }
 
   @Override
@@ -99,8 +98,46 @@ public final class Demo implements AutoCloseable {
     controls.close();
   }
 
-  /** Prints windows until one has covered the end of the load. */
-  private void show(Feed<Result> feed) {
+  /** Made here so that the nodes, which wait for it, are running before the load starts. */
+  private void createInput(KafkaSettings kafka) throws InterruptedException {
+    NewTopic topic = new NewTopic("impressions", size.partitions(), (short) 1);
+    topic.configs(
+        Map.of(
+            "message.timestamp.type", "LogAppendTime",
+            "retention.bytes", Long.toString(RETAINED_BYTES / size.partitions()),
+            "segment.bytes", Integer.toString(32 << 20)));
+    try (Admin admin = kafka.admin()) {
+      admin.createTopics(List.of(topic)).all().get();
+    } catch (ExecutionException e) {
+      throw new SetupException("Cannot create the input topic: " + e.getCause().getMessage(), e);
+    }
+  }
+
+  /** A node chooses a free port, and names it once it is running. */
+  private String awaitAddress(Child node) throws InterruptedException {
+    while (true) {
+      Matcher running = RUNNING.matcher(node.output());
+      if (running.find()) {
+        return running.group(1);
+      }
+      stage.requireHealthy();
+      Thread.sleep(100);
+    }
+  }
+
+  private synchronized void startLoad(OptionalLong seconds) {
+    long startMs = System.currentTimeMillis() + LEAD_MS;
+    generate("generator", 1, startMs, seconds.orElse(0), size.eventsPerSecond());
+    endMs = seconds.isPresent() ? startMs + seconds.getAsLong() * 1000 : NEVER;
+    nextBurstMs = nearestWindow(startMs + FIRST_BURST_AFTER_MS);
+  }
+
+  private static long nearestWindow(long timeMs) {
+    return (timeMs + WINDOW_MS / 2) / WINDOW_MS * WINDOW_MS;
+  }
+
+  /** Prints windows until one has covered the end of the load, and returns the end of that one. */
+  private long show(Feed<Result> feed) {
     Summaries summaries = new Summaries();
     long shownUpToMs = 0;
     while (advance(System.currentTimeMillis(), shownUpToMs)) {
@@ -113,6 +150,7 @@ public final class Demo implements AutoCloseable {
         }
       }
     }
+    return shownUpToMs;
   }
 
   /** Does whatever has fallen due, and says whether the show goes on. */
@@ -170,17 +208,17 @@ public final class Demo implements AutoCloseable {
   }
 
   /** The first node serves the dashboard, and the last is the one that gets killed. */
-  private void startNode(int node) {
+  private Child startNode(int node) {
     String name = "node-" + node;
     List<Object> options = new ArrayList<>();
     Collections.addAll(options, "--job", Home.path().resolve(JOB), "--cpus", size.nodeCpus());
-    Collections.addAll(options, "--data-dir", stage.folder().resolve(name));
+    Collections.addAll(options, "--data-dir", stage.folder().resolve(name), "--start", firstWindowMs);
     if (node == 1) {
-      Collections.addAll(options, "--http-port", httpPort, "--demo-control", controls.url());
+      Collections.addAll(options, "--demo-control", controls.url());
     } else {
       Collections.addAll(options, "--http-port", 0, "--roles", "reader,merger");
     }
-    stage.start(name, "run", options.toArray());
+    return stage.start(name, "run", options.toArray());
   }
 
   private void generate(String name, int seed, long startMs, long seconds, long eventsPerSecond) {
@@ -193,15 +231,17 @@ public final class Demo implements AutoCloseable {
         "--seed=" + seed,
         "--start-at=" + startMs,
         "--duration=" + seconds,
-        "--retention-mb=" + RETAINED_MB,
         "--max-lag=60"); // A laptop has other things to do.
   }
 
-  private int verify() {
+  private int verify(long toMs) {
     out.println("\nChecking the results against exact answers from the log...");
-    Child verifier = stage.start("verify", "verify");
-    int exitCode = verifier.awaitExit(Duration.ofMinutes(30));
-    out.print(verifier.output());
-    return exitCode == 0 ? 0 : 1;
+    IntStream.rangeClosed(1, size.nodes()).forEach(node -> stage.kill("node-" + node));
+    Child verifier = stage.start("verify", "verify", "--to", toMs);
+    boolean passed = verifier.awaitExit(Duration.ofMinutes(30)) == 0;
+    String report = verifier.output();
+    // The last paragraph is the summary.
+    out.print(passed ? report.substring(report.stripTrailing().lastIndexOf("\n\n") + 1) : report);
+    return passed ? 0 : 1;
   }
 }

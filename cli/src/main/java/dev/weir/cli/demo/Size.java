@@ -11,6 +11,12 @@ public record Size(double scale, int nodes, double nodeCpus) {
   static final int BURST_FACTOR = 5;
 
   private static final int REFERENCE_EVENTS_PER_SECOND = 8_000_000;
+  private static final int REFERENCE_PARTITIONS = 400;
+
+  /** The reference load's share, but enough for every node to read some. */
+  int partitions() {
+    return Math.max(2 * nodes, (int) Math.round(scale * REFERENCE_PARTITIONS));
+  }
 
   long eventsPerSecond() {
     return Math.round(scale * REFERENCE_EVENTS_PER_SECOND);

@@ -40,7 +40,7 @@ class SecureKafkaIT {
       connectSecurely(site, SharedKafka.clientProperties("wrong-horse"));
       Child node = site.startNode();
 
-      MistakesIT.assertExplained(node, "authenticate", "--kafka-config");
+      MistakesIT.assertExplained(node, "Invalid username or password", "--kafka-config");
       assertThat(node.output()).doesNotContain("wrong-horse");
     }
   }
