@@ -212,7 +212,8 @@ public final class Demo implements AutoCloseable {
     String name = "node-" + node;
     List<Object> options = new ArrayList<>();
     Collections.addAll(options, "--job", Home.path().resolve(JOB), "--cpus", size.nodeCpus());
-    Collections.addAll(options, "--data-dir", stage.folder().resolve(name), "--start", firstWindowMs);
+    Collections.addAll(
+        options, "--data-dir", stage.folder().resolve(name), "--start", firstWindowMs);
     if (node == 1) {
       Collections.addAll(options, "--demo-control", controls.url());
     } else {

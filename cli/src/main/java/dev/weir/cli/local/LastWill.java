@@ -28,7 +28,7 @@ public final class LastWill {
   }
 
   /** The script finds the argument in {@code $1}, so that nothing has to be quoted. */
-  private static LastWill of(String script, String argument) {
+  public static LastWill of(String script, String argument) {
     // Ctrl-C and a closing terminal signal the whole process group, and the shell must survive it.
     String waiting = "trap '' INT TERM HUP; read -r line; " + script;
     try {
