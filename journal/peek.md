@@ -36,13 +36,8 @@ turns in one JVM; compare down a column. *Reference* is the generator's events, 
 | Decode, Weir's validator | 411, 503, 518 | 1129, 945, 902 | 990, 968, 818 |
 | Decode, Jackson streaming | 821, 1060, 1186 | 2003, 1515, 1321 | 1656, 1656, 1234 |
 
-One run on JDK 25 was the same within the noise (reference: 98, 254 and 526 for Weir's three).
-
-```
-mvn -q package -DskipTests -pl lab -am
-java -XX:+UseSerialGC -cp 'lab/target/weir-lab.jar:lab/target/lib/*' \
-    dev.weir.lab.alternatives.PeekBench --shape reference
-```
+One run on JDK 25 was the same within the noise (reference: 98, 254 and 526 for Weir's three). To repeat
+the comparison, run `./weir bench peek --shape reference` (or `shuffled`, or `decoys`).
 
 ## The choice
 
@@ -76,4 +71,7 @@ Going much lower seems to need vector instructions, which Java 17 offers only as
 `DecoderFuzzTest` writes events meant to mislead, damages some, and compares every method with Jackson
 behind the JDK's strict UTF-8, for four jobs with awkward names. A run of 500,000 events for each of
 its five properties found no difference. The one disagreement on the way was the reference's: Jackson
-refuses half a surrogate pair in a name, which the grammar of RFC 8259 allows.
+refuses half a surrogate pair in a name, which the grammar of RFC 8259 allows. Six bugs planted by hand
+(a stride one too long, no upper-case hex digits, an escaped quote taken for a real one, braces counted
+inside strings, surrogates let through in UTF-8, a comparison past the event's end) each failed the
+default run of 20,000.

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -41,11 +40,6 @@ public final class PeekBench implements Runnable {
   /** Reads one event, and returns its cost. */
   interface Design {
     long cost(byte[] buffer, int start, int end);
-  }
-
-  public static void main(String[] args) {
-    System.exit(
-        new CommandLine(new PeekBench()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
   }
 
   @Override
