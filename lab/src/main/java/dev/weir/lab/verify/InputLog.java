@@ -41,8 +41,6 @@ final class InputLog {
   private static final Map<String, Object> BULK_READ =
       Map.of(
           "auto.offset.reset", "none",
-          "max.partition.fetch.bytes", 4 << 20,
-          "max.poll.records", 2_000,
           "receive.buffer.bytes", -1,
           "fetch.max.wait.ms", 50,
           "request.timeout.ms", 15_000);

@@ -102,6 +102,9 @@ public final class ReportText {
     if (arm == null) {
       return "open";
     }
+    if (arm > 10) {
+      return ">1000%";
+    }
     return arm == 0 ? "exact" : String.format(Locale.ROOT, "%.2f%%", 100 * arm);
   }
 
