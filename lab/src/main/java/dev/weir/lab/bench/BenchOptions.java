@@ -37,8 +37,8 @@ final class BenchOptions {
   @Option(names = "--seed", description = "Of the first run. Default: a fresh one.")
   private long seed = ThreadLocalRandom.current().nextInt(1_000_000_000);
 
-  @Option(names = "--warm-up", paramLabel = "SECONDS", description = "At least this. Default: 25.")
-  int warmUpSeconds = 25;
+  @Option(names = "--warm-up", paramLabel = "SECONDS", description = "At least this. Default: 40.")
+  int warmUpSeconds = 40;
 
   @Option(
       names = "--rehearsal",
@@ -58,8 +58,10 @@ final class BenchOptions {
       description = "For Weir's nodes, such as a profiler's.")
   String javaOptions = "";
 
-  @Option(
-      names = "--nodes",
+  @Option(names = "--flink-java-opts", paramLabel = "FLAGS", description = "For Flink's JVM.")
+  String flinkJavaOptions = "";
+
+  @Option(names = "--nodes",
       paramLabel = "N",
       description = "Weir nodes that share a budget. Default: 1.")
   int nodes = 1;

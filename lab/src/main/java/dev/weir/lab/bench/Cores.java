@@ -59,6 +59,17 @@ record Cores(List<Integer> ids) {
     return pinned;
   }
 
+  /** Moves every thread of a running process here, again if one ended or began meanwhile. */
+  void confine(long pid) throws IOException, InterruptedException {
+    ProcessBuilder taskset =
+        new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", toString(), "" + pid)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    for (int passes = 0; passes < 2 && ProcessHandle.of(pid).isPresent(); ) {
+      passes += taskset.start().waitFor() == 0 ? 1 : 0;
+    }
+  }
+
   @Override
   public String toString() {
     return ids.stream().map(String::valueOf).collect(joining(","));

@@ -2,6 +2,7 @@ package dev.weir.lab.bench;
 
 import dev.weir.cli.local.Child;
 import dev.weir.engine.kafka.KafkaSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,14 +13,17 @@ import java.util.TreeMap;
 final class Entrant implements AutoCloseable {
 
   private final Contender contender;
+  private final Cores cores;
   private final List<Child> processes;
   private final String results;
   private final Arrivals arrivals;
   private final List<CpuQuota> quotas = new ArrayList<>();
-  private final NavigableMap<Long, Double> cpuSecondsAt = new TreeMap<>();
+  private final List<CpuTime.Meter> meters = new ArrayList<>();
+  private final NavigableMap<Long, CpuTime> readings = new TreeMap<>();
 
-  Entrant(Contender contender, List<Child> processes, KafkaSettings kafka, String results) {
+  Entrant(Contender contender, Cores cores, List<Child> processes, KafkaSettings kafka, String results) {
     this.contender = contender;
+    this.cores = cores;
     this.processes = processes;
     this.results = results;
     this.arrivals = new Arrivals(kafka, results);
@@ -41,11 +45,14 @@ final class Entrant implements AutoCloseable {
     return processes.stream().allMatch(Child::isAlive);
   }
 
-  /** Pinning already holds it to whole cores; anything finer needs a quota. */
-  void imposeQuota() {
-    if (needsQuota()) {
-      double each = contender.cpus() / processes.size();
-      processes.forEach(process -> CpuQuota.impose(process.pid(), each).ifPresent(quotas::add));
+  /** Pins it to its own cores, under a quota if its budget is a fraction, and starts metering. */
+  void confine() throws IOException, InterruptedException {
+    for (Child process : processes) {
+      cores.confine(process.pid());
+      if (needsQuota()) {
+        CpuQuota.impose(process.pid(), contender.cpus() / processes.size()).ifPresent(quotas::add);
+      }
+      meters.add(new CpuTime.Meter(process.pid()));
     }
   }
 
@@ -54,24 +61,15 @@ final class Entrant implements AutoCloseable {
     return !needsQuota() || quotas.size() == processes.size();
   }
 
-  /** Notes the user and system time of all its threads, as /proc has it. */
   void readCpu(long nowMs) {
-    Duration total = Duration.ZERO;
-    for (Child process : processes) {
-      var used = ProcessHandle.of(process.pid()).flatMap(found -> found.info().totalCpuDuration());
-      if (used.isEmpty()) {
-        return;
-      }
-      total = total.plus(used.get());
-    }
-    cpuSecondsAt.put(nowMs, total.toMillis() / 1000.0);
+    readings.put(nowMs, meters.stream().map(CpuTime.Meter::read).reduce(CpuTime.ZERO, CpuTime::plus));
   }
 
   /** The CPU used between two times, rounded outward to the nearest readings. */
-  double cpuSeconds(long fromMs, long toMs) {
-    var from = cpuSecondsAt.floorEntry(fromMs);
-    var to = cpuSecondsAt.ceilingEntry(toMs);
-    return from == null || to == null ? Double.NaN : to.getValue() - from.getValue();
+  CpuTime cpu(long fromMs, long toMs) {
+    var from = readings.floorEntry(fromMs);
+    var to = readings.ceilingEntry(toMs);
+    return from == null || to == null ? CpuTime.UNKNOWN : to.getValue().minus(from.getValue());
   }
 
   /** Stops it politely, so that a profiler can write its recording. */

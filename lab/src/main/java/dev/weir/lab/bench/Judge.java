@@ -71,6 +71,7 @@ final class Judge {
     long startMs = schedule.burstStartMs();
     long endMs = schedule.burstEndMs();
     OptionalLong finishedMs = entrant.arrivals().of(endMs - WINDOW_MS);
+    CpuTime inBurst = entrant.cpu(startMs, endMs);
     Contender contender = entrant.contender();
     return new Measurement(
         contender.name(),
@@ -78,10 +79,11 @@ final class Judge {
         workload.seed(),
         contender.cpus(),
         entrant.isHeldToBudget(),
-        entrant.cpuSeconds(startMs - WINDOW_MS, startMs) * 1000 / WINDOW_MS,
-        entrant.cpuSeconds(startMs, endMs) * 1000 / (endMs - startMs),
+        entrant.cpu(startMs - WINDOW_MS, startMs).seconds() * 1000 / WINDOW_MS,
+        inBurst.seconds() * 1000 / (endMs - startMs),
         burstEvents,
-        finishedMs.isPresent() ? entrant.cpuSeconds(startMs, finishedMs.getAsLong()) : Double.NaN,
+        finishedMs.isPresent() ? entrant.cpu(startMs, finishedMs.getAsLong()).seconds() : Double.NaN,
+ inBurst.compilerSeconds() / inBurst.seconds(),
         sum(onTime, Report.Window::goodGroups) / sum(burst, Report.Window::groups),
         sum(onTime, Report.Window::goodSpend) / sum(burst, Report.Window::spend),
         sum(published, Report.Window::eventsDecoded) / sum(published, Report.Window::events),
@@ -93,7 +95,7 @@ final class Judge {
   }
 
   private long delayMs(Entrant entrant, Report.Window window) {
-    long arrivedMs = entrant.arrivals().of(window.windowStart()).orElse(schedule.giveUpMs());
+    long arrivedMs = entrant.arrivals().of(window.windowStart()) .orElse(schedule.giveUpMs());
     return arrivedMs - window.windowStart() - WINDOW_MS;
   }
 

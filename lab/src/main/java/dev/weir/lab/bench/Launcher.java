@@ -38,13 +38,18 @@ final class Launcher {
   }
 
   /** Starts the processes of a contender that publishes to the namespace's results topic. */
-  List<Child> start(Contender contender, Cores cores, String bootstrap, Topics topics, Path folder)
+  List<Child> start(Contender contender, String bootstrap, Topics topics, Path folder)
       throws IOException {
     Engine engine = contender.engine();
     int processes = engine.isFlink() || engine == Engine.UNIFORM ? 1 : options.nodes;
     Path job = Files.createDirectories(folder).resolve("job.yaml");
     Files.writeString(job, JobFile.defaultText() + "\nnamespace: " + topics.namespace() + "\n");
-    String jvm = "-Xmx" + options.heap + " " + options.javaOptions;
+    // It warms up on the whole machine, but must size itself for the cores that it will be held to.
+    String jvm = "-XX:-UseDynamicNumberOfCompilerThreads -XX:ActiveProcessorCount=" + contender.cores();
+    Map<String, String> environment =
+        Map.of(
+            "WEIR_JAVA_OPTS", jvm + " -Xmx" + options.heap + " " + options.javaOptions,
+            "FLINK_JAVA_OPTS", jvm + " " + options.flinkJavaOptions);
 
     List<Child> children = new ArrayList<>();
     for (int i = 0; i < processes; i++) {
@@ -56,13 +61,13 @@ final class Launcher {
             case WEIR, CHECKOUT -> node(job, data, cpus);
             case EXACT -> node(job, data, cpus, "--exact");
             case UNIFORM -> List.of("bench", "uniform", "--results=" + topics.results());
-            case FLINK -> flink("standard", cores, topics, data);
-            case FLINK_FASTEST -> flink("fastest", cores, topics, data);
-            case FLINK_SQL -> flink("sql", cores, topics, data);
+            case FLINK -> flink("standard", contender, topics, data);
+            case FLINK_FASTEST -> flink("fastest", contender, topics, data);
+            case FLINK_SQL -> flink("sql", contender, topics, data);
           });
       command.add("--bootstrap=" + bootstrap);
       Path log = folder.resolve("node-" + i + ".log");
-      children.add(Child.start(cores.pin(command), Map.of("WEIR_JAVA_OPTS", jvm), log));
+      children.add(Child.start(command, environment, log));
     }
     return children;
   }
@@ -85,10 +90,10 @@ final class Launcher {
     return arguments;
   }
 
-  private static List<String> flink(String variant, Cores cores, Topics topics, Path data) {
+  private static List<String> flink(String variant, Contender contender, Topics topics, Path data) {
     return List.of(
         "--variant=" + variant,
-        "--parallelism=" + cores.count(),
+        "--parallelism=" + contender.cores(),
         "--results=" + topics.results(),
         "--data-dir=" + data);
   }

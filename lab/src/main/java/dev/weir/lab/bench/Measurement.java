@@ -13,6 +13,7 @@ import java.util.List;
  * @param burstCpus the CPU used while the burst lasted
  * @param cpuSeconds from the burst's start until its last result arrived, so that a backlog is paid
  *     for; not a number if that result never came
+ * @param compilerShare the part of {@code burstCpus} that went to the JIT
  * @param medianArm the median over windows of the typical row's widest relative arm
  * @param delaysMs from each close to arrival, ascending; for a result that never came, to giving up
  * @param absent how many results never came
@@ -28,6 +29,7 @@ record Measurement(
     double burstCpus,
     long burstEvents,
     double cpuSeconds,
+    double compilerShare,
     double goodByGroup,
     double goodBySpend,
     double decodedShare,

@@ -20,23 +20,24 @@ final class Tables {
   /** A line for each contender in one trial, and one for each kind of broken promise. */
   static void trial(List<Measurement> measurements, PrintWriter out) {
     out.println(
-        "                        ------- CPUs -------    events/    ---- good -----                 -- delay, ms -");
+        "                        --------- CPUs -----------    events/    ---- good -----                 -- delay, ms -");
     out.println(
-        "                        given normal   burst      cpu-s    groups   spend decoded     arm    p50     max  verify");
+        "                        given normal   burst   JIT      cpu-s    groups   spend decoded     arm    p50     max  verify");
     for (Measurement m : measurements) {
       out.printf(
           Locale.ROOT,
-          "%-22s %5.2f%s %6.2f %7.2f %10.0f %8.2f%% %6.2f%% %6.1f%% %6.2f%% %6.0f %7s  %s%n",
+          "%-22s %5.2f%s %6.2f %7.2f %4.0f%% %10.0f %8.2f%% %6.2f%% %6.1f%% %6.2f%% %6.0f %7s  %s%n",
           m.name(),
           m.cpus(),
           m.heldToBudget() ? " " : "*",
           m.normalCpus(),
           m.burstCpus(),
+ 100 * m.compilerShare(),
           m.eventsPerCpuSecond(),
           100 * m.goodByGroup(),
           100 * m.goodBySpend(),
           100 * m.decodedShare(),
-          100 * m.medianArm(),
+          Math.min(999.99, 100 * m.medianArm()),
           Spread.of(m.delaysMs(), delay -> delay).median(),
           (m.absent() > 0 ? ">" : "") + m.longestDelayMs(),
           m.violations().isEmpty() ? "passes" : "FAILS");

@@ -88,12 +88,12 @@ final class Trial {
       Cores own = free.first(contender.cores());
       free = free.skip(own.count());
       Path home = folder.resolve(topics.namespace());
-      var processes = new Launcher(options).start(contender, own, kafka.bootstrap(), topics, home);
-      entrants.add(new Entrant(contender, processes, kafka, topics.results()));
+      var processes = new Launcher(options).start(contender, kafka.bootstrap(), topics, home);
+      entrants.add(new Entrant(contender, own, processes, kafka, topics.results()));
     }
   }
 
-  private Schedule play(String bootstrap, Cores cores) throws InterruptedException, Spoiled {
+  private Schedule play(String bootstrap, Cores cores) throws IOException, InterruptedException, Spoiled {
     Schedule schedule =
         Schedule.startingAfter(
             System.currentTimeMillis() + BOOT_MS,
@@ -105,9 +105,11 @@ final class Trial {
         Child.start(
             cores.pin(workload.measured(bootstrap, schedule)), folder.resolve("generate.log")));
 
-    // Until now a contender has had whole cores, so that its compiler is done the sooner.
+    // Sharing one core with its work, a JIT needs minutes. So nobody is confined until now.
     watch(schedule.warmMs(), () -> false);
-    entrants.forEach(Entrant::imposeQuota);
+    for (Entrant entrant : entrants) {
+ entrant.confine();
+}
     watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;

@@ -1,0 +1,73 @@
+package dev.weir.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * User and system time as the kernel counts it.
+ *
+ * @param compilerSeconds the part of it that the JIT's threads used, which shows if a JVM was warm
+ */
+record CpuTime(double seconds, double compilerSeconds) {
+
+  static final CpuTime ZERO = new CpuTime(0, 0);
+  static final CpuTime UNKNOWN = new CpuTime(Double.NaN, Double.NaN);
+
+  CpuTime plus(CpuTime other) {
+    return new CpuTime(seconds + other.seconds, compilerSeconds + other.compilerSeconds);
+  }
+
+  CpuTime minus(CpuTime other) {
+    return new CpuTime(seconds - other.seconds, compilerSeconds - other.compilerSeconds);
+  }
+
+  /** Reads one JVM's times from /proc. */
+  static final class Meter {
+
+    private static final double TICKS_PER_SECOND = 100;
+
+    private final Path process;
+    private final List<Path> compilers = new ArrayList<>();
+
+    /** The JVM must be up, and must have been told to keep its compiler threads. */
+    Meter(long pid) {
+      process = Path.of("/proc", Long.toString(pid));
+      try (DirectoryStream<Path> threads = Files.newDirectoryStream(process.resolve("task"))) {
+        for (Path thread : threads) {
+          if (stat(thread).contains(" CompilerThre")) {
+            compilers.add(thread);
+          }
+        }
+      } catch (IOException ended) {
+        compilers.clear();
+      }
+    }
+
+    /** Unknown once the process has ended. */
+    CpuTime read() {
+      return new CpuTime(seconds(process), compilers.stream().mapToDouble(Meter::seconds).sum());
+    }
+
+    private static double seconds(Path task) {
+      String stat = stat(task);
+      if (stat.isEmpty()) {
+        return Double.NaN;
+      }
+      // See proc_pid_stat(5). The name, in brackets, may hold spaces.
+      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      return (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) / TICKS_PER_SECOND;
+    }
+
+    private static String stat(Path task) {
+      try {
+        return Files.readString(task.resolve("stat"));
+      } catch (IOException ended) {
+        return "";
+      }
+    }
+  }
+}
