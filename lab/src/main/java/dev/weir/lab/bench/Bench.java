@@ -14,7 +14,7 @@ import java.util.List;
 final class Bench {
 
   /** Less than the slowest engine gets through on one core. */
-  private static final int EVENTS_PER_AMPLE_CORE = 500_000;
+  private static final int EVENTS_PER_AMPLE_CORE = 250_000;
 
   private static final int ATTEMPTS = 3;
 

@@ -61,7 +61,8 @@ final class BenchOptions {
   @Option(names = "--flink-java-opts", paramLabel = "FLAGS", description = "For Flink's JVM.")
   String flinkJavaOptions = "";
 
-  @Option(names = "--nodes",
+  @Option(
+      names = "--nodes",
       paramLabel = "N",
       description = "Weir nodes that share a budget. Default: 1.")
   int nodes = 1;

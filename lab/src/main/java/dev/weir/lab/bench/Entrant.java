@@ -21,7 +21,12 @@ final class Entrant implements AutoCloseable {
   private final List<CpuTime.Meter> meters = new ArrayList<>();
   private final NavigableMap<Long, CpuTime> readings = new TreeMap<>();
 
-  Entrant(Contender contender, Cores cores, List<Child> processes, KafkaSettings kafka, String results) {
+  Entrant(
+      Contender contender,
+      Cores cores,
+      List<Child> processes,
+      KafkaSettings kafka,
+      String results) {
     this.contender = contender;
     this.cores = cores;
     this.processes = processes;
@@ -62,7 +67,8 @@ final class Entrant implements AutoCloseable {
   }
 
   void readCpu(long nowMs) {
-    readings.put(nowMs, meters.stream().map(CpuTime.Meter::read).reduce(CpuTime.ZERO, CpuTime::plus));
+    readings.put(
+        nowMs, meters.stream().map(CpuTime.Meter::read).reduce(CpuTime.ZERO, CpuTime::plus));
   }
 
   /** The CPU used between two times, rounded outward to the nearest readings. */

@@ -82,8 +82,10 @@ final class Judge {
         entrant.cpu(startMs - WINDOW_MS, startMs).seconds() * 1000 / WINDOW_MS,
         inBurst.seconds() * 1000 / (endMs - startMs),
         burstEvents,
-        finishedMs.isPresent() ? entrant.cpu(startMs, finishedMs.getAsLong()).seconds() : Double.NaN,
- inBurst.compilerSeconds() / inBurst.seconds(),
+        finishedMs.isPresent()
+            ? entrant.cpu(startMs, finishedMs.getAsLong()).seconds()
+            : Double.NaN,
+        inBurst.compilerSeconds() / inBurst.seconds(),
         sum(onTime, Report.Window::goodGroups) / sum(burst, Report.Window::groups),
         sum(onTime, Report.Window::goodSpend) / sum(burst, Report.Window::spend),
         sum(published, Report.Window::eventsDecoded) / sum(published, Report.Window::events),
@@ -95,7 +97,7 @@ final class Judge {
   }
 
   private long delayMs(Entrant entrant, Report.Window window) {
-    long arrivedMs = entrant.arrivals().of(window.windowStart()) .orElse(schedule.giveUpMs());
+    long arrivedMs = entrant.arrivals().of(window.windowStart()).orElse(schedule.giveUpMs());
     return arrivedMs - window.windowStart() - WINDOW_MS;
   }
 

@@ -45,7 +45,8 @@ final class Launcher {
     Path job = Files.createDirectories(folder).resolve("job.yaml");
     Files.writeString(job, JobFile.defaultText() + "\nnamespace: " + topics.namespace() + "\n");
     // It warms up on the whole machine, but must size itself for the cores that it will be held to.
-    String jvm = "-XX:-UseDynamicNumberOfCompilerThreads -XX:ActiveProcessorCount=" + contender.cores();
+    String jvm =
+        "-XX:-UseDynamicNumberOfCompilerThreads -XX:ActiveProcessorCount=" + contender.cores();
     Map<String, String> environment =
         Map.of(
             "WEIR_JAVA_OPTS", jvm + " -Xmx" + options.heap + " " + options.javaOptions,

@@ -32,7 +32,7 @@ final class Tables {
           m.heldToBudget() ? " " : "*",
           m.normalCpus(),
           m.burstCpus(),
- 100 * m.compilerShare(),
+          100 * m.compilerShare(),
           m.eventsPerCpuSecond(),
           100 * m.goodByGroup(),
           100 * m.goodBySpend(),

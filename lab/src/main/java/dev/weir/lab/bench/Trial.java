@@ -93,7 +93,8 @@ final class Trial {
     }
   }
 
-  private Schedule play(String bootstrap, Cores cores) throws IOException, InterruptedException, Spoiled {
+  private Schedule play(String bootstrap, Cores cores)
+      throws IOException, InterruptedException, Spoiled {
     Schedule schedule =
         Schedule.startingAfter(
             System.currentTimeMillis() + BOOT_MS,
@@ -108,8 +109,8 @@ final class Trial {
     // Sharing one core with its work, a JIT needs minutes. So nobody is confined until now.
     watch(schedule.warmMs(), () -> false);
     for (Entrant entrant : entrants) {
- entrant.confine();
-}
+      entrant.confine();
+    }
     watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;

@@ -11,9 +11,9 @@ import java.util.List;
 record Workload(Load load, List<Scenario> scenarios, double burstFactor, long seed) {
 
   /** What the generator and the broker together get through on one core. */
-  private static final int EVENTS_PER_LOAD_CORE = 500_000;
+  private static final int EVENTS_PER_LOAD_CORE = 200_000;
 
-  private static final int EVENTS_PER_THREAD = 200_000;
+  private static final int EVENTS_PER_THREAD = 250_000;
 
   /** A cold generator and a cold broker may fall behind, as long as they catch up. */
   private static final long WARM_UP_LAG_MS = 15_000;
