@@ -2,6 +2,7 @@ package dev.weir.lab;
 
 import dev.weir.cli.Weir;
 import dev.weir.lab.bench.BenchCommand;
+import dev.weir.lab.faults.FaultsCommand;
 import dev.weir.lab.generate.GenerateCommand;
 import dev.weir.lab.verify.VerifyCommand;
 import picocli.CommandLine;
@@ -16,7 +17,12 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpAutoWidth = true,
-    subcommands = {GenerateCommand.class, VerifyCommand.class, BenchCommand.class})
+    subcommands = {
+      GenerateCommand.class,
+      VerifyCommand.class,
+      FaultsCommand.class,
+      BenchCommand.class
+    })
 public final class Lab {
 
   private Lab() {}

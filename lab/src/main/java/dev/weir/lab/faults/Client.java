@@ -1,0 +1,86 @@
+package dev.weir.lab.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.Job;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.lab.faults.judge.Arrival;
+import dev.weir.lab.faults.rig.Subscription;
+import dev.weir.lab.generate.AckedRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * A user of the results, who follows them through every fault and notes what arrived when. It also
+ * sees what a later read of the topic would not: a result that was visible once and then was lost.
+ */
+final class Client implements AutoCloseable {
+
+  private record Part(long windowMs, int shard) {}
+
+  private final int recordsPerWindow;
+  private final Subscription subscription;
+  private final Map<Long, List<Arrival>> arrivals = new HashMap<>();
+  private final Map<Part, Long> checksums = new HashMap<>();
+
+  Client(KafkaSettings kafka, Job job, int shards) {
+    recordsPerWindow = shards * job.queries().size();
+    subscription =
+        new Subscription(kafka, new Topics(job.namespace()).results(), shards, this::hear);
+  }
+
+  private synchronized void hear(ConsumerRecord<byte[], byte[]> record) {
+    long nowMs = System.currentTimeMillis();
+    JsonNode json = Json.read(record.value(), JsonNode.class);
+    Part part = new Part(json.path("window_start").asLong(), json.path("shard").asInt());
+    checksums.put(part, fold(checksums.getOrDefault(part, 0L), record.value()));
+    if (json.path("kind").asText().equals("window")) {
+      List<String> reasons = new ArrayList<>();
+      json.path("reasons").forEach(reason -> reasons.add(reason.asText()));
+      arrivals
+          .computeIfAbsent(part.windowMs(), w -> new ArrayList<>())
+          .add(
+              new Arrival(
+                  json.path("query").asText(),
+                  part.shard(),
+                  nowMs - json.path("window_end").asLong(),
+                  json.path("late").asBoolean(),
+                  reasons));
+    }
+  }
+
+  private static long fold(long checksum, byte[] record) {
+    return AckedRange.fold(checksum, AckedRange.digest(null, record));
+  }
+
+  /** The {@code window} records that a complete result has. */
+  int recordsPerWindow() {
+    return recordsPerWindow;
+  }
+
+  synchronized List<Arrival> arrivals(long windowMs) {
+    return List.copyOf(arrivals.getOrDefault(windowMs, List.of()));
+  }
+
+  boolean has(long windowMs) {
+    return arrivals(windowMs).size() >= recordsPerWindow;
+  }
+
+  /** Whether these are, byte for byte and in order, all that it got of a shard's result. */
+  synchronized boolean got(long windowMs, int shard, List<byte[]> records) {
+    long checksum = 0;
+    for (byte[] record : records) {
+      checksum = fold(checksum, record);
+    }
+    return Long.valueOf(checksum).equals(checksums.get(new Part(windowMs, shard)));
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.weir.lab.faults;
+
+/** What can go wrong, and for how long. {@link Effects} does each of them. */
+public enum Fault {
+  /** SIGKILL, and a new process after the hold. */
+  KILL(500, 8000),
+  /** SIGSTOP, and a zombie that wakes after the hold. */
+  FREEZE(500, 30_000),
+  /** SIGTERM, and a new process after the hold: scaling in, and out again. */
+  STOP(2000, 15_000),
+
+  /** Killed, and back with nothing on its disk. */
+  EMPTY_DISK(500, 5000),
+  /** Killed, and back with its disk as it was before the hold. */
+  OLD_DISK(5000, 15_000),
+  /** No write to a file succeeds. */
+  FULL_DISK(3000, 10_000),
+
+  /** No packet in or out. */
+  CUT_OFF(1000, 20_000, Need.LINKS),
+  /** It can send, and hears nothing. */
+  DEAF(1000, 20_000, Need.LINKS),
+  /** It hears, and nothing that it sends arrives. */
+  MUTE(1000, 20_000, Need.LINKS),
+  /** Cut off from one broker, and from nobody else. */
+  SPLIT(3000, 20_000, Need.LINKS),
+  /** 2% to 20% of its packets are lost. */
+  LOSS(5000, 20_000, Need.LINKS),
+  /** What it is sent waits in a queue, for up to half a second. */
+  DELAY(5000, 20_000, Need.LINKS),
+
+  /** Its wall clock jumps 3 to 8 s ahead, and back after the hold. */
+  CLOCK_AHEAD(12_000, 30_000, Need.CLOCKS),
+  /** Its wall clock jumps 3 to 8 s back, and ahead again after the hold. */
+  CLOCK_BEHIND(12_000, 30_000, Need.CLOCKS),
+
+  /** The latest partials are written again. */
+  REPEATED_PARTIALS(0, 0),
+  /** Damaged partials are written: with a bit flipped, cut short, empty and null. */
+  CORRUPT_PARTIALS(0, 0),
+  /** The latest input is written again, as by a producer that retries and is not idempotent. */
+  REPEATED_BATCH(0, 0),
+
+  /** The victim is killed, and a node that is given its work is frozen on hearing so. */
+  FROZEN_HEIR(8000, 25_000),
+  /** One more node runs during the hold. */
+  SCALE_OUT(5000, 20_000),
+  /** Each node in turn is stopped and started. */
+  ROLLING_NODES(0, 0),
+  /** Each broker in turn is stopped and started. */
+  ROLLING_BROKERS(0, 0),
+  /** Every node is down, and some of the input of that time is deleted before they return. */
+  RETENTION(25_000, 30_000),
+  /** Every node is killed, while input keeps coming. */
+  ALL_NODES_DOWN(120_000, 130_000),
+  /** Every node and every broker is killed. */
+  BLACKOUT(120_000, 130_000);
+
+  /** What a fault needs that not every machine has. */
+  enum Need {
+    NOTHING(""),
+    LINKS("root, nftables and iproute2"),
+    CLOCKS("libfaketime");
+
+    final String what;
+
+    Need(String what) {
+      this.what = what;
+    }
+  }
+
+  final int shortestHoldMs;
+  final int longestHoldMs;
+  final Need need;
+
+  Fault(int shortestHoldMs, int longestHoldMs) {
+    this(shortestHoldMs, longestHoldMs, Need.NOTHING);
+  }
+
+  Fault(int shortestHoldMs, int longestHoldMs, Need need) {
+    this.shortestHoldMs = shortestHoldMs;
+    this.longestHoldMs = longestHoldMs;
+    this.need = need;
+  }
+}

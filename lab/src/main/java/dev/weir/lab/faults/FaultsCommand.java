@@ -1,0 +1,198 @@
+package dev.weir.lab.faults;
+
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.LastWill;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.Json;
+import dev.weir.lab.faults.judge.Logbook;
+import dev.weir.lab.faults.judge.Verdict;
+import dev.weir.lab.faults.rig.FakeClock;
+import dev.weir.lab.faults.rig.Link;
+import dev.weir.lab.faults.rig.Rig;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code weir faults}. */
+@Command(
+    name = "faults",
+    description = {
+      "Break a real cluster under load on a seeded schedule, and check every promise.",
+      "Exits with 0 if the promises and the profile's goals hold, and with 1 if not."
+    })
+public final class FaultsCommand implements Callable<Integer> {
+
+  private static final String IN_NAMESPACE = "--in-namespace";
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--profile", description = "One of: ${COMPLETION-CANDIDATES}. Default: MIXED.")
+  private Profile profile = Profile.MIXED;
+
+  @Option(names = "--seed", description = "For the faults and the traffic. Default: 1.")
+  private long seed = 1;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "How long to keep starting faults; 0 is each of them once. Default: 300.")
+  private long duration = 300;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Leave out the profile's other faults.")
+  private Set<Fault> only = EnumSet.allOf(Fault.class);
+
+  @Option(names = "--scale", description = "As for generate. Default: ${DEFAULT-VALUE}.")
+  private double scale = 0.005;
+
+  @Option(names = "--scenario", paramLabel = "NAMES", description = "As for generate.")
+  private String scenario = "reference";
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private int partitions = 12;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private int nodes = 4;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private int shards = 1;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "N",
+      description = "For each node. Default: ${DEFAULT-VALUE}.")
+  private double cpus = 0.12;
+
+  @Option(
+      names = "--job",
+      paramLabel = "FILE",
+      description =
+          "A job on the generator's events, with 10 s windows. Default: the pacing example.")
+  private Path jobFile;
+
+  @Option(
+      names = "--dir",
+      description =
+          "A new folder, for 5 GB of data, the logs and logbook.json. Default: a temporary one.")
+  private Path dir;
+
+  @Option(
+      names = "--judge",
+      arity = "1..*",
+      paramLabel = "LOGBOOK",
+      description = "Run nothing: judge the logbooks of earlier runs together.")
+  private List<Path> logbookFiles = List.of();
+
+  @Option(names = IN_NAMESPACE, hidden = true)
+  private boolean inNamespace;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<Logbook> logbooks = new ArrayList<>();
+    for (Path file : logbookFiles) {
+      logbooks.add(Json.read(Files.readAllBytes(file), Logbook.class));
+    }
+    if (logbooks.isEmpty()) {
+      if (!inNamespace && needs(Fault.Need.LINKS) && Link.isPossible()) {
+        return runAgainInNamespace();
+      }
+      logbooks.add(run());
+    }
+    Verdict verdict = new Verdict(logbooks);
+    verdict.print(spec.commandLine().getOut());
+    return verdict.passed() ? 0 : 1;
+  }
+
+  private boolean needs(Fault.Need need) {
+    return profile.tracks().stream()
+        .flatMap(track -> track.only(only::contains).cards().stream())
+        .anyMatch(card -> card.fault().need == need);
+  }
+
+  private int runAgainInNamespace() throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("unshare", "--net"));
+    command.addAll(Home.weir(spec.commandLine().getParseResult().originalArgs().toArray()));
+    command.add(IN_NAMESPACE);
+    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+    builder.environment().put("WEIR_NO_BUILD", "1");
+    Process process = builder.start();
+    LastWill will = LastWill.of("kill -9 \"$1\"", Long.toString(process.pid()));
+    int exitCode = process.waitFor();
+    will.revoke();
+    return exitCode;
+  }
+
+  private Logbook run() throws IOException, InterruptedException {
+    Path folder = (dir == null ? Files.createTempDirectory("weir-faults") : dir).toAbsolutePath();
+    if (Files.exists(folder.resolve("job.yaml"))) {
+      throw new SetupException(folder + " holds an earlier run. Give --dir a new folder.");
+    }
+    Files.createDirectories(folder);
+    say("Logs and the logbook go to " + folder);
+    try (Trial trial = new Trial(plan(folder), this::say)) {
+      Logbook logbook = trial.run();
+      Files.write(folder.resolve("logbook.json"), Json.write(logbook));
+      return logbook;
+    }
+  }
+
+  private Trial.Plan plan(Path folder) throws IOException {
+    String jobText = jobFile == null ? JobFile.defaultText() : Files.readString(jobFile);
+    jobText += "\nshards: " + shards + "\n";
+    Job job = JobFile.parse(jobText);
+    if (job.windowMs() != Track.WINDOW_MS || job.deadlineMs() != Logbook.DEADLINE_MS) {
+      throw new SetupException(
+          "Faults are aimed for a 10 s window and a 2 s deadline. Give a --job that has those.");
+    }
+    boolean fakeClocks = needs(Fault.Need.CLOCKS) && FakeClock.isPossible();
+    Set<Fault> possible = EnumSet.copyOf(only);
+    skipUnless(inNamespace, Fault.Need.LINKS, possible);
+    skipUnless(fakeClocks, Fault.Need.CLOCKS, possible);
+    List<String> traffic = new ArrayList<>(profile.trafficOptions());
+    traffic.addAll(List.of("--scenario", scenario));
+    Path jobCopy = Files.writeString(folder.resolve("job.yaml"), jobText);
+    return new Trial.Plan(
+        profile,
+        seed,
+        duration * 1000,
+        profile.tracks().stream()
+            .map(track -> track.only(possible::contains))
+            .filter(track -> !track.cards().isEmpty())
+            .toList(),
+        traffic,
+        scale,
+        partitions,
+        job,
+        new Rig.Spec(
+            folder, jobCopy, nodes, cpus, profile == Profile.STOCK, inNamespace, fakeClocks));
+  }
+
+  private void skipUnless(boolean available, Fault.Need need, Set<Fault> faults) {
+    if (!available && needs(need)) {
+      Set<Fault> skipped = faults.stream().filter(f -> f.need == need).collect(Collectors.toSet());
+      say("Skipping " + EnumSet.copyOf(skipped) + ", which need " + need.what);
+      faults.removeAll(skipped);
+    }
+  }
+
+  private void say(String line) {
+    spec.commandLine().getOut().printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.weir.lab.faults;
+
+import static dev.weir.lab.faults.Fault.ALL_NODES_DOWN;
+import static dev.weir.lab.faults.Fault.BLACKOUT;
+import static dev.weir.lab.faults.Fault.CLOCK_AHEAD;
+import static dev.weir.lab.faults.Fault.CLOCK_BEHIND;
+import static dev.weir.lab.faults.Fault.CORRUPT_PARTIALS;
+import static dev.weir.lab.faults.Fault.CUT_OFF;
+import static dev.weir.lab.faults.Fault.DEAF;
+import static dev.weir.lab.faults.Fault.DELAY;
+import static dev.weir.lab.faults.Fault.EMPTY_DISK;
+import static dev.weir.lab.faults.Fault.FREEZE;
+import static dev.weir.lab.faults.Fault.FROZEN_HEIR;
+import static dev.weir.lab.faults.Fault.FULL_DISK;
+import static dev.weir.lab.faults.Fault.KILL;
+import static dev.weir.lab.faults.Fault.LOSS;
+import static dev.weir.lab.faults.Fault.MUTE;
+import static dev.weir.lab.faults.Fault.OLD_DISK;
+import static dev.weir.lab.faults.Fault.REPEATED_BATCH;
+import static dev.weir.lab.faults.Fault.REPEATED_PARTIALS;
+import static dev.weir.lab.faults.Fault.RETENTION;
+import static dev.weir.lab.faults.Fault.ROLLING_BROKERS;
+import static dev.weir.lab.faults.Fault.ROLLING_NODES;
+import static dev.weir.lab.faults.Fault.SCALE_OUT;
+import static dev.weir.lab.faults.Fault.SPLIT;
+import static dev.weir.lab.faults.Fault.STOP;
+
+import dev.weir.lab.faults.judge.Goal;
+import java.util.List;
+
+/** A kind of run: its traffic, its faults, and what it must show besides the promises. */
+enum Profile {
+  /** Five faults, for CI. It asks nothing of the machine's speed. */
+  SHORT(
+      Traffic.BURSTS,
+      List.of(),
+      Track.of(List.of(Target.PUBLISHER), KILL, FREEZE),
+      Track.of(List.of(Target.CONTROLLER), KILL),
+      Track.of(Targets.CLUSTER, REPEATED_PARTIALS, CORRUPT_PARTIALS)),
+
+  /** One node at a time dies or freezes, at peak. */
+  NODES(
+      Traffic.PEAK,
+      List.of(Goal.SHEDS_HALF, Goal.NODE_FAULTS_ON_TIME),
+      Track.of(Targets.NODES, KILL, FREEZE)),
+
+  /** One broker at a time dies or freezes, at peak. */
+  BROKERS(
+      Traffic.PEAK,
+      List.of(Goal.BROKER_FAULTS_COST_ONE_WINDOW),
+      Track.of(Targets.BROKERS, KILL, FREEZE)),
+
+  /** Two nodes and a broker are in trouble at once, in every way that one host can be. */
+  MIXED(Traffic.BURSTS, List.of(Goal.SHEDS_HALF), Targets.overlapping()),
+
+  /** The same on a Kafka with its own default settings. */
+  STOCK(Traffic.BURSTS, List.of(Goal.SHEDS_HALF), Targets.overlapping()),
+
+  /** The same while partitions are idle, so that windows must close on proof. */
+  IDLE(
+      Traffic.SILENCES,
+      List.of(),
+      Track.of(Targets.NODES, KILL, FREEZE, CUT_OFF)
+          .and(Track.of(List.of(Target.PUBLISHER), FROZEN_HEIR)),
+      Track.of(Targets.BROKERS, KILL, FREEZE, CUT_OFF, SPLIT, DELAY)),
+
+  /** Clocks of nodes and of brokers are wrong. */
+  CLOCKS(
+      Traffic.BURSTS,
+      List.of(),
+      Track.of(Targets.NODES, CLOCK_AHEAD, CLOCK_BEHIND),
+      Track.of(Targets.BROKERS, CLOCK_AHEAD, CLOCK_BEHIND)),
+
+  /** What happens to the cluster as a whole. */
+  OUTAGES(
+      Traffic.SHORT_BURSTS,
+      List.of(),
+      Track.of(
+              Targets.CLUSTER,
+              SCALE_OUT,
+              ROLLING_NODES,
+              ROLLING_BROKERS,
+              RETENTION,
+              ALL_NODES_DOWN,
+              BLACKOUT)
+          .and(Track.of(List.of(Target.PUBLISHER, Target.STANDBY), FROZEN_HEIR))),
+
+  /** Flapping load, and no fault. */
+  SOAK(Traffic.FLAPPING, List.of(Goal.STEADY));
+
+  /** Options for {@code generate}. Bursts begin once the nodes have had time to warm up. */
+  enum Traffic {
+    PEAK("--burst-start 20 --burst-length 1000000"),
+    BURSTS("--burst-start 20 --burst-length 40 --burst-every 65"),
+    SHORT_BURSTS("--burst-start 20 --burst-length 20 --burst-every 85"),
+    SILENCES(
+        "--burst-start 20 --burst-length 25 --burst-every 42 --scenario silence,idle-partitions"),
+    FLAPPING("--scenario flapping");
+
+    final String options;
+
+    Traffic(String options) {
+      this.options = options;
+    }
+  }
+
+  private static final class Targets {
+    static final List<Target> CLUSTER = List.of(Target.CLUSTER);
+    static final List<Target> NODES = List.of(Target.READER, Target.PUBLISHER, Target.STANDBY);
+    static final List<Target> BROKERS =
+        List.of(
+            Target.BROKER,
+            Target.CONTROLLER,
+            Target.GROUP_COORDINATOR,
+            Target.TRANSACTION_COORDINATOR);
+
+    /** One track for brokers: with two of three gone, Kafka itself promises nothing. */
+    static Track[] overlapping() {
+      return new Track[] {
+        Track.of(NODES, KILL, FREEZE, STOP, EMPTY_DISK, OLD_DISK, FULL_DISK),
+        Track.of(NODES, FREEZE, CUT_OFF, DEAF, MUTE, SPLIT, LOSS, DELAY),
+        Track.of(
+            BROKERS,
+            KILL,
+            FREEZE,
+            EMPTY_DISK,
+            OLD_DISK,
+            FULL_DISK,
+            CUT_OFF,
+            DEAF,
+            MUTE,
+            SPLIT,
+            LOSS,
+            DELAY),
+        Track.of(CLUSTER, REPEATED_PARTIALS, CORRUPT_PARTIALS, REPEATED_BATCH)
+      };
+    }
+  }
+
+  private final Traffic traffic;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Made by List.of.
+  private final List<Goal> goals;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<Track> tracks;
+
+  Profile(Traffic traffic, List<Goal> goals, Track... tracks) {
+    this.traffic = traffic;
+    this.goals = goals;
+    this.tracks = List.of(tracks);
+  }
+
+  List<String> trafficOptions() {
+    return List.of(traffic.options.split(" "));
+  }
+
+  List<Goal> goals() {
+    return goals;
+  }
+
+  List<Track> tracks() {
+    return tracks;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.weir.lab.faults;
+
+import static dev.weir.lab.faults.Track.WINDOW_MS;
+
+import dev.weir.lab.faults.Track.Step;
+import dev.weir.lab.faults.judge.Strike;
+import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.faults.rig.Roles;
+import dev.weir.lab.faults.rig.Wait;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Aims each step at its victim and its moment, and sees it through. For any thread. */
+final class Striker {
+
+  /** Asking Kafka who has a role takes time, so the victim is chosen this far ahead. */
+  private static final long AIM_MS = 700;
+
+  private static final int MOST_AIMS = 30;
+
+  private final Rig rig;
+  private final Roles roles;
+  private final Effects effects;
+  private final Set<Host> inTrouble = ConcurrentHashMap.newKeySet();
+
+  Striker(Rig rig, Roles roles, Effects effects) {
+    this.rig = rig;
+    this.roles = roles;
+    this.effects = effects;
+  }
+
+  /** Waits for the step's phase in a window in which its target can be had. */
+  Strike strike(Step step) {
+    for (int aims = 0; aims < MOST_AIMS; aims++) {
+      long earliestMs = System.currentTimeMillis() + AIM_MS;
+      long atMs = earliestMs + Math.floorMod(step.phaseMs() - earliestMs, WINDOW_MS);
+      Wait.untilTime(atMs - AIM_MS);
+      Optional<Host> victim = candidates(step).filter(inTrouble::add).findFirst();
+      if (victim.isPresent() || step.target() == Target.CLUSTER) {
+        Wait.untilTime(atMs);
+        try {
+          return carryOut(step, victim);
+        } finally {
+          victim.ifPresent(inTrouble::remove);
+        }
+      }
+    }
+    long nowMs = System.currentTimeMillis();
+    return new Strike(step.fault(), step.target(), "", nowMs, nowMs, nowMs, false, "no such host");
+  }
+
+  private Strike carryOut(Step step, Optional<Host> victim) {
+    long startMs = System.currentTimeMillis();
+    boolean fired = true;
+    String evidence;
+    try {
+      evidence = victim.isPresent() ? effects.onHost(step, victim.get()) : effects.onCluster(step);
+    } catch (RuntimeException e) {
+      fired = false;
+      evidence = e.toString();
+    }
+    long undoneMs = System.currentTimeMillis();
+    boolean back = effects.awaitBack(victim.map(List::of).orElseGet(() -> victimsOf(step.fault())));
+    return new Strike(
+        step.fault(),
+        step.target(),
+        victim.map(Host::name).orElse(""),
+        startMs,
+        undoneMs,
+        back ? System.currentTimeMillis() : Strike.NEVER,
+        fired,
+        evidence);
+  }
+
+  private List<Host> victimsOf(Fault fault) {
+    return switch (fault) {
+      case RETENTION, ALL_NODES_DOWN -> rig.nodes();
+      case BLACKOUT -> Stream.concat(rig.nodes().stream(), rig.brokers().stream()).toList();
+      default -> List.of();
+    };
+  }
+
+  /** The best fit first. */
+  private Stream<Host> candidates(Step step) {
+    Random dice = new Random(step.dice());
+    Predicate<Host> standsBy = node -> roles.isSeated(node) && !roles.publishes(node);
+    return switch (step.target()) {
+      case READER ->
+          Stream.concat(
+              among(rig.nodes(), node -> !roles.isSeated(node) && !roles.publishes(node), dice),
+              among(rig.nodes(), standsBy, dice));
+      case PUBLISHER -> among(rig.nodes(), roles::publishes, dice);
+      case STANDBY -> among(rig.nodes(), standsBy, dice);
+      case BROKER ->
+          roles.controller().stream()
+              .flatMap(c -> among(rig.brokers(), b -> b != c, dice))
+              .toList()
+              .stream();
+      case CONTROLLER -> roles.controller().stream();
+      case GROUP_COORDINATOR -> roles.groupCoordinator().stream();
+      case TRANSACTION_COORDINATOR -> roles.transactionCoordinator().stream();
+      case CLUSTER -> Stream.empty();
+    };
+  }
+
+  private static Stream<Host> among(List<Host> hosts, Predicate<Host> fits, Random dice) {
+    List<Host> shuffled = new ArrayList<>(hosts);
+    Collections.shuffle(shuffled, dice);
+    return shuffled.stream().filter(Host::isAlive).filter(fits);
+  }
+}

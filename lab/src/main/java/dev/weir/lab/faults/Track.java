@@ -1,0 +1,74 @@
+package dev.weir.lab.faults;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Faults that come one after another, each once the last one's victim is back. Faults overlap when
+ * tracks run side by side. The cards are dealt like a deck, so all come up before any comes twice.
+ */
+record Track(List<Card> cards) {
+
+  static final long WINDOW_MS = 10_000;
+
+  /** A fault and whom it is for. */
+  record Card(Fault fault, Target target) {}
+
+  /**
+   * One planned fault.
+   *
+   * @param phaseMs when it strikes, counted from a window's close; negative is before
+   * @param dice the seed for its other choices
+   */
+  record Step(Fault fault, Target target, long phaseMs, long holdMs, long dice) {}
+
+  /** Every one of the faults for every one of the targets. */
+  static Track of(List<Target> targets, Fault... faults) {
+    return new Track(
+        Stream.of(faults).flatMap(f -> targets.stream().map(t -> new Card(f, t))).toList());
+  }
+
+  Track and(Track other) {
+    return new Track(Stream.concat(cards.stream(), other.cards.stream()).toList());
+  }
+
+  Track only(Predicate<Fault> wanted) {
+    return new Track(cards.stream().filter(card -> wanted.test(card.fault())).toList());
+  }
+
+  /** One pass through the deck. */
+  List<Step> deal(Random random) {
+    List<Card> deck = new ArrayList<>(cards);
+    Collections.shuffle(deck, random);
+    return deck.stream()
+        .map(
+            c ->
+                new Step(
+                    c.fault(),
+                    c.target(),
+                    phaseMs(random),
+                    holdMs(c.fault(), random),
+                    random.nextLong()))
+        .toList();
+  }
+
+  /** Any phase can come up, but most are where a result is being finished and published. */
+  private static long phaseMs(Random random) {
+    return switch (random.nextInt(10)) {
+      case 0, 1, 2 -> random.nextLong(-1000, 0);
+      case 3, 4 -> random.nextLong(0, 250);
+      case 5 -> random.nextLong(250, 1000);
+      default -> random.nextLong(-WINDOW_MS + 2000, 2000);
+    };
+  }
+
+  /** Even on a log scale, so that pauses near each timeout are as likely as long ones. */
+  private static long holdMs(Fault fault, Random random) {
+    double ratio = (fault.longestHoldMs + 1.0) / (fault.shortestHoldMs + 1.0);
+    return Math.round(fault.shortestHoldMs * Math.pow(ratio, random.nextDouble()));
+  }
+}

@@ -1,0 +1,237 @@
+package dev.weir.lab.faults;
+
+import static dev.weir.lab.faults.Track.WINDOW_MS;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.core.job.Job;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.lab.faults.judge.Logbook;
+import dev.weir.lab.faults.judge.Strike;
+import dev.weir.lab.faults.judge.Window;
+import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.faults.rig.Roles;
+import dev.weir.lab.faults.rig.Wait;
+import dev.weir.lab.generate.InputTopic;
+import dev.weir.lab.verify.audit.Report;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** One run: starts a cluster, loads it, breaks it, lets it heal, and writes down what happened. */
+final class Trial implements AutoCloseable {
+
+  private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+  private static final long WARM_UP_MS = 20_000;
+  private static final long REST_MS = 2000;
+  private static final long VITALS_EVERY_MS = 60_000;
+
+  /**
+   * What to run.
+   *
+   * @param durationMs how long to keep starting faults, or 0 for one pass through each track
+   * @param traffic the options for {@code generate}
+   */
+  record Plan(
+      Profile profile,
+      long seed,
+      long durationMs,
+      List<Track> tracks,
+      List<String> traffic,
+      double scale,
+      int partitions,
+      Job job,
+      Rig.Spec rig) {}
+
+  private final Plan plan;
+  private final Consumer<String> news;
+  private final Rig rig;
+  private final Topics topics;
+  private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(8);
+  private final List<Strike> strikes = new CopyOnWriteArrayList<>();
+  private final List<Logbook.Vitals> vitals = new CopyOnWriteArrayList<>();
+
+  Trial(Plan plan, Consumer<String> news) {
+    this.plan = plan;
+    this.news = news;
+    rig = new Rig(plan.rig());
+    topics = new Topics(plan.job().namespace());
+  }
+
+  Logbook run() throws InterruptedException {
+    rig.startBrokers();
+    new InputTopic(plan.job().topic(), plan.partitions(), 0, 0).ensure(rig.kafka());
+    rig.shrinkSegments(plan.job().topic());
+    rig.nodes().forEach(Host::start);
+    every(1000, rig::reviveCrashed);
+    Wait.until(START_PATIENCE, () -> Charter.read(rig.kafka(), topics).isPresent());
+    Charter charter = Charter.read(rig.kafka(), topics).orElseThrow();
+    try (Roles roles = new Roles(rig, topics, charter.shards());
+        Client client = new Client(rig.kafka(), plan.job(), charter.shards())) {
+      Path acks = plan.rig().folder().resolve("acks.txt");
+      Bookkeeper bookkeeper = new Bookkeeper(rig.kafka(), plan.job(), charter, client, acks);
+      Effects effects =
+          new Effects(
+              rig, roles, new Forgeries(rig.kafka(), plan.job().topic(), topics), bookkeeper);
+      effects.awaitBack(rig.nodes());
+      Child generator = generate(acks);
+      long loadedMs = System.currentTimeMillis();
+      every(WINDOW_MS, bookkeeper::keepUp);
+      Wait.untilTime(loadedMs + WARM_UP_MS);
+      news.accept("The cluster is up and under load");
+      inflict(new Striker(rig, roles, effects), roles);
+
+      Wait.millis(REST_MS);
+      List<String> crashes = new ArrayList<>();
+      if (!generator.isAlive()) {
+        crashes.add("The generator stopped early:\n" + generator.lastLines(5));
+      }
+      generator.stop(Duration.ofSeconds(30));
+      long toMs = plan.job().windowOf(System.currentTimeMillis()) + WINDOW_MS;
+      long[] owed =
+          LongStream.iterate(charter.firstWindowMs(), w -> w < toMs, w -> w + WINDOW_MS).toArray();
+      news.accept("All is healed; waiting for the last results");
+      Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(client::has));
+      chores.shutdown();
+      Report report = bookkeeper.finish(toMs);
+      crashes.addAll(rig.crashes());
+      return logbook(loadedMs, windows(owed, report, client, bookkeeper), report, crashes);
+    }
+  }
+
+  private Child generate(Path acks) {
+    List<String> command =
+        Home.weir("generate", "--bootstrap", rig.kafka().bootstrap(), "--acks", acks);
+    command.addAll(
+        List.of("--scale", Double.toString(plan.scale()), "--seed", Long.toString(plan.seed())));
+    // It must outlast any outage, and then sends all that fell due.
+    command.addAll(List.of("--topic", plan.job().topic(), "--duration", "0", "--max-lag", "600"));
+    command.addAll(plan.traffic());
+    Child generator = Child.start(command, plan.rig().folder().resolve("generate.log"));
+    if (!Wait.until(START_PATIENCE, () -> generator.output().contains("\"start\""))) {
+      throw new IllegalStateException("The generator did not start:\n" + generator.lastLines(10));
+    }
+    return generator;
+  }
+
+  private void inflict(Striker striker, Roles roles) {
+    long endMs = System.currentTimeMillis() + plan.durationMs();
+    Random seeds = new Random(plan.seed());
+    List<CompletableFuture<Void>> playing = new ArrayList<>();
+    for (Track track : plan.tracks()) {
+      Random random = new Random(seeds.nextLong());
+      playing.add(CompletableFuture.runAsync(() -> play(track, random, striker, endMs), chores));
+    }
+    while (plan.tracks().isEmpty() && System.currentTimeMillis() < endMs) {
+      takeVitals(roles);
+      Wait.untilTime(Math.min(endMs, System.currentTimeMillis() + VITALS_EVERY_MS));
+    }
+    playing.forEach(CompletableFuture::join);
+    if (plan.tracks().isEmpty()) {
+      takeVitals(roles);
+    }
+  }
+
+  private void play(Track track, Random random, Striker striker, long endMs) {
+    boolean once = plan.durationMs() == 0;
+    do {
+      for (Track.Step step : track.deal(random)) {
+        if (once || System.currentTimeMillis() < endMs) {
+          Strike strike = striker.strike(step);
+          strikes.add(strike);
+          news.accept(strike.toText());
+          // Forgeries cost nothing, and should not swell the count of faults.
+          Wait.millis(strike.forges() && !once ? 3 * WINDOW_MS : REST_MS);
+        }
+      }
+    } while (System.currentTimeMillis() < endMs);
+  }
+
+  /** In mid-window, since measuring a heap pauses it. */
+  private void takeVitals(Roles roles) {
+    Wait.untilTime(plan.job().windowOf(System.currentTimeMillis() - 2500) + WINDOW_MS + 2500);
+    for (Host node : rig.nodes()) {
+      vitals.add(
+          new Logbook.Vitals(
+              node.name(),
+              System.currentTimeMillis(),
+              roles.assignments(node),
+              node.liveHeapBytes(),
+              node.residentBytes()));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The chore reports its own failures.
+  private void every(long periodMs, Runnable chore) {
+    chores.scheduleWithFixedDelay(
+        () -> {
+          try {
+            chore.run();
+          } catch (RuntimeException | AssertionError e) {
+            news.accept("The harness will try again after: " + e);
+          }
+        },
+        periodMs,
+        periodMs,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private List<Window> windows(long[] owed, Report report, Client client, Bookkeeper bookkeeper) {
+    Map<Long, Report.Window> verified =
+        report.windows().stream()
+            .collect(Collectors.toMap(Report.Window::windowStart, w -> w, (first, other) -> first));
+    return LongStream.of(owed)
+        .mapToObj(
+            startMs ->
+                new Window(
+                    startMs + WINDOW_MS,
+                    verified.get(startMs).events(),
+                    verified.get(startMs).eventsDecoded(),
+                    verified.get(startMs).delayMs(),
+                    client.recordsPerWindow(),
+                    client.arrivals(startMs),
+                    bookkeeper.replayed(startMs)))
+        .toList();
+  }
+
+  private Logbook logbook(
+      long loadedMs, List<Window> windows, Report report, List<String> crashes) {
+    return new Logbook(
+        new Logbook.Setup(
+            plan.profile().name(),
+            plan.seed(),
+            plan.scale(),
+            plan.rig().nodes(),
+            plan.rig().cpus(),
+            plan.traffic(),
+            plan.profile().goals()),
+        loadedMs + WARM_UP_MS,
+        strikes.stream().sorted(Comparator.comparingLong(Strike::startMs)).toList(),
+        windows,
+        report.violations(),
+        report.coverage(),
+        report.acks(),
+        crashes,
+        List.copyOf(vitals));
+  }
+
+  @Override
+  public void close() {
+    chores.shutdownNow();
+    rig.close();
+  }
+}

@@ -1,0 +1,10 @@
+package dev.weir.lab.faults.judge;
+
+import java.util.List;
+
+/**
+ * A {@code window} record as the client got it.
+ *
+ * @param delayMs from the window's end to the moment when the client had it, by a true clock
+ */
+public record Arrival(String query, int shard, long delayMs, boolean late, List<String> reasons) {}

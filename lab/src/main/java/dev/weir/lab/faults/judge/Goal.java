@@ -1,0 +1,159 @@
+package dev.weir.lab.faults.judge;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** What a run should show besides the promises. These depend on speed; the promises do not. */
+public enum Goal {
+  SHEDS_HALF,
+  NODE_FAULTS_ON_TIME,
+  BROKER_FAULTS_COST_ONE_WINDOW,
+  STEADY;
+
+  private static final long EARLY_MS = 3000;
+
+  /** Memory is flat if the last third of a run has no more than this times the middle third. */
+  private static final double FLAT = 1.1;
+
+  List<Finding> check(List<Logbook> runs) {
+    return switch (this) {
+      case SHEDS_HALF -> List.of(shedsHalf(runs));
+      case NODE_FAULTS_ON_TIME -> List.of(onTime(runs), littleIsMissing(runs));
+      case BROKER_FAULTS_COST_ONE_WINDOW -> List.of(costsOneWindow(runs));
+      case STEADY -> runs.stream().flatMap(run -> steady(run).stream()).toList();
+    };
+  }
+
+  /** Windows that miss input are left out: what was lost was not shed. */
+  private static Finding shedsHalf(List<Logbook> runs) {
+    List<String> slack = new ArrayList<>();
+    List<String> shares = new ArrayList<>();
+    for (Logbook run : runs) {
+      List<Window> whole = run.burstWindows().stream().filter(w -> !w.missesInput()).toList();
+      double decoded =
+          (double) whole.stream().mapToLong(Window::eventsDecoded).sum()
+              / whole.stream().mapToLong(Window::events).sum();
+      shares.add("%.0f%%".formatted(100 * (1 - decoded)));
+      if (!(decoded <= 0.5)) {
+        slack.add(run.name() + " was not short of CPU; lower --cpus");
+      }
+    }
+    return Finding.unless(
+        slack, "At least half of a burst's events are shed", String.join(", ", shares));
+  }
+
+  private static Finding onTime(List<Logbook> runs) {
+    List<String> late = new ArrayList<>();
+    int touched = 0;
+    for (Logbook run : runs) {
+      for (Strike strike : run.strikes()) {
+        List<Window> windows = run.chargedTo(strike);
+        touched += windows.size();
+        windows.stream()
+            .filter(Window::wasLate)
+            .forEach(w -> late.add(blame(run, strike, List.of(w))));
+      }
+    }
+    return new Finding(
+        "99% of the windows that a node's fault touches are on time",
+        touched > 0 && late.size() <= touched / 100,
+        "%d of %d, over %d faults".formatted(touched - late.size(), touched, faults(runs)),
+        late);
+  }
+
+  private static Finding littleIsMissing(List<Logbook> runs) {
+    List<String> breaches = new ArrayList<>();
+    int flagged = 0;
+    for (Logbook run : runs) {
+      for (Strike strike : run.strikes()) {
+        List<Window> missing = run.chargedTo(strike).stream().filter(Window::missesInput).toList();
+        flagged += missing.size();
+        if (missing.size() > 1
+            || missing.stream().anyMatch(w -> w.endMs() - strike.startMs() >= EARLY_MS)) {
+          breaches.add(blame(run, strike, missing));
+        }
+      }
+    }
+    return Finding.unless(
+        breaches,
+        "A node's fault leaves at most one window missing input, and none that closes 3 s after it",
+        "%d of %d faults; %d windows flagged"
+            .formatted(faults(runs) - breaches.size(), faults(runs), flagged));
+  }
+
+  private static Finding costsOneWindow(List<Logbook> runs) {
+    List<String> breaches = new ArrayList<>();
+    for (Logbook run : runs) {
+      for (Strike strike : run.strikes()) {
+        List<Window> hurt =
+            run.chargedTo(strike).stream().filter(w -> w.wasLate() || w.wasDegraded()).toList();
+        if (hurt.size() > 1) {
+          breaches.add(blame(run, strike, hurt));
+        }
+      }
+    }
+    return Finding.unless(
+        breaches,
+        "A broker's fault makes at most one window late or degraded",
+        "%d of %d faults".formatted(faults(runs) - breaches.size(), faults(runs)));
+  }
+
+  private static List<Finding> steady(Logbook run) {
+    List<String> rebalanced = new ArrayList<>();
+    List<String> grown = new ArrayList<>();
+    List<String> memory = new ArrayList<>();
+    run.vitals().stream()
+        .collect(groupingBy(Logbook.Vitals::node, TreeMap::new, toList()))
+        .forEach(
+            (node, vitals) -> {
+              long more = vitals.get(vitals.size() - 1).assignments() - vitals.get(0).assignments();
+              if (more != 0) {
+                rebalanced.add(node + " was given " + more + " new assignments");
+              }
+              double[] heap = thirdsMb(vitals, Logbook.Vitals::liveHeapBytes);
+              double[] resident = thirdsMb(vitals, Logbook.Vitals::residentBytes);
+              String text =
+                  "heap %.0f to %.0f MB, resident %.0f to %.0f MB"
+                      .formatted(heap[0], heap[1], resident[0], resident[1]);
+              memory.add(text);
+              if (!(heap[1] <= FLAT * heap[0] && resident[1] <= FLAT * resident[0])) {
+                grown.add(node + ": " + text);
+              }
+            });
+    List<Window> warm = run.warmWindows();
+    return List.of(
+        Finding.unless(rebalanced, "With no fault there is no rebalance", warm.size() + " windows"),
+        Finding.unless(
+            warm.stream().filter(w -> w.wasLate() || w.missesInput()).map(Window::toText).toList(),
+            "With no fault no window is late or misses input",
+            "slowest " + warm.stream().mapToLong(Window::delayMs).max().orElse(0) + " ms"),
+        Finding.unless(grown, "With no fault memory is flat", String.join("; ", memory)));
+  }
+
+  /** The means over the middle third and over the last. The first is for warming up. */
+  private static double[] thirdsMb(List<Logbook.Vitals> all, ToLongFunction<Logbook.Vitals> bytes) {
+    int third = all.size() / 3;
+    double[] means = new double[2];
+    for (int i = 0; i < 2; i++) {
+      int from = all.size() - (2 - i) * third;
+      means[i] =
+          all.subList(from, from + third).stream().mapToLong(bytes).average().orElse(Double.NaN)
+              / 1e6;
+    }
+    return means;
+  }
+
+  private static int faults(List<Logbook> runs) {
+    return runs.stream().mapToInt(run -> run.strikes().size()).sum();
+  }
+
+  private static String blame(Logbook run, Strike strike, List<Window> windows) {
+    return "%s: %s after %s"
+        .formatted(run.name(), windows.stream().map(Window::toText).toList(), strike.toText());
+  }
+}

@@ -1,0 +1,79 @@
+package dev.weir.lab.faults.judge;
+
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.verify.audit.Report;
+import dev.weir.lab.verify.truth.AckTally;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that was done and seen in one run, with no opinion on it. It is saved as JSON.
+ *
+ * @param warmMs when faults could begin
+ * @param violations what {@code verify} found
+ * @param crashes the last words of processes that ended by themselves
+ */
+public record Logbook(
+    Setup setup,
+    long warmMs,
+    List<Strike> strikes,
+    List<Window> windows,
+    List<Report.Violation> violations,
+    List<Report.Slice> coverage,
+    AckTally acks,
+    List<String> crashes,
+    List<Vitals> vitals) {
+
+  public static final long DEADLINE_MS = 2000;
+
+  static final long WINDOW_MS = 10_000;
+
+  /** What was asked for. */
+  public record Setup(
+      String profile,
+      long seed,
+      double scale,
+      int nodes,
+      double cpus,
+      List<String> traffic,
+      List<Goal> goals) {}
+
+  /** A node's health at one time. */
+  public record Vitals(
+      String node, long timeMs, long assignments, long liveHeapBytes, long residentBytes) {}
+
+  String name() {
+    return setup.profile() + " " + setup.seed();
+  }
+
+  /** The windows from the end of the warm-up on. */
+  List<Window> warmWindows() {
+    return windows.stream().filter(window -> window.endMs() > warmMs).toList();
+  }
+
+  /** The windows that were, on average, at four times the normal rate or more. */
+  List<Window> burstWindows() {
+    double normal = Load.reference(setup.scale()).eventsPerSecond() * WINDOW_MS / 1000;
+    return windows.stream().filter(window -> window.events() >= 4 * normal).toList();
+  }
+
+  List<Window> touchedBy(Strike strike) {
+    return windows.stream().filter(strike::touches).toList();
+  }
+
+  /**
+   * The windows that a fault answers for when faults come one at a time. Where two touch a window,
+   * it goes to the later if that began before the result arrived, and else to the earlier.
+   */
+  List<Window> chargedTo(Strike strike) {
+    return touchedBy(strike).stream().filter(w -> culprit(w).equals(Optional.of(strike))).toList();
+  }
+
+  private Optional<Strike> culprit(Window window) {
+    List<Strike> touching = strikes.stream().filter(strike -> strike.touches(window)).toList();
+    return touching.stream()
+        .filter(strike -> strike.startMs() < window.endMs() + window.delayMs())
+        .reduce((earlier, later) -> later)
+        .or(() -> touching.stream().findFirst());
+  }
+}

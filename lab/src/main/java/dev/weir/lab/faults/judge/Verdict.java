@@ -1,0 +1,181 @@
+package dev.weir.lab.faults.judge;
+
+import dev.weir.lab.verify.audit.Breach;
+import dev.weir.lab.verify.audit.Report;
+import dev.weir.lab.verify.truth.AckTally;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Holds the logbooks of one or more runs against the promises and their goals. It is pure. */
+public final class Verdict {
+
+  private static final int MOST_DETAILS = 12;
+
+  private final List<Logbook> runs;
+  private final List<Finding> findings = new ArrayList<>();
+
+  public Verdict(List<Logbook> runs) {
+    this.runs = runs;
+    findings.addAll(List.of(fired(), bounds(), saved(), replayed(), once(), flagged(), survived()));
+    for (Goal goal : Goal.values()) {
+      List<Logbook> aiming =
+          runs.stream().filter(run -> run.setup().goals().contains(goal)).toList();
+      if (!aiming.isEmpty()) {
+        findings.addAll(goal.check(aiming));
+      }
+    }
+  }
+
+  public List<Finding> findings() {
+    return List.copyOf(findings);
+  }
+
+  public boolean passed() {
+    return findings.stream().allMatch(Finding::holds);
+  }
+
+  private Finding fired() {
+    long faults = all(Logbook::strikes).count();
+    return Finding.unless(
+        cases(run -> run.strikes().stream().filter(s -> !s.fired()).map(Strike::toText)),
+        "Every fault fired",
+        "%d faults over %d windows in %d runs".formatted(faults, windows(w -> true), runs.size()));
+  }
+
+  private Finding bounds() {
+    List<Report.Slice> slices =
+        all(Logbook::coverage)
+            .filter(s -> s.measure().equals("all") && s.answers().equals("all"))
+            .toList();
+    long count = slices.stream().mapToLong(Report.Slice::count).sum();
+    double held = slices.stream().mapToDouble(s -> s.covered() * s.count()).sum();
+    return Finding.unless(
+        breaches(1),
+        "1. The exact value is inside the bound at the stated rate",
+        "%d of %d bounds that are neither exact nor open".formatted(Math.round(held), count));
+  }
+
+  private Finding saved() {
+    AckTally acks = runs.stream().map(Logbook::acks).reduce(AckTally.NONE, AckTally::plus);
+    List<String> breaches = new ArrayList<>(breaches(2));
+    if (acks.saved() == 0 || acks.expired() > 0) {
+      breaches.add("Some acknowledgements went unchecked: " + acks);
+    }
+    return Finding.unless(
+        breaches,
+        "2. An acknowledged event is saved",
+        "%,d found unchanged".formatted(acks.saved()));
+  }
+
+  private Finding replayed() {
+    return Finding.unless(
+        windowCases(w -> w.replayed() == Replayed.DIFFERENT || w.replayed() == Replayed.ABSENT),
+        "2. Replay gives the same bytes",
+        "%d windows; %d more had their input deleted"
+            .formatted(
+                windows(w -> w.replayed() == Replayed.SAME),
+                windows(w -> w.replayed() == Replayed.INPUT_DELETED)));
+  }
+
+  private Finding once() {
+    List<String> breaches = new ArrayList<>(breaches(3));
+    breaches.addAll(windowCases(window -> !window.cameExactlyOnce()));
+    return Finding.unless(
+        breaches,
+        "3. One final result for each window, by the deadline or marked late",
+        "%d late, of which %d were delayed unmarked inside the commit and %d on the way to the client"
+            .formatted(
+                windows(Window::wasLate),
+                windows(
+                    w ->
+                        w.wasLateUnmarked()
+                            && w.committedMs() != null
+                            && w.committedMs() > Logbook.DEADLINE_MS),
+                windows(
+                    w ->
+                        w.wasLateUnmarked()
+                            && w.committedMs() != null
+                            && w.committedMs() <= Logbook.DEADLINE_MS)));
+  }
+
+  private Finding flagged() {
+    return Finding.unless(
+        breaches(4),
+        "4. Lost input or a missed target widens the bound and flags it",
+        "%d windows flagged, %d of them for missing input"
+            .formatted(windows(Window::wasDegraded), windows(Window::missesInput)));
+  }
+
+  private Finding survived() {
+    List<String> breaches = new ArrayList<>(cases(run -> run.crashes().stream()));
+    breaches.addAll(
+        cases(
+            run ->
+                run.strikes().stream()
+                    .filter(s -> s.backMs() == Strike.NEVER)
+                    .map(Strike::toText)));
+    return Finding.unless(
+        breaches,
+        "No process ends by itself, and every victim comes back",
+        breaches.size() + " exceptions");
+  }
+
+  private List<String> breaches(int promise) {
+    return cases(
+        run ->
+            run.violations().stream()
+                .filter(violation -> promiseOf(violation.breach()) == promise)
+                .map(v -> "%s %d times: %s".formatted(v.breach(), v.count(), v.examples())));
+  }
+
+  private static int promiseOf(Breach breach) {
+    return switch (breach) {
+      case LOST_EVENT -> 2;
+      case NO_RESULT,
+          REPEATED_RESULT,
+          SHARDS,
+          ROW_COUNT,
+          REPEATED_GROUP,
+          NOT_ATOMIC,
+          UNMARKED_LATE ->
+          3;
+      case EVENT_COUNT, DEGRADED_FLAG, UNFLAGGED_WIDTH, MISSING_FLAG, UNFLAGGED_INVALID -> 4;
+      default -> 1;
+    };
+  }
+
+  private <T> Stream<T> all(Function<Logbook, List<T>> part) {
+    return runs.stream().flatMap(run -> part.apply(run).stream());
+  }
+
+  private long windows(Predicate<Window> test) {
+    return all(Logbook::windows).filter(test).count();
+  }
+
+  private List<String> windowCases(Predicate<Window> test) {
+    return cases(run -> run.windows().stream().filter(test).map(Window::toText));
+  }
+
+  private List<String> cases(Function<Logbook, Stream<String>> ofRun) {
+    return runs.stream()
+        .flatMap(run -> ofRun.apply(run).map(text -> run.name() + ": " + text))
+        .toList();
+  }
+
+  public void print(PrintWriter out) {
+    out.println();
+    EffectTable.print(runs, out);
+    out.println();
+    for (Finding finding : findings) {
+      out.printf(
+          "%s  %s: %s%n",
+          finding.holds() ? "holds " : "BROKEN", finding.claim(), finding.figures());
+      finding.details().stream().limit(MOST_DETAILS).forEach(text -> out.print(text.indent(10)));
+    }
+    out.flush();
+  }
+}

@@ -1,0 +1,187 @@
+package dev.weir.lab.faults.rig;
+
+import dev.weir.cli.local.Broker;
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.cli.local.Ports;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+
+/** The cluster under test: three brokers, some nodes and a spare, each a process of its own. */
+public final class Rig implements AutoCloseable {
+
+  private static final int BROKERS = 3;
+
+  /**
+   * What to build.
+   *
+   * @param cpus each node's {@code --cpus}
+   * @param stock whether Kafka keeps its own default settings
+   * @param linked whether each host is behind a {@link Link}; this process must be in a new network
+   *     namespace
+   * @param fakeClocks whether each host has a {@link FakeClock}
+   */
+  public record Spec(
+      Path folder,
+      Path job,
+      int nodes,
+      double cpus,
+      boolean stock,
+      boolean linked,
+      boolean fakeClocks) {}
+
+  private final Spec spec;
+  private final LocalKafka kafka;
+  private final List<Link> links = new ArrayList<>();
+  private final List<Host> brokers;
+  private final List<Host> nodes;
+  private final Host spare;
+  private final List<String> crashes = new CopyOnWriteArrayList<>();
+
+  /** Starts nothing yet. */
+  public Rig(Spec spec) {
+    this.spec = spec;
+    if (spec.linked()) {
+      Link.becomeRouter();
+    }
+    List<Host.Fittings> fittings =
+        IntStream.range(0, BROKERS).mapToObj(id -> fit("broker-" + id)).toList();
+    kafka =
+        LocalKafka.in(spec.folder())
+            .hosts(
+                fittings.stream()
+                    .map(f -> f.link().map(Link::address).orElse("127.0.0.1"))
+                    .toList())
+            .stock(spec.stock())
+            .prefix(id -> fittings.get(id).prefix())
+            .heap("512m")
+            .jvmFlag("-XX:+UseSerialGC")
+            .jvmFlag("-Xmn96m")
+            // The harness frees the disk behind it, and these only make that prompt.
+            .set("log.retention.check.interval.ms", 2000)
+            .set("log.initial.task.delay.ms", 2000)
+            .build();
+    brokers = kafka.brokers().stream().map(b -> broker(b, fittings.get(b.id()))).toList();
+    nodes = IntStream.range(0, spec.nodes()).mapToObj(this::node).toList();
+    spare = node(spec.nodes());
+  }
+
+  private Host.Fittings fit(String name) {
+    Optional<Link> link = Optional.empty();
+    if (spec.linked()) {
+      link = Optional.of(new Link(links.size() + 1, spec.folder().resolve("links.log")));
+      links.add(link.get());
+    }
+    Path clockFile = spec.folder().resolve(name + ".clock");
+    return new Host.Fittings(
+        link, spec.fakeClocks() ? Optional.of(new FakeClock(clockFile)) : Optional.empty());
+  }
+
+  private Host broker(Broker broker, Host.Fittings fittings) {
+    return new Host(
+        "broker-" + broker.id(),
+        true,
+        broker.dataDir(),
+        fittings,
+        () -> {
+          broker.start();
+          return broker.process();
+        },
+        crashes::add);
+  }
+
+  private Host node(int number) {
+    String name = "node-" + number;
+    Path dataDir = spec.folder().resolve(name);
+    Host.Fittings fittings = fit(name);
+    List<String> command = new ArrayList<>(fittings.prefix());
+    command.addAll(Home.weir("run", "--bootstrap", kafka.bootstrap(), "--data-dir", dataDir));
+    command.addAll(List.of("--job", spec.job().toString(), "--cpus", Double.toString(spec.cpus())));
+    command.addAll(List.of("--http-port", Integer.toString(Ports.free())));
+    Path logFile = spec.folder().resolve(name + ".log");
+    return new Host(
+        name,
+        false,
+        dataDir,
+        fittings,
+        () -> Child.start(command, Map.of(), logFile),
+        crashes::add);
+  }
+
+  public void startBrokers() {
+    brokers.parallelStream().forEach(Host::start);
+    kafka.awaitReady();
+  }
+
+  /** Kafka frees the disk only a segment at a time, and must delete nothing by itself. */
+  public void shrinkSegments(String topic) {
+    List<AlterConfigOp> changes =
+        Map.of("segment.bytes", 16 << 20, "file.delete.delay.ms", 1000, "retention.bytes", -1)
+            .entrySet()
+            .stream()
+            .map(each -> new ConfigEntry(each.getKey(), each.getValue().toString()))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    try (Admin admin = kafka().admin()) {
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes))
+          .all()
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    }
+  }
+
+  public KafkaSettings kafka() {
+    return kafka.settings();
+  }
+
+  /** In order of id. */
+  public List<Host> brokers() {
+    return brokers;
+  }
+
+  public List<Host> nodes() {
+    return nodes;
+  }
+
+  /** A node that runs only while the cluster is scaled out. */
+  public Host spare() {
+    return spare;
+  }
+
+  /** Does what a supervisor would. Call it every second or so. */
+  public void reviveCrashed() {
+    hosts().forEach(Host::reviveIfCrashed);
+  }
+
+  /** The last words of each process that ended without being made to. */
+  public List<String> crashes() {
+    return List.copyOf(crashes);
+  }
+
+  private Stream<Host> hosts() {
+    return Stream.of(nodes, List.of(spare), brokers).flatMap(List::stream);
+  }
+
+  /** Ends every process, and deletes Kafka's data. Logs stay. */
+  @Override
+  public void close() {
+    hosts().filter(Host::isAlive).forEach(Host::kill);
+    links.forEach(Link::close);
+    kafka.brokers().forEach(broker -> Shell.run("rm -rf \"$1\" \"$1.old\"", broker.dataDir()));
+  }
+}

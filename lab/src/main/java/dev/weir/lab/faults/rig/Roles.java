@@ -1,0 +1,138 @@
+package dev.weir.lab.faults.rig;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.engine.NodeStatus;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.Topics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.errors.InterruptException;
+
+/** Who is doing what in the cluster right now, as the cluster itself tells it. For any thread. */
+public final class Roles implements AutoCloseable {
+
+  private static final long ANSWER_MS = 2000;
+
+  private record Heard(NodeStatus status, long atMs) {}
+
+  private final Rig rig;
+  private final Topics topics;
+  private final Admin admin;
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Map<String, Heard> statuses = new ConcurrentHashMap<>();
+  private final Map<Integer, String> publishers = new ConcurrentHashMap<>();
+
+  public Roles(Rig rig, Topics topics, int shards) {
+    this.rig = rig;
+    this.topics = topics;
+    admin = rig.kafka().admin();
+    subscriptions.add(new Subscription(rig.kafka(), topics.status(), 1, this::hearStatus));
+    subscriptions.add(new Subscription(rig.kafka(), topics.ledger(), shards, this::hearLedger));
+  }
+
+  private void hearStatus(ConsumerRecord<byte[], byte[]> record) {
+    NodeStatus status = Json.read(record.value(), NodeStatus.class);
+    statuses.put(hostOf(status.node()), new Heard(status, System.currentTimeMillis()));
+  }
+
+  private void hearLedger(ConsumerRecord<byte[], byte[]> record) {
+    if (new String(record.key(), UTF_8).equals("publisher")) {
+      publishers.put(record.partition(), hostOf(new String(record.value(), UTF_8)));
+    }
+  }
+
+  /** A node's name is its folder's, and then something unique to the process. */
+  private static String hostOf(String node) {
+    return node.substring(0, node.lastIndexOf('-'));
+  }
+
+  public boolean publishes(Host node) {
+    return publishers.containsValue(node.name());
+  }
+
+  public boolean isSeated(Host node) {
+    return status(node).map(status -> !status.shards().isEmpty()).orElse(false);
+  }
+
+  /** The assignments that a node had been given at its last report. */
+  public long assignments(Host node) {
+    return status(node).map(NodeStatus::rebalances).orElse(0L);
+  }
+
+  private Optional<NodeStatus> status(Host node) {
+    return Optional.ofNullable(statuses.get(node.name())).map(Heard::status);
+  }
+
+  public Optional<Host> controller() {
+    return answer(admin.describeMetadataQuorum().quorumInfo())
+        .filter(quorum -> quorum.leaderId() >= 0)
+        .map(quorum -> rig.brokers().get(quorum.leaderId()));
+  }
+
+  public Optional<Host> groupCoordinator() {
+    return answer(admin.describeConsumerGroups(List.of(topics.group())).all())
+        .map(groups -> rig.brokers().get(groups.get(topics.group()).coordinator().id()));
+  }
+
+  /** That of shard 0. */
+  public Optional<Host> transactionCoordinator() {
+    String id = topics.transactionalId(0);
+    return answer(admin.describeTransactions(List.of(id)).description(id))
+        .map(transaction -> rig.brokers().get(transaction.coordinatorId()));
+  }
+
+  /**
+   * Whether a host does its full share: a node has reported work since a time, a broker is in sync.
+   */
+  public boolean isBack(Host host, long sinceMs) {
+    if (host.isBroker()) {
+      return host.isAlive() && isFullyReplicated();
+    }
+    Heard heard = statuses.get(host.name());
+    return heard != null && heard.atMs() > sinceMs && !heard.status().partitions().isEmpty();
+  }
+
+  private boolean isFullyReplicated() {
+    Optional<Set<String>> names =
+        answer(admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+    return names
+        .flatMap(all -> answer(admin.describeTopics(all).allTopicNames()))
+        .map(found -> found.values().stream().allMatch(Roles::isFullyReplicated))
+        .orElse(false);
+  }
+
+  private static boolean isFullyReplicated(TopicDescription topic) {
+    return topic.partitions().stream()
+        .allMatch(p -> p.leader() != null && p.isr().size() == p.replicas().size());
+  }
+
+  private static <T> Optional<T> answer(Future<T> future) {
+    try {
+      return Optional.of(future.get(ANSWER_MS, TimeUnit.MILLISECONDS));
+    } catch (ExecutionException | TimeoutException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    subscriptions.forEach(Subscription::close);
+    admin.close(Duration.ZERO);
+  }
+}

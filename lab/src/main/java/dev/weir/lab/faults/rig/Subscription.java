@@ -1,0 +1,45 @@
+package dev.weir.lab.faults.rig;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
+
+/** A thread that follows a topic from its start with a stock {@code read_committed} consumer. */
+public final class Subscription implements AutoCloseable {
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+
+  public Subscription(
+      KafkaSettings kafka,
+      String topic,
+      int partitions,
+      Consumer<ConsumerRecord<byte[], byte[]>> listener) {
+    consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 400, "metadata.max.age.ms", 1000));
+    consumer.assign(
+        IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(topic, p)).toList());
+    Thread thread = new Thread(() -> follow(listener), "follow-" + topic);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private void follow(Consumer<ConsumerRecord<byte[], byte[]>> listener) {
+    try {
+      while (true) {
+        consumer.poll(Duration.ofSeconds(1)).forEach(listener);
+      }
+    } catch (WakeupException closed) {
+      KafkaSettings.closeNow(consumer);
+    }
+  }
+
+  @Override
+  public void close() {
+    consumer.wakeup();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.weir.lab.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.engine.kafka.Json;
+import dev.weir.lab.faults.judge.Logbook;
+import dev.weir.lab.faults.judge.Strike;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FaultsIT {
+
+  /** Nine cold JVMs must share what may be two cores. */
+  private static final Map<String, String> QUICK_START =
+      Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
+
+  @Test
+  void everyPromiseHoldsWhileThePublisherAndTheControllerFail(@TempDir Path folder)
+      throws IOException {
+    List<String> command =
+        Home.weir("faults", "--profile", "short", "--duration", 0, "--dir", folder);
+    command.addAll(List.of("--scale", "0.0005", "--partitions", "6", "--cpus", "0.05"));
+
+    try (Child run = Child.start(command, QUICK_START, folder.resolve("faults.log"))) {
+      assertThat(run.awaitExit(Duration.ofMinutes(12))).as(run.output()).isZero();
+    }
+
+    Logbook logbook = Json.read(Files.readAllBytes(folder.resolve("logbook.json")), Logbook.class);
+    assertThat(logbook.strikes())
+        .extracting(Strike::fault)
+        .containsExactlyInAnyOrder(
+            Fault.KILL, Fault.KILL, Fault.FREEZE, Fault.REPEATED_PARTIALS, Fault.CORRUPT_PARTIALS);
+    assertThat(logbook.windows()).anyMatch(w -> w.eventsDecoded() < w.events());
+  }
+}

@@ -1,0 +1,147 @@
+package dev.weir.lab.faults.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.lab.faults.Fault;
+import dev.weir.lab.faults.Target;
+import dev.weir.lab.verify.audit.Breach;
+import dev.weir.lab.verify.audit.Report;
+import dev.weir.lab.verify.truth.AckTally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Starts from the record of a faultless run, and spoils it in one way at a time. */
+class VerdictTest {
+
+  private static final long BURST_EVENTS = 2_000_000;
+  private static final Arrival GOOD = new Arrival("pacing", 0, 300, false, List.of());
+  private static final Arrival LATE = new Arrival("pacing", 0, 2500, true, List.of());
+  private static final Arrival MISSING =
+      new Arrival("pacing", 0, 1400, false, List.of("missing_input"));
+
+  private final List<Window> windows =
+      new ArrayList<>(
+          LongStream.rangeClosed(1, 6).mapToObj(n -> window(n * 10_000, GOOD)).toList());
+  private final List<Strike> strikes = new ArrayList<>();
+  private final List<Report.Violation> violations = new ArrayList<>();
+  private final List<String> crashes = new ArrayList<>();
+  private final List<Logbook.Vitals> vitals = new ArrayList<>();
+
+  @Test
+  void aLateOrFlaggedResultBreaksNoPromise() {
+    set(window(20_000, LATE), window(30_000, MISSING));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aResultThatArrivesTwiceOrNeverBreaksTheThirdPromise() {
+    set(window(20_000, GOOD, GOOD));
+    assertThat(broken()).singleElement().asString().startsWith("3.");
+    set(window(20_000));
+    assertThat(broken()).singleElement().asString().startsWith("3.");
+  }
+
+  @Test
+  void aReplayThatDiffersBreaksTheSecondPromise() {
+    set(new Window(20_000, BURST_EVENTS, 0, 300L, 1, List.of(GOOD), Replayed.DIFFERENT));
+    assertThat(broken()).singleElement().asString().startsWith("2. Replay");
+  }
+
+  @Test
+  void everyBreachThatVerifyCanFindBreaksSomePromise() {
+    for (Breach breach : Breach.values()) {
+      violations.clear();
+      violations.add(new Report.Violation(breach, 1, List.of()));
+      assertThat(broken()).as(breach.name()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRunFailsIfAFaultDidNotFireOrAVictimNeverCameBack() {
+    strikes.add(new Strike(Fault.KILL, Target.READER, "node-0", 0, 1, Strike.NEVER, false, ""));
+    assertThat(broken()).hasSize(2);
+  }
+
+  @Test
+  void aRunFailsIfAProcessCrashed() {
+    crashes.add("node-0 exited with 1");
+    assertThat(broken()).singleElement().asString().startsWith("No process");
+  }
+
+  @Test
+  void aNodesFaultMayCostInputOnlyCloseToAWindowsEnd() {
+    set(window(20_000, MISSING));
+    strikes.add(kill(17_500, 25_000));
+    assertThat(broken(Goal.NODE_FAULTS_ON_TIME)).isEmpty();
+    strikes.set(0, kill(17_000, 25_000));
+    assertThat(broken(Goal.NODE_FAULTS_ON_TIME)).singleElement().asString().contains("missing");
+  }
+
+  @Test
+  void aResultThatReachesTheClientLateCountsAsLateThoughItIsNotMarked() {
+    set(window(20_000, new Arrival("pacing", 0, 2001, false, List.of())));
+    strikes.add(kill(20_100, 25_000));
+    assertThat(broken(Goal.NODE_FAULTS_ON_TIME)).singleElement().asString().contains("on time");
+  }
+
+  @Test
+  void aBrokersFaultMayCostOneWindowButNotTwo() {
+    strikes.add(kill(19_000, 35_000));
+    set(window(20_000, LATE));
+    assertThat(broken(Goal.BROKER_FAULTS_COST_ONE_WINDOW)).isEmpty();
+    set(window(30_000, MISSING));
+    assertThat(broken(Goal.BROKER_FAULTS_COST_ONE_WINDOW)).hasSize(1);
+  }
+
+  @Test
+  void aRunThatHadCpuToSpareDoesNotCount() {
+    assertThat(broken(Goal.SHEDS_HALF)).isEmpty();
+    windows.replaceAll(
+        w -> new Window(w.endMs(), w.events(), w.events(), 300L, 1, w.arrivals(), w.replayed()));
+    assertThat(broken(Goal.SHEDS_HALF)).hasSize(1);
+  }
+
+  @Test
+  void aSoakFailsOnARebalanceAndOnAGrowingHeap() {
+    for (int minute = 0; minute < 6; minute++) {
+      vitals.add(new Logbook.Vitals("node-0", minute, 1, 50_000_000, 300_000_000));
+    }
+    assertThat(broken(Goal.STEADY)).isEmpty();
+    vitals.set(5, new Logbook.Vitals("node-0", 5, 2, 70_000_000, 300_000_000));
+    assertThat(broken(Goal.STEADY)).hasSize(2);
+  }
+
+  private static Window window(long endMs, Arrival... arrivals) {
+    return new Window(
+        endMs, BURST_EVENTS, BURST_EVENTS / 10, 300L, 1, List.of(arrivals), Replayed.SAME);
+  }
+
+  private static Strike kill(long startMs, long backMs) {
+    return new Strike(Fault.KILL, Target.READER, "node-0", startMs, startMs, backMs, true, "");
+  }
+
+  private void set(Window... changed) {
+    for (Window window : changed) {
+      windows.set((int) (window.endMs() / 10_000) - 1, window);
+    }
+  }
+
+  private List<String> broken(Goal... goals) {
+    var setup = new Logbook.Setup("test", 1, 0.005, 4, 0.1, List.of(), List.of(goals));
+    var logbook =
+        new Logbook(
+            setup,
+            0,
+            strikes,
+            windows,
+            violations,
+            List.of(),
+            new AckTally(1, 0, 0),
+            crashes,
+            vitals);
+    return new Verdict(List.of(logbook))
+        .findings().stream().filter(f -> !f.holds()).map(Finding::claim).toList();
+  }
+}
