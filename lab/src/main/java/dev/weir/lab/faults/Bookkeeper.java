@@ -45,6 +45,9 @@ final class Bookkeeper {
   /** So long after a window's end, no broker's clock or backlog can add to it. */
   private static final long SETTLED_MS = 10_000;
 
+  /** Enough to keep up with a burst, and few enough to leave the cluster its CPU. */
+  private static final int THREADS = 3;
+
   private final KafkaSettings kafka;
   private final Job job;
   private final Charter charter;
@@ -112,7 +115,7 @@ final class Bookkeeper {
                 r -> isLast || r.start() < ends.get(new TopicPartition(job.topic(), r.partition())))
             .toList();
     try {
-      Census census = verifier(new Span(countedToMs, toMs)).census(Part.WHOLE, due, 1);
+      Census census = verifier(new Span(countedToMs, toMs)).census(Part.WHOLE, due, THREADS);
       if (census.intactFromMs() > countedToMs) {
         throw new AssertionError("Input was deleted before it was counted, at " + countedToMs);
       }

@@ -1,6 +1,7 @@
 package dev.weir.lab.faults.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.disjoint;
 
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.kafka.Json;
@@ -20,12 +21,14 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InterruptException;
 
 /** Who is doing what in the cluster right now, as the cluster itself tells it. For any thread. */
 public final class Roles implements AutoCloseable {
 
   private static final long ANSWER_MS = 2000;
+  private static final long FRESH_MS = 3000;
 
   private record Heard(NodeStatus status, long atMs) {}
 
@@ -95,15 +98,37 @@ public final class Roles implements AutoCloseable {
         .map(transaction -> rig.brokers().get(transaction.coordinatorId()));
   }
 
-  /**
-   * Whether a host does its full share: a node has reported work since a time, a broker is in sync.
-   */
+  /** Whether a host has shown, since a time, that it does its full share. */
   public boolean isBack(Host host, long sinceMs) {
-    if (host.isBroker()) {
-      return host.isAlive() && isFullyReplicated();
+    return host.isBroker() ? answers(host) && staysFullyReplicated() : hasOwnWork(host, sinceMs);
+  }
+
+  /** A zombie reports the partitions that it used to have, and so does their new owner. */
+  private boolean hasOwnWork(Host node, long sinceMs) {
+    Heard own = statuses.get(node.name());
+    if (own == null || own.atMs() <= sinceMs || own.status().partitions().isEmpty()) {
+      return false;
     }
-    Heard heard = statuses.get(host.name());
-    return heard != null && heard.atMs() > sinceMs && !heard.status().partitions().isEmpty();
+    return statuses.values().stream()
+        .filter(other -> !other.status().node().equals(own.status().node()))
+        .filter(other -> other.atMs() > System.currentTimeMillis() - FRESH_MS)
+        .allMatch(other -> disjoint(other.status().partitions(), own.status().partitions()));
+  }
+
+  private boolean answers(Host broker) {
+    String id = Integer.toString(rig.brokers().indexOf(broker));
+    return answer(
+            admin
+                .describeConfigs(List.of(new ConfigResource(ConfigResource.Type.BROKER, id)))
+                .all())
+        .isPresent();
+  }
+
+  /** Asks twice, since a broker that has just woken answers from what it knew before. */
+  private boolean staysFullyReplicated() {
+    boolean atFirst = isFullyReplicated();
+    Wait.millis(500);
+    return atFirst && isFullyReplicated();
   }
 
   private boolean isFullyReplicated() {
