@@ -51,6 +51,7 @@ public final class Governor implements Controller {
    */
   private static final double EXACT_OVER_SCAN = 2.5;
 
+  private static final double BUSY = 0.6;
   private static final double MOST_DEBT_S = 4;
   private static final double EXACT_BACKLOG_S = 20;
 
@@ -94,7 +95,7 @@ public final class Governor implements Controller {
     double recoverableS =
         lagAtCloseS + LAG_PER_SECOND_LEFT * Math.max(0, load.untilCloseMs() / 1e3);
     boolean sheddingBlocks = budget.blockKeep() < 1;
-    if (sheddingBlocks || blockKeep(recoverableS) < 1) {
+    if (sheddingBlocks || (isCpuBound() && blockKeep(recoverableS) < 1)) {
       // Exact counts are lost now whatever happens, so the rest goes to being prompt.
       double keep = blockKeep(load.untilCloseMs() < 0 ? 0 : lagAtCloseS * SHEDDING_BLOCKS_LAG);
       if (keep < 1) {
@@ -105,6 +106,11 @@ public final class Governor implements Controller {
     double pressure = Math.max(0, Math.min(1, (lagS() - from) / (recoverableS - from)));
     // Squared, so that it starts gently: most of the range is for when sizes are poor.
     return new Budget(1, Math.pow(LEAST_EFFORT, pressure * pressure));
+  }
+
+  /** If not, a backlog means that the brokers are slow, and shedding would not shorten it. */
+  private boolean isCpuBound() {
+    return load.cpuNs() / 1e6 >= BUSY * load.cores() * load.elapsedMs() || debtCpuS > 0;
   }
 
   /** The share of blocks that can be opened and leave no more than a given lag. */

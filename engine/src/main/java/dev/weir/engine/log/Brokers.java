@@ -1,7 +1,9 @@
 package dev.weir.engine.log;
 
 import dev.weir.engine.kafka.KafkaSettings;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +42,8 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 public final class Brokers implements AutoCloseable {
 
-  /** Small enough that a response is still in cache when it is scanned. */
-  static final int FETCH_BYTES = 2 << 20;
+  /** About what a socket will buffer, so that the next response can arrive during a scan. */
+  static final int FETCH_BYTES = 4 << 20;
 
   private static final int REQUEST_TIMEOUT_MS = 5000;
   private static final long METADATA_AGE_MS = 10_000;
@@ -65,6 +67,7 @@ public final class Brokers implements AutoCloseable {
   private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
   private final Map<Integer, Call> inFlight = new HashMap<>();
   private final Map<Integer, Optional<Leader>> leaders = new HashMap<>();
+  private final List<ByteBuffer> received = new ArrayList<>();
   private int leadersVersion = -1;
 
   public Brokers(KafkaSettings kafka, String topic) {
@@ -167,8 +170,7 @@ public final class Brokers implements AutoCloseable {
 
   /**
    * Queues a request. A later {@link #poll} calls the handler exactly once, with nothing if it
-   * failed. The response's bytes are good only until the handler returns. Each broker answers in
-   * the order in which it was asked.
+   * failed. Each broker answers in the order in which it was asked.
    */
   public <T extends AbstractResponse> void send(
       Node broker,
@@ -181,18 +183,15 @@ public final class Brokers implements AutoCloseable {
   }
 
   public void poll(long timeoutMs) {
-    dispatch(await(timeoutMs));
+    exchange(timeoutMs);
+    recycle();
   }
 
-  /** The first half of a poll: all the I/O and all the waiting. */
-  public List<ClientResponse> await(long timeoutMs) {
+  /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
+  public void exchange(long timeoutMs) {
     boolean allSent = sendWaiting();
-    return client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds());
-  }
-
-  /** The second half: calls the handlers. */
-  public void dispatch(List<ClientResponse> responses) {
-    for (ClientResponse response : responses) {
+    for (ClientResponse response :
+        client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds())) {
       Call call = inFlight.remove(response.requestHeader().correlationId());
       if (!response.hasResponse()) {
         refresh();
@@ -201,8 +200,14 @@ public final class Brokers implements AutoCloseable {
         call.handler().accept(Optional.ofNullable(response.responseBody()));
       }
     }
-    selector.completedReceives().forEach(receive -> buffers.release(receive.payload()));
+    selector.completedReceives().forEach(receive -> received.add(receive.payload()));
     selector.clearCompletedReceives();
+  }
+
+  /** Reuses the memory of every response so far. */
+  public void recycle() {
+    received.forEach(buffers::release);
+    received.clear();
   }
 
   private boolean sendWaiting() {

@@ -28,7 +28,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 /** Fetches committed input as whole batches, without decompressing them. */
 public final class Fetcher {
 
-  private static final int PARTITION_BYTES = 1 << 20;
+  private static final int PARTITION_BYTES = 2 << 20;
 
   /**
    * Where to read a partition from.
@@ -52,11 +52,16 @@ public final class Fetcher {
   /**
    * One partition's part of a response.
    *
-   * @param batches good only until the handler returns
+   * @param batches good until {@link Brokers#recycle}
    * @param visibleEnd how far the partition could be read
    * @param corruptUntil if the batch after these failed its checksum, the offset after it; else -1
    */
   public record Fetched(Outcome outcome, List<Batch> batches, long visibleEnd, long corruptUntil) {
+    /** The offset after the last batch, or {@code otherwise} if there is none. */
+    public long nextOffset(long otherwise) {
+      return batches.isEmpty() ? otherwise : batches.get(batches.size() - 1).nextOffset();
+    }
+
     static Fetched failed(Outcome outcome) {
       return new Fetched(outcome, List.of(), -1, -1);
     }

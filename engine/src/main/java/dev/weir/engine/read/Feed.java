@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * fetches for them, with one exchange at a time under way with each broker.
  *
  * <p>Fetches never wait on the broker. The feed paces itself instead, which makes for few and full
- * responses, and leaves the connection free for other questions.
+ * responses, and leaves the connection free for other questions. When there is more to read, the
+ * next fetch goes out before the last is scanned, so that broker and reader work at the same time.
  */
 final class Feed {
 
@@ -39,6 +40,8 @@ final class Feed {
 
   /** A cursor as it stood when a broker was asked about it. */
   private record Asked(Cursor cursor, int leaderEpoch, long windowMs, long position) {}
+
+  private record Arrival(Asked asked, Fetcher.Fetched fetched) {}
 
   private record LastBatch(long nextOffset, int leaderEpoch) {}
 
@@ -57,6 +60,8 @@ final class Feed {
   private final LogClock clock;
   private final Map<Integer, Line> lines = new HashMap<>();
   private final Map<Cursor, LastBatch> lastBatches = new WeakHashMap<>();
+  private final List<Arrival> arrivals = new ArrayList<>();
+  private final Map<Cursor, Long> fetchedTo = new HashMap<>();
   private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
 
   Feed(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock) {
@@ -73,9 +78,10 @@ final class Feed {
     for (Cursor cursor : cursors) {
       Optional<Brokers.Leader> leader = brokers.leaderOf(cursor.partition());
       if (leader.isPresent()) {
+        long position = fetchedTo.getOrDefault(cursor, cursor.position());
         byLeader
             .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
-            .add(new Asked(cursor, leader.get().epoch(), cursor.windowMs(), cursor.position()));
+            .add(new Asked(cursor, leader.get().epoch(), cursor.windowMs(), position));
       }
     }
     long nextMs = Long.MAX_VALUE;
@@ -98,11 +104,9 @@ final class Feed {
   }
 
   private static long dueMs(Line line, List<Asked> asked, long nowMs) {
-    long dueMs = Math.min(line.askedMs, nowMs) + PAUSE_MS;
+    long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + PAUSE_MS;
     for (Asked each : asked) {
-      if (line.moreWaits && each.cursor().backlog() > 0) {
-        return nowMs;
-      }
+
       long endMs = each.cursor().windowEndMs();
       if (line.askedMs < endMs + CLOSE_LASTS_MS) {
         dueMs = Math.min(dueMs, Math.max(endMs, line.askedMs) + PAUSE_AT_CLOSE_MS);
@@ -135,14 +139,41 @@ final class Feed {
         asked.stream().map(this::want).toList(),
         answers -> {
           line.busy = false;
+          boolean progressed = false;
           for (Asked each : asked) {
             Fetcher.Fetched fetched = answers.get(each.cursor().partition());
-            if (fetched != null && isCurrent(each)) {
-              line.moreWaits |= !fetched.batches().isEmpty();
-              take(each.cursor(), fetched);
+            if (fetched != null) {
+              progressed |= !fetched.batches().isEmpty();
+              line.moreWaits |= fetched.nextOffset(each.position()) < fetched.visibleEnd();
+              arrive(each, fetched);
             }
           }
+          line.moreWaits &= progressed;
         });
+  }
+
+  private void arrive(Asked asked, Fetcher.Fetched fetched) {
+    arrivals.add(new Arrival(asked, fetched));
+    if (!fetched.batches().isEmpty()) {
+      Batch last = fetched.batches().get(fetched.batches().size() - 1);
+      lastBatches.put(asked.cursor(), new LastBatch(last.nextOffset(), last.leaderEpoch()));
+      fetchedTo.put(asked.cursor(), last.nextOffset());
+    }
+  }
+
+  boolean hasArrivals() {
+    return !arrivals.isEmpty();
+  }
+
+  /** Hands all that has arrived to the reader. */
+  void scan() {
+    for (Arrival arrival : arrivals) {
+      if (isCurrent(arrival.asked())) {
+        take(arrival.asked().cursor(), arrival.fetched());
+      }
+    }
+    arrivals.clear();
+    fetchedTo.clear();
   }
 
   private Fetcher.Want want(Asked asked) {
@@ -159,13 +190,8 @@ final class Feed {
     switch (fetched.outcome()) {
       case READ -> {
         cursor.sawEnd(fetched.visibleEnd(), nowMs);
-        long expected = cursor.position();
-        if (!fetched.batches().isEmpty()) {
-          Batch last = fetched.batches().get(fetched.batches().size() - 1);
-          expected = last.nextOffset();
-          lastBatches.put(cursor, new LastBatch(expected, last.leaderEpoch()));
-          reader.deliver(cursor, fetched.batches(), nowMs);
-        }
+        long expected = fetched.nextOffset(cursor.position());
+        reader.deliver(cursor, fetched.batches(), nowMs);
         if (fetched.corruptUntil() >= 0 && cursor.position() == expected) {
           lose(
               cursor,

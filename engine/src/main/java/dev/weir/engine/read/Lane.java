@@ -120,15 +120,28 @@ final class Lane implements Worker.Task {
       tick(nowMs);
     }
     outbox.pump();
+    long nextMs = ask(nowMs);
+    idleNs -= offCpuNs();
+    boolean hasWork = liveFeed.hasArrivals() || lateFeed.hasArrivals();
+    brokers.exchange(hasWork ? 0 : Math.max(0, nextMs - nowMs));
+    idleNs += offCpuNs();
+    if (hasWork) { // What arrived in the last step, now that the next request is on its way.
+      liveFeed.scan();
+      lateFeed.scan();
+    }
+    if (!liveFeed.hasArrivals() && !lateFeed.hasArrivals()) {
+      brokers.recycle();
+    }
+  }
+
+  /** Asks the brokers whatever is due, and says when there will next be something to do. */
+  private long ask(long nowMs) {
     long nextMs = tickedMs + Reader.TICK_MS;
     if (!outbox.isFull()) {
       nextMs = Math.min(nextMs, serve(liveFeed, reader.liveToRead(nowMs), nowMs));
       nextMs = Math.min(nextMs, serve(lateFeed, reader.lateToRead(nowMs), nowMs));
     }
-    idleNs -= offCpuNs();
-    var responses = brokers.await(Math.max(0, nextMs - nowMs));
-    idleNs += offCpuNs();
-    brokers.dispatch(responses);
+    return nextMs;
   }
 
   /** A clock that runs while this thread does not. */
