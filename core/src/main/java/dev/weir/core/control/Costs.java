@@ -14,6 +14,7 @@ public final class Costs {
   private final Ratio fetch = new Ratio(40);
   private final Ratio exact = new Ratio(700);
   private final Ratio scan = new Ratio(250);
+  private final Ratio decodesWanted = new Ratio(1);
 
   /** Getting an event here, whether or not its block is opened. */
   public double fetchNs() {
@@ -28,6 +29,17 @@ public final class Costs {
   /** Opening it, counting it, peeking at it, and its share of the sample's decodes. */
   public double scanNs() {
     return scan.value();
+  }
+
+  /** About the share of scanned events that full effort would decode just now. */
+  public double decodeShare() {
+    return decodesWanted.value();
+  }
+
+  /** Notes what a live sample took, at the effort that it was given. */
+  public void decoded(long events, long decodes, double effort) {
+    decodesWanted.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
+    decodesWanted.add(events, Math.round(decodes / effort));
   }
 
   public void fetched(long events, long cpuNs) {
@@ -55,26 +67,26 @@ public final class Costs {
   private static final class Ratio {
     private static final double GUESS_EVENTS = 5000;
 
-    private final double guessNs;
+    private final double guess;
     private double events;
-    private double cpuNs;
+    private double total;
 
-    Ratio(double guessNs) {
-      this.guessNs = guessNs;
+    Ratio(double guess) {
+      this.guess = guess;
     }
 
-    void add(long moreEvents, long moreCpuNs) {
+    void add(long moreEvents, long more) {
       events += (double) moreEvents;
-      cpuNs += (double) moreCpuNs;
+      total += (double) more;
     }
 
     void fade(double kept) {
       events *= kept;
-      cpuNs *= kept;
+      total *= kept;
     }
 
     double value() {
-      return (cpuNs + GUESS_EVENTS * guessNs) / (events + GUESS_EVENTS);
+      return (total + GUESS_EVENTS * guess) / (events + GUESS_EVENTS);
     }
   }
 }

@@ -36,6 +36,9 @@ public final class Governor implements Controller {
   private static final double SHEDDING_BLOCKS_LAG = 0.4;
   private static final double SPARE_LAG = 0.15;
 
+  /** Decoding fewer events than this would cost accuracy and save next to no time. */
+  private static final double CHEAP_DECODE_SHARE = 0.03;
+
   private static final double LEAST_EFFORT = 1e-3;
   private static final double EFFORT_WITH_BLOCKS_SHED = 0.05;
   private static final double LEAST_BLOCK_KEEP = 0.005;
@@ -105,7 +108,8 @@ public final class Governor implements Controller {
     double from = recoverableS * FULL_EFFORT_LAG;
     double pressure = Math.max(0, Math.min(1, (lagS() - from) / (recoverableS - from)));
     // Squared, so that it starts gently: most of the range is for when sizes are poor.
-    return new Budget(1, Math.pow(LEAST_EFFORT, pressure * pressure));
+    double effort = Math.pow(LEAST_EFFORT, pressure * pressure);
+    return new Budget(1, Math.min(1, Math.max(effort, CHEAP_DECODE_SHARE / costs.decodeShare())));
   }
 
   /** If not, a backlog means that the brokers are slow, and shedding would not shorten it. */

@@ -192,6 +192,7 @@ public final class Reader {
     Budget budget = isLive ? controller.budget() : controller.budgetForBacklog(lateBacklog());
     lateReadMs = isLive ? lateReadMs : nowMs;
     long openedBefore = opened;
+    long decodedBefore = decoded;
     long startNs = setup.cpuNs().getAsLong();
     Scanner scanner = cursor.scanner();
     for (Block block : blocks) {
@@ -214,6 +215,7 @@ public final class Reader {
       rehearse(blocks.get(0), opened - openedBefore);
     } else {
       costs.sampled(opened - openedBefore, spentNs);
+      costs.decoded(opened - openedBefore, decoded - decodedBefore, budget.effort());
     }
   }
 
