@@ -25,7 +25,7 @@ final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--scale",
       description = "The share of the reference load. Default: ${DEFAULT-VALUE}.")
-  private double scale = 0.01;
+  private double scale = 0.005;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int nodes = 2;
@@ -34,7 +34,7 @@ final class DemoCommand implements Callable<Integer> {
       names = "--cpus",
       paramLabel = "N",
       description = "For each node. Default: ${DEFAULT-VALUE}.")
-  private double cpus = 0.25;
+  private double cpus = 0.2;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

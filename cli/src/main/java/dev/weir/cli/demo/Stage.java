@@ -21,6 +21,12 @@ import java.util.stream.Stream;
 /** The demo's processes and files, none of which outlasts it. Any thread may use it. */
 final class Stage implements AutoCloseable {
 
+  /**
+   * Five JVMs warming up their optimising compilers saturate two cores for a minute, and would take
+   * twice a node's whole budget. See journal/demo.md.
+   */
+  private static final String QUICK_JIT = "-XX:TieredStopAtLevel=1";
+
   private final Path folder;
   private final LastWill will;
   private final LocalKafka kafka;
@@ -32,7 +38,7 @@ final class Stage implements AutoCloseable {
     folder =
         Files.createTempDirectory(Files.createDirectories(Home.path().resolve(".weir")), "demo-");
     will = LastWill.toDelete(folder);
-    kafka = LocalKafka.in(folder).heap("512m").set("log.retention.check.interval.ms", 1000).build();
+    kafka = LocalKafka.in(folder).heap("512m").jvmFlag(QUICK_JIT).jvmFlag("-XX:+UseSerialGC").set("log.retention.check.interval.ms", 1000).build();
   }
 
   Path folder() {
@@ -55,7 +61,8 @@ final class Stage implements AutoCloseable {
     }
     List<Object> arguments = new ArrayList<>(List.of(command, "--bootstrap", kafka.bootstrap()));
     Collections.addAll(arguments, options);
-    Child child = Child.start(Home.weir(arguments.toArray()), folder.resolve(name + ".log"));
+    Map<String, String> environment = command.equals("verify") ? Map.of() : Map.of("JAVA_OPTS", QUICK_JIT);
+    Child child = Child.start(Home.weir(arguments.toArray()), environment, folder.resolve(name + ".log"));
     children.put(name, child);
     return child;
   }
