@@ -34,7 +34,7 @@ final class DemoCommand implements Callable<Integer> {
       names = "--cpus",
       paramLabel = "N",
       description = "For each node. Default: ${DEFAULT-VALUE}.")
-  private double cpus = 0.2;
+  private double cpus = 0.3;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

@@ -3,12 +3,14 @@ package dev.weir.cli.demo;
 import dev.weir.cli.demo.Controls.Answer;
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
+import dev.weir.cli.watch.ClusterStatus;
 import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.Summaries;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.cli.watch.Words;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.NodeStatus;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import java.io.IOException;
@@ -45,7 +47,7 @@ public final class Demo implements AutoCloseable {
   private static final long LEAD_MS = 3000;
 
   /** How long nodes are given to start before they owe a window. */
-  private static final long NODE_LEAD_MS = 3000;
+  private static final long NODE_LEAD_MS = 5000;
 
   private static final long NODE_DOWN_MS = 20_000;
   private static final long RESULT_PATIENCE_MS = 60_000;
@@ -72,10 +74,11 @@ public final class Demo implements AutoCloseable {
   /** Runs the load for so many seconds, or for ever. Returns the exit code of {@code verify}. */
   public int run(OptionalLong seconds) throws InterruptedException {
     out.println("Starting Kafka...");
-    KafkaSettings kafka = stage.startKafka();
+    stage.startKafka();
+    KafkaSettings kafka = stage.kafka();
     createInput(kafka);
     out.printf("Starting %s Weir nodes, with %s CPU each...%n", size.nodes(), size.nodeCpus());
-    firstWindowMs = nearestWindow(System.currentTimeMillis() + NODE_LEAD_MS + WINDOW_MS / 2);
+    firstWindowMs = nearestWindow(System.currentTimeMillis() + NODE_LEAD_MS);
     List<Child> nodes = IntStream.rangeClosed(1, size.nodes()).mapToObj(this::startNode).toList();
     String dashboard = awaitAddress(nodes.get(0));
     startLoad(seconds);
@@ -183,12 +186,14 @@ public final class Demo implements AutoCloseable {
     if (seconds <= 0) {
       return new Answer(false, "The demo is about to end.");
     }
-    long extra = (Size.BURST_FACTOR - 1) * size.eventsPerSecond();
+    List<NodeStatus> nodes = ClusterStatus.nodes(stage.kafka(), TOPICS, System.currentTimeMillis());
+    int factor = size.burstFactor(nodes.stream().mapToDouble(NodeStatus::exactCapacity).sum());
+    long extra = (factor - 1) * size.eventsPerSecond();
     bursts++;
     generate("burst", 1 + bursts, startMs, seconds, extra);
     return announce(
         "Burst: %s times the load for %s s, from %s."
-            .formatted(Size.BURST_FACTOR, seconds, Words.clock(startMs)));
+            .formatted(factor, seconds, Words.clock(startMs)));
   }
 
   private synchronized Answer killNode() {

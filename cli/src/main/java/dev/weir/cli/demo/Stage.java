@@ -38,20 +38,29 @@ final class Stage implements AutoCloseable {
     folder =
         Files.createTempDirectory(Files.createDirectories(Home.path().resolve(".weir")), "demo-");
     will = LastWill.toDelete(folder);
-    kafka = LocalKafka.in(folder).heap("512m").jvmFlag(QUICK_JIT).jvmFlag("-XX:+UseSerialGC").set("log.retention.check.interval.ms", 1000).build();
+    kafka =
+        LocalKafka.in(folder)
+            .heap("512m")
+            .jvmFlag(QUICK_JIT)
+            .jvmFlag("-XX:+UseSerialGC")
+            .set("log.retention.check.interval.ms", 1000)
+            .build();
   }
 
   Path folder() {
     return folder;
   }
 
-  KafkaSettings startKafka() {
+  KafkaSettings kafka() {
+    return kafka.settings();
+  }
+
+  void startKafka() {
     kafka.broker(0).start();
     synchronized (this) {
       children.put("Kafka", kafka.broker(0).process());
     }
     kafka.awaitReady();
-    return kafka.settings();
   }
 
   /** Starts a {@code weir} command that must keep running, unless it ends with success. */
@@ -61,8 +70,10 @@ final class Stage implements AutoCloseable {
     }
     List<Object> arguments = new ArrayList<>(List.of(command, "--bootstrap", kafka.bootstrap()));
     Collections.addAll(arguments, options);
-    Map<String, String> environment = command.equals("verify") ? Map.of() : Map.of("JAVA_OPTS", QUICK_JIT);
-    Child child = Child.start(Home.weir(arguments.toArray()), environment, folder.resolve(name + ".log"));
+    Map<String, String> environment =
+        command.equals("verify") ? Map.of() : Map.of("JAVA_OPTS", QUICK_JIT);
+    Child child =
+        Child.start(Home.weir(arguments.toArray()), environment, folder.resolve(name + ".log"));
     children.put(name, child);
     return child;
   }

@@ -33,7 +33,7 @@ public record ClusterStatus(
 
   public static ClusterStatus read(KafkaSettings kafka, Job job, int shards, long nowMs) {
     Topics topics = new Topics(job.namespace());
-    List<NodeStatus> nodes = nodes(kafka, topics, nowMs - SILENCE_MS);
+    List<NodeStatus> nodes = nodes(kafka, topics, nowMs);
     List<WindowSummary> windows =
         latestWindows(kafka, topics, nowMs - 2 * job.windowMs() - job.deadlineMs());
     List<String> problems = new ArrayList<>();
@@ -95,7 +95,9 @@ public record ClusterStatus(
         Words.seconds(node.backlogMs()));
   }
 
-  private static List<NodeStatus> nodes(KafkaSettings kafka, Topics topics, long sinceMs) {
+  /** The latest report of each node that has not fallen silent. */
+  public static List<NodeStatus> nodes(KafkaSettings kafka, Topics topics, long nowMs) {
+    long sinceMs = nowMs - SILENCE_MS;
     Map<String, NodeStatus> latest = new TreeMap<>();
     try (Feed<NodeStatus> feed =
         new Feed<>(
