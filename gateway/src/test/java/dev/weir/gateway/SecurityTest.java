@@ -129,6 +129,17 @@ class SecurityTest {
   }
 
   @Test
+  void streamsWithTheSameAddressShareNothingBetweenTokens() throws Exception {
+    try (var operator = served.subscribe("", bearer(new Access(true, MINE, true, tomorrowMs)));
+        var everyone = served.subscribe("", bearer(new Access(true, Map.of(), false, tomorrowMs)));
+        var manager = served.subscribe("", bearer(new Access(true, MINE, false, tomorrowMs)))) {
+      assertThat(operator.next().data().has("events")).isTrue();
+      assertThat(everyone.next().data().get("rows")).hasSize(2);
+      assertThat(manager.next().data().toString()).doesNotContain("theirs", "events");
+    }
+  }
+
+  @Test
   void aQueryThatMixesTheTokensFieldIsClosedToIt() throws Exception {
     String[] phones =
         bearer(new Access(true, Map.of("device", Set.of("phone")), false, tomorrowMs));

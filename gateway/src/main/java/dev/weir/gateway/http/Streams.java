@@ -1,22 +1,19 @@
 package dev.weir.gateway.http;
 
 import dev.weir.gateway.store.Cursor;
+import dev.weir.gateway.store.Store;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 
-/** All open streams, served by one thread that never blocks on a socket. */
+/** All open streams, shared between two {@link Lane}s. */
 final class Streams implements AutoCloseable {
 
   static final int MOST_SUBSCRIBERS = 5000;
@@ -25,53 +22,56 @@ final class Streams implements AutoCloseable {
   private final long patienceMs;
   private final Counter dropped;
   private final AtomicInteger open = new AtomicInteger();
-  private final List<Subscriber> subscribers = new ArrayList<>();
-  private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(
-          1, task -> new Thread(task, "weir-streams"), new ThreadPoolExecutor.DiscardPolicy());
+  private final List<Lane> lanes = List.of(new Lane(), new Lane());
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The sweep ends with the executor.
   Streams(Source source, Duration patience, MeterRegistry meters) {
     this.source = source;
     this.patienceMs = patience.toMillis();
     dropped = meters.counter("weir.gateway.subscribers.dropped");
     meters.gauge("weir.gateway.subscribers", open);
-    thread.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
+    lanes.forEach(lane -> lane.sweepWith(this::sweep));
   }
 
+  /** Begins after the request's Last-Event-ID or, without one, with the latest window. */
   void subscribe(Selection selection, Request request, Response response, Callback done) {
-    Optional<Cursor> resumeAfter =
-        Optional.ofNullable(request.getHeaders().get("Last-Event-ID"))
-            .filter(id -> !id.isEmpty())
-            .map(id -> EventId.parse(source.store(), id));
-    resumeAfter.ifPresent(cursor -> source.store().requireResumable(selection.query(), cursor));
-    Subscriber subscriber =
-        new Subscriber(source.store(), selection, resumeAfter, response, done, thread);
+    Store store = source.store();
+    String lastId = request.getHeaders().get("Last-Event-ID");
+    Store.Head head;
+    if (lastId == null || lastId.isEmpty()) {
+      head = store.head(selection.query());
+    } else {
+      Cursor cursor = EventId.parse(store, lastId);
+      store.requireResumable(selection.query(), cursor);
+      head = new Store.Head(Optional.empty(), cursor);
+    }
     if (open.incrementAndGet() > MOST_SUBSCRIBERS) {
       open.decrementAndGet();
       throw Problem.busy("This gateway has all the streams that it takes. Try another.");
     }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, Subscriber.CONTENT_TYPE);
     response.getHeaders().put("X-Accel-Buffering", "no");
-    thread.execute(
+    // Equal filters go to one lane, where they can share an event's bytes.
+    Lane lane = lanes.get(Math.floorMod(selection.filter().hashCode(), lanes.size()));
+    lane.execute(
         () -> {
-          subscribers.add(subscriber);
-          subscriber.advance();
+          Subscriber subscriber = new Subscriber(store, selection, response, done, lane);
+          lane.subscribers.add(subscriber);
+          subscriber.begin(head);
         });
   }
 
   /** Tells every subscriber that there may be a new window. */
   void wake() {
-    thread.execute(() -> subscribers.forEach(Subscriber::advance));
+    lanes.forEach(lane -> lane.execute(() -> lane.subscribers.forEach(Subscriber::advance)));
   }
 
-  private void sweep() {
-    int before = subscribers.size();
-    subscribers.removeIf(Subscriber::ended);
-    open.addAndGet(subscribers.size() - before);
+  private void sweep(Lane lane) {
+    int before = lane.subscribers.size();
+    lane.subscribers.removeIf(Subscriber::ended);
+    open.addAndGet(lane.subscribers.size() - before);
     long nowMs = System.currentTimeMillis();
     boolean current = source.current().getAsBoolean();
-    for (Subscriber subscriber : subscribers) {
+    for (Subscriber subscriber : lane.subscribers) {
       if (subscriber.dropIfSlow(nowMs, patienceMs)) {
         dropped.increment();
       } else if (current) {
@@ -85,6 +85,6 @@ final class Streams implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    lanes.forEach(Lane::close);
   }
 }

@@ -3,16 +3,17 @@ package dev.weir.gateway.http;
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
+import dev.weir.gateway.store.Window;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Invocable;
 
 /**
- * One Server-Sent Events stream. It has no queue: it is a cursor into the store, and pulls its next
- * chunk only when the last has been written. Everything here runs on the thread of {@link Streams}.
+ * One Server-Sent Events stream. It has no queue: it is a cursor into the store, and renders its
+ * next chunk only when the last has been written. Everything here runs on its {@link Lane}.
  */
 final class Subscriber {
 
@@ -24,106 +25,75 @@ final class Subscriber {
   private final Selection selection;
   private final Response response;
   private final Callback done;
-  private final Executor thread;
+  private final Lane lane;
+  private final Callback afterWrite;
 
   private Cursor cursor;
-  private Body event;
+
+  /** What is left of the event in hand, if anything. */
+  private Body rest;
+
   private long eventSinceMs;
   private boolean writing;
   private boolean ending;
   private boolean ended;
 
-  /** Begins after {@code resumeAfter} or, without one, with the latest window. */
-  Subscriber(
-      Store store,
-      Selection selection,
-      Optional<Cursor> resumeAfter,
-      Response response,
-      Callback done,
-      Executor thread) {
+  Subscriber(Store store, Selection selection, Response response, Callback done, Lane lane) {
     this.store = store;
     this.selection = selection;
     this.response = response;
     this.done = done;
-    this.thread = thread;
-    Store.Head head =
-        resumeAfter
-            .map(after -> new Store.Head(Optional.empty(), after))
-            .orElseGet(() -> store.head(selection.query()));
-    cursor = head.cursor();
-    // An id with no data fires no event, but a client that has it cannot miss the first window.
-    begin(
-        head.latest()
-            .map(window -> windowEvent(new Store.Step(window, cursor)))
-            .orElseGet(() -> text("id: " + EventId.of(store, cursor) + "\n\n")));
+    this.lane = lane;
+    // Going to the back of the lane after each chunk makes large subscribers take turns.
+    afterWrite =
+        Callback.from(
+            Invocable.InvocationType.NON_BLOCKING,
+            () -> lane.execute(this::written),
+            failure -> lane.execute(() -> failed(failure)));
   }
 
-  /** Writes the next chunk, if there is one and the client has taken the last. */
+  void begin(Store.Head head) {
+    cursor = head.cursor();
+    if (head.latest().isPresent()) {
+      send(head.latest().get());
+    } else {
+      // An id with no data fires no event, but a client that has it cannot miss the next window.
+      send(text("id: " + EventId.of(store, cursor) + "\n\n"));
+    }
+  }
+
+  /** Sends whatever is next, unless the client has yet to take the last. */
   void advance() {
     if (writing || ended) {
       return;
     }
-    if (event.finished()) {
-      if (ending) {
-        ended = true;
-        done.succeeded();
-        return;
-      }
-      if (!beginNext()) {
-        return;
-      }
-    }
-    writing = true;
-    // Going to the back of the thread's queue after each chunk makes large subscribers take turns.
-    response.write(
-        false,
-        event.nextChunk(),
-        Callback.from(
-            Invocable.InvocationType.NON_BLOCKING,
-            () -> thread.execute(this::written),
-            failure -> thread.execute(() -> failed(failure))));
-  }
-
-  private boolean beginNext() {
     long nowMs = System.currentTimeMillis();
-    try {
-      if (nowMs >= selection.access().expiresMs()) {
-        throw new Problem(401, "unauthorized", "Your token has expired. Resume with a new one.");
-      }
-      Optional<Store.Step> step = store.next(selection.query(), cursor);
-      if (step.isPresent()) {
-        cursor = step.get().cursor();
-        begin(windowEvent(step.get()));
-      } else if (nowMs - eventSinceMs < PING_MS) {
-        return false;
-      } else if (store.isBehind(cursor)) {
-        throw Problem.catchingUp("This gateway has not reached that event id. Try another.");
-      } else {
-        begin(text(":\n\n"));
-      }
-    } catch (Unanswerable e) {
-      beginLast(Problem.of(e));
-    } catch (Problem problem) {
-      beginLast(problem);
+    if (nowMs >= selection.access().expiresMs()) {
+      end(new Problem(401, "unauthorized", "Your token has expired. Resume with a new one."));
+      return;
     }
-    return true;
+    Optional<Store.Step> step;
+    try {
+      step = store.next(selection.query(), cursor);
+    } catch (Unanswerable cause) {
+      end(Problem.of(cause));
+      return;
+    }
+    if (step.isPresent()) {
+      cursor = step.get().cursor();
+      send(step.get().window());
+    } else if (nowMs - eventSinceMs >= PING_MS && store.isBehind(cursor)) {
+      end(Problem.catchingUp("This gateway has not reached that event id. Try another."));
+    } else if (nowMs - eventSinceMs >= PING_MS) {
+      send(text(":\n\n"));
+    }
   }
 
-  private void written() {
-    writing = false;
-    advance();
-  }
-
-  private void failed(Throwable failure) {
-    ended = true;
-    done.failed(failure);
-  }
-
-  /** Tells the client why the stream ends, unless it is in the middle of an event. */
+  /** Tells the client why the stream ends. Does nothing in the middle of an event. */
   void end(Problem why) {
-    if (!ending && !writing && event.finished()) {
-      beginLast(why);
-      advance();
+    if (!writing && !ended) {
+      ending = true;
+      send(text("event: end\ndata: ").then(why::write).then(out -> out.writeRaw("\n\n")));
     }
   }
 
@@ -141,21 +111,61 @@ final class Subscriber {
     return ended;
   }
 
-  private void begin(Body next) {
-    event = next;
+  private void send(Window window) {
+    String id = EventId.of(store, cursor);
+    var key =
+        new Lane.EventKey(
+            window.query().name(),
+            window.startMs(),
+            id,
+            selection.filter(),
+            selection.access().operator());
+    ByteBuffer chunk = lane.shared(key);
+    if (chunk == null) {
+      // The id comes last, so that no client can hold the id of a window that it got only part of.
+      chunk =
+          takeChunk(
+              JsonFormat.window(text("event: window\ndata: "), window, selection)
+                  .then(out -> out.writeRaw("\nid: " + id + "\n\n")));
+      if (rest == null) {
+        lane.share(key, chunk);
+      }
+    }
     eventSinceMs = System.currentTimeMillis();
+    write(chunk);
   }
 
-  private void beginLast(Problem why) {
-    ending = true;
-    begin(text("event: end\ndata: ").then(why::write).then(out -> out.writeRaw("\n\n")));
+  private void send(Body event) {
+    eventSinceMs = System.currentTimeMillis();
+    write(takeChunk(event));
   }
 
-  private Body windowEvent(Store.Step step) {
-    Body body = text("event: window\ndata: ");
-    // The id comes last, so that no client can hold the id of a window that it got only part of.
-    String id = "\nid: " + EventId.of(store, step.cursor()) + "\n\n";
-    return JsonFormat.window(body, step.window(), selection).then(out -> out.writeRaw(id));
+  private ByteBuffer takeChunk(Body body) {
+    ByteBuffer chunk = body.nextChunk();
+    rest = body.finished() ? null : body;
+    return chunk;
+  }
+
+  private void write(ByteBuffer chunk) {
+    writing = true;
+    response.write(false, chunk, afterWrite);
+  }
+
+  private void written() {
+    writing = false;
+    if (rest != null) {
+      write(takeChunk(rest));
+    } else if (ending) {
+      ended = true;
+      done.succeeded();
+    } else {
+      advance();
+    }
+  }
+
+  private void failed(Throwable failure) {
+    ended = true;
+    done.failed(failure);
   }
 
   private static Body text(String text) {

@@ -13,9 +13,11 @@ public final class Filter {
   public static final Filter ALL = new Filter(new TreeMap<>());
 
   private final SortedMap<Integer, NavigableSet<String>> allowed;
+  private final int hash;
 
   private Filter(SortedMap<Integer, NavigableSet<String>> allowed) {
     this.allowed = allowed;
+    this.hash = allowed.hashCode();
   }
 
   /** A filter that is never wider than this one. */
@@ -50,5 +52,15 @@ public final class Filter {
       }
     }
     return true;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Filter filter && allowed.equals(filter.allowed);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
   }
 }

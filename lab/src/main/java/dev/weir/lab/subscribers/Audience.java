@@ -30,6 +30,7 @@ final class Audience implements AutoCloseable {
   private final List<Integer> ports;
   private final Consumer<Receipt> onReceipt;
   private final List<Client> waiting = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
   private int listening;
 
   /** Every client begins on the first port, and moves to the next whenever its stream fails. */
@@ -39,7 +40,14 @@ final class Audience implements AutoCloseable {
   }
 
   void join(int subscriber, String path, String token) {
-    new Client(subscriber, path, token).connect();
+    Client client = new Client(subscriber, path, token);
+    clients.add(client);
+    client.connect();
+  }
+
+  /** Makes every client that is listening hang up and resume on the next port. */
+  void moveAll() {
+    clients.stream().filter(client -> client.open).forEach(Client::move);
   }
 
   /** How many clients hold an open stream. */

@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import picocli.CommandLine.Command;
@@ -67,8 +68,10 @@ public final class SubscribersCommand implements Callable<Integer> {
   @Option(names = "--windows", description = "Windows to time.")
   private int windows = 20;
 
-  @Option(names = "--warm-up", description = "Windows before those: checked, but timed apart.")
-  private int warmUp = 3;
+  @Option(
+      names = "--warm-up",
+      description = "Windows before those, in which subscribers alternate between the gateways.")
+  private int warmUp = 6;
 
   @Option(names = "--every-ms", description = "The time between windows.")
   private long everyMs = 10_000;
@@ -97,7 +100,7 @@ public final class SubscribersCommand implements Callable<Integer> {
     Job job = JobFile.parse(jobText);
     Files.writeString(folder.resolve("job.yaml"), jobText);
     Files.writeString(secret(), UUID.randomUUID().toString());
-    List<Integer> ports = List.of(Ports.free(), Ports.free());
+    List<Integer> ports = Stream.generate(Ports::free).limit(kill == Kill.NEVER ? 1 : 2).toList();
     Deliveries deliveries = new Deliveries(subscribers, campaigns);
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
         Audience audience = new Audience(ports, this::receive)) {
@@ -139,6 +142,11 @@ public final class SubscribersCommand implements Callable<Integer> {
     check(deliveries);
     if (fatal && kill == Kill.BETWEEN) {
       gateways.get(0).kill();
+    }
+    if (kill != Kill.NEVER && nth < warmUp / 2 * 2) {
+      // Back and forth, so that the second gateway has served someone before it is needed.
+      audience.moveAll();
+      await(audience, () -> audience.listening() == subscribers, "every subscriber to move");
     }
     serve(audience, () -> false, nextMs - System.currentTimeMillis());
     check(deliveries);
