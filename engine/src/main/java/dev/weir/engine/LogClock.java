@@ -24,7 +24,7 @@ import org.apache.kafka.common.PartitionInfo;
 public final class LogClock implements Worker.Task {
 
   private static final long RETRY_MS = 20;
-  private static final long LONGEST_USEFUL_ROUND_TRIP_MS = 100;
+
   private static final long LONGEST_GAP_MS = 10_000;
   private static final long SILENCE_MS = 2000;
 
@@ -93,7 +93,11 @@ public final class LogClock implements Worker.Task {
       }
     }
     long[] offsets =
-        dials.values().stream().filter(d -> d.timed).mapToLong(d -> d.offsetMs).sorted().toArray();
+        dials.values().stream()
+            .filter(d -> d.passedMs > 0)
+            .mapToLong(d -> d.offsetMs)
+            .sorted()
+            .toArray();
     if (offsets.length > 0 && Math.abs(offsets[offsets.length / 2] - offsetMs) > 5) {
       offsetMs = offsets[offsets.length / 2];
     }
@@ -139,9 +143,8 @@ public final class LogClock implements Worker.Task {
     private final int partition;
     private volatile boolean reading;
     private volatile long passedMs;
-    private volatile boolean timed;
-    private volatile long offsetMs;
 
+    private volatile long offsetMs = LogClock.this.offsetMs;
     private long doneAtMs = Long.MIN_VALUE / 2;
     private boolean failing;
 
@@ -166,12 +169,12 @@ public final class LogClock implements Worker.Task {
         if (failing || doneAtMs - sentAtMs > SILENCE_MS) {
           recoveredMs = nowMs();
         }
-        if (doneAtMs - sentAtMs <= LONGEST_USEFUL_ROUND_TRIP_MS) {
-          long least = stamp.timestamp() - doneAtMs;
-          long most = stamp.timestamp() - sentAtMs;
-          offsetMs = Math.max(least, Math.min(most, LogClock.this.offsetMs));
-          timed = true;
-        }
+        // However slow the round trip, the stamp was made during it.
+        long least = stamp.timestamp() - doneAtMs;
+        long most = stamp.timestamp() - sentAtMs;
+        long before = offsetMs;
+        offsetMs = Math.max(least, Math.min(most, before));
+
         passedMs = stamp.timestamp();
       }
       failing = stamp == null;

@@ -34,7 +34,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   /** A gap this long between steps means that the process or Kafka was stalled. */
   private static final long STALL_MS = 1500;
 
-  private static final long RESUME_MS = 200;
+  private static final long ASK_AHEAD_MS = 100;
   private static final long WATCH_MS = 10;
   private static final long IDLE_MS = 500;
 
@@ -60,7 +60,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private long ownClaimOffset = -1;
   private long truceUntilMs;
   private long steppedMs;
-  private long resumedMs;
+
   private long warnedMs;
 
   Seat(Context context, Merger.Settings settings, List<String> seated, MergeMeters meters) {
@@ -140,7 +140,9 @@ final class Seat implements Worker.Task, ShardLog.Listener {
       return 2;
     }
     merger.inputHas(width.partitions());
-    Optional<Long> due = merger.due(nowMs, nowMs - resumedMs > RESUME_MS && log.hasAllPartials());
+    boolean nearCutoff =
+        nowMs >= schedule.cutoffMs(merger.ledger().settledBeforeMs()) - ASK_AHEAD_MS;
+    Optional<Long> due = merger.due(nowMs, nearCutoff && log.hasAllPartials());
     log.holdPartials(due.isPresent() && merger.isFull());
     if (due.isPresent()) {
       Merger.Draft draft = merger.draft(due.get());
@@ -212,7 +214,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   }
 
   private void interrupted(long nowMs) {
-    resumedMs = nowMs;
+
     if (merger != null) {
       merger.wasInterrupted(nowMs);
     }

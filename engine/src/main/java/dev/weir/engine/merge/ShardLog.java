@@ -11,6 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -31,13 +34,19 @@ final class ShardLog implements AutoCloseable {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  private static final long END_IS_FRESH_NS = Duration.ofMillis(1200).toNanos();
+
+  private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final TopicPartition ledger;
   private final TopicPartition partials;
   private final Listener listener;
+  private CompletableFuture<Long> end;
+  private long endAskedNs;
 
   ShardLog(Context context, int shard, Listener listener) {
     this.listener = listener;
+    admin = context.admin();
     ledger = new TopicPartition(context.topics().ledger(), shard);
     partials = new TopicPartition(context.topics().partials(), shard);
     consumer =
@@ -88,9 +97,24 @@ final class ShardLog implements AutoCloseable {
     }
   }
 
-  /** As of the last response. */
+  /**
+   * Whether it has read all the partials that there were a moment ago. It asks, and does not wait
+   * for the answer: a consumer that has been cut off would go on believing that it had no lag.
+   */
   boolean hasAllPartials() {
-    return consumer.currentLag(partials).orElse(1) == 0;
+    long nowNs = System.nanoTime();
+    if (end == null || nowNs - endAskedNs > END_IS_FRESH_NS) {
+      endAskedNs = nowNs;
+      end =
+          admin
+              .listOffsets(Map.of(partials, OffsetSpec.latest()))
+              .partitionResult(partials)
+              .toCompletionStage()
+              .thenApply(found -> found.offset())
+              .exceptionally(failure -> Long.MAX_VALUE)
+              .toCompletableFuture();
+    }
+    return end.getNow(Long.MAX_VALUE) <= consumer.position(partials, TIMEOUT);
   }
 
   void poll(long timeoutMs) {

@@ -25,9 +25,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One thread that runs a {@link Reader} on Kafka. Other threads talk to it through its inbox. */
 final class Lane implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long HANDOVER_MS = 1000;
@@ -172,6 +176,11 @@ final class Lane implements Worker.Task {
     reader.room(shared.room().getAsInt());
     reader.tick(nowMs, Math.min(cores, Math.max(0.05, 1 - stolen)));
     stats = reader.stats();
+    if (LOG.isDebugEnabled()) {
+      LOG.debug(
+          "Granted {}% of a core, used {}%, waited {}%: {}",
+          Math.round(100 * cores), 100 * spentNs / elapsedNs, 100 * idleNs / elapsedNs, stats);
+    }
     tickedMs = nowMs;
     tickedNs = nowNs;
     cpuAtTickNs = cpuNs;
