@@ -29,7 +29,7 @@ public record ClusterStatus(
   /** Three of a node's reports. */
   private static final long SILENCE_MS = 6000;
 
-  private static final String COLUMNS = "%-28s  %-14s  %10s  %9s  %11s  %10s  %6s  %7s  %8s";
+  private static final String COLUMNS = "%-20s  %-21s  %10s  %9s  %11s  %10s  %6s  %7s  %8s";
 
   public static ClusterStatus read(KafkaSettings kafka, Job job, int shards, long nowMs) {
     Topics topics = new Topics(job.namespace());

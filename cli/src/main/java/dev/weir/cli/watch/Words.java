@@ -35,7 +35,7 @@ public final class Words {
   }
 
   static String plusMinus(double share) {
-    return String.format(Locale.ROOT, "+/-%.2f%%", share * 100);
+    return share >= 10 ? "+/- >999%" : String.format(Locale.ROOT, "+/-%.2f%%", share * 100);
   }
 
   /** Group names come from outside, and must not be able to steer the terminal. */

@@ -132,7 +132,11 @@ final class Site implements AutoCloseable {
   }
 
   Child startNode(Object... options) {
-    List<Object> all = new ArrayList<>(List.of("--job", job, "--http-port", 0));
+    return startNodeOn(0, options);
+  }
+
+  Child startNodeOn(int httpPort, Object... options) {
+    List<Object> all = new ArrayList<>(List.of("--job", job, "--http-port", httpPort));
     Collections.addAll(all, "--data-dir", folder.resolve("node-" + children.size()));
     Collections.addAll(all, options);
     return start("run", all.toArray());

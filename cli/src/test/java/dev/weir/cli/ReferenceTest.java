@@ -1,0 +1,51 @@
+package dev.weir.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.weir.cli.local.Home;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+/** Keeps the documents in step with the commands. */
+class ReferenceTest {
+
+  @Test
+  void everyCommandHasASectionWhoseFlagsAllExist() throws IOException {
+    String reference = read("docs/reference.md");
+    new CommandLine(new Weir())
+        .getSubcommands()
+        .forEach(
+            (name, command) -> {
+              List<String> section = find("(?s)### " + name + "\n(.*?)\n#", reference);
+              assertThat(section).as(name).hasSize(1);
+              assertThat(find("(--[a-z-]*[a-z])", section.get(0)))
+                  .as(name)
+                  .isSubsetOf(command.getCommandSpec().optionsMap().keySet());
+            });
+  }
+
+  @Test
+  void everyCommandLineInTheOperatorsGuideParses() throws IOException {
+    List<String> lines = find("(?m)^\\./weir (.*)", read("docs/operating.md"));
+
+    assertThat(lines).isNotEmpty();
+    for (String line : lines) {
+      assertThatNoException()
+          .as(line)
+          .isThrownBy(() -> Weir.commandLine(new Weir()).parseArgs(line.split(" ", -1)));
+    }
+  }
+
+  private static String read(String file) throws IOException {
+    return Files.readString(Home.path().resolve(file));
+  }
+
+  private static List<String> find(String regex, String text) {
+    return Pattern.compile(regex).matcher(text).results().map(match -> match.group(1)).toList();
+  }
+}

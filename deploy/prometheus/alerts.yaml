@@ -1,0 +1,86 @@
+# Alert rules for Weir, with one Prometheus job for each Weir job. What to do about each is in
+# docs/operating.md. Sampling is not an alert: it is what Weir is for.
+groups:
+  - name: weir
+    rules:
+      - alert: WeirNoResults
+        # This suits windows of up to a minute. Widen the range for longer ones.
+        expr: sum by (job) (increase(weir_results_total[2m])) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} has published no window for minutes, not even an empty one."
+
+      - alert: WeirNoMergers
+        expr: absent(weir_results_total)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No merger can be scraped.
+
+      - alert: WeirResultsLate
+        # One late window is what a broker's failure may cost. Several mean that something lasts.
+        expr: |
+          sum by (job) (rate(weir_results_late_total[5m]))
+            / sum by (job) (rate(weir_results_total[5m])) > 0.1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of results are missing their deadline."
+
+      - alert: WeirMissingInput
+        expr: |
+          sum by (job) (rate(weir_results_degraded_total{reason="missing_input"}[5m]))
+            / sum by (job) (rate(weir_results_total[5m])) > 0.1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of results lack some of their input."
+
+      - alert: WeirClockWentBack
+        expr: increase(weir_events_stragglers_total[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Events were stamped inside a window that was already closed.
+
+      - alert: WeirSheddingBlocks
+        expr: weir_block_keep < 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot count every event, so bounds are wide. Add CPU."
+
+      - alert: WeirBehind
+        expr: weir_backlog_seconds > 5
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the log."
+
+      - alert: WeirNoStandby
+        expr: sum by (job) (weir_shards_seated) < 2 * sum by (job) (weir_shards_publishing)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A shard has no standby merger, so losing one node would make results late.
+
+      - alert: WeirRebalancing
+        expr: increase(weir_rebalances_total[10m]) > 20
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps being given new assignments."
+
+      - alert: WeirInvalidInput
+        expr: sum by (job) (rate(weir_events_invalid_total[5m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A producer keeps writing invalid events. The dead-letter topic says where and why.
+
+      - alert: WeirGatewayBehind
+        expr: weir_gateway_current == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with the results, and refuses requests."

@@ -1,0 +1,48 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.Ports;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetricNamesIT {
+
+  private static final Pattern METRIC = Pattern.compile("\\bweir_\\w+");
+
+  @TempDir private Path folder;
+
+  @Test
+  void aNodeServesEveryMetricThatTheAlertsTheDashboardAndTheGuideName() throws Exception {
+    try (Site site = new Site(folder)) {
+      site.createInput(1, "LogAppendTime");
+      int port = Ports.free();
+      site.startNodeOn(port);
+      site.awaitWindows(windows -> !windows.isEmpty());
+      var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"));
+      String served =
+          HttpClient.newHttpClient().send(request.build(), BodyHandlers.ofString()).body();
+
+      for (String file :
+          List.of(
+              "deploy/prometheus/alerts.yaml", "deploy/grafana/weir.json", "docs/operating.md")) {
+        List<String> named = metrics(Files.readString(Home.path().resolve(file)));
+        assertThat(named).as(file).isNotEmpty().isSubsetOf(metrics(served));
+      }
+    }
+  }
+
+  private static List<String> metrics(String text) {
+    return METRIC.matcher(text).results().map(MatchResult::group).distinct().toList();
+  }
+}
