@@ -37,7 +37,7 @@ public final class Weir {
         kafka-tool  Run one of Kafka's own tools, such as TopicCommand.
       """;
 
-  private Weir() {}
+  Weir() {}
 
   public static void main(String[] args) {
     CommandLine weir = commandLine(new Weir());
