@@ -11,6 +11,7 @@
   <modules>
     <module>core</module>
     <module>query</module>
+    <module>tap</module>
     <module>engine</module>
     <module>gateway</module>
     <module>broker</module>
@@ -37,6 +38,11 @@
       <dependency>
         <groupId>dev.weir</groupId>
         <artifactId>weir-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weir</groupId>
+        <artifactId>weir-tap</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.Json;
@@ -224,7 +225,9 @@ final class Founding {
       startMs = startMs == Node.EARLIEST ? earliestMs().orElse(startedMs) : startMs;
       Charter proposal =
           new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards);
-      await(producer.send(new ProducerRecord<>(topics.job(), 0, null, Json.write(proposal))));
+      var record = new ProducerRecord<byte[], byte[]>(topics.job(), 0, null, Json.write(proposal));
+      record.headers().add(Terms.HEADER, Terms.of(job, proposal.seed()).toBytes());
+      await(producer.send(record));
     }
     while (charter.isEmpty()) {
       charter = persist(() -> Charter.read(kafka, topics));

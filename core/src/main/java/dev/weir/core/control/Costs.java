@@ -14,6 +14,7 @@ public final class Costs {
   private final Ratio fetch = new Ratio(40);
   private final Ratio exact = new Ratio(700);
   private final Ratio scan = new Ratio(250);
+  private final Ratio logScan = new Ratio(250);
   private final Ratio decodesWanted = new Ratio(1);
 
   /** Getting an event here, whether or not its block is opened. */
@@ -29,6 +30,11 @@ public final class Costs {
   /** Opening it, counting it, peeking at it, and its share of the sample's decodes. */
   public double scanNs() {
     return scan.value();
+  }
+
+  /** The same with no help from digests, which is what says something of the exact cost. */
+  double logScanNs() {
+    return logScan.value();
   }
 
   /** About the share of scanned events that full effort would decode just now. */
@@ -51,6 +57,14 @@ public final class Costs {
   }
 
   public void sampled(long events, long cpuNs) {
+    sampled(events, cpuNs, false);
+  }
+
+  public void sampled(long events, long cpuNs, boolean withDigests) {
+    if (!withDigests) {
+      logScan.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
+      logScan.add(events, cpuNs);
+    }
     scan.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
     scan.add(events, cpuNs);
   }

@@ -88,7 +88,7 @@ public final class Governor implements Controller {
       double lagS = lagAtCloseS * EXACT_LAG;
       return affordableNs(lagS) >= costs.fetchNs() + costs.exactNs();
     }
-    double exactNs = Math.min(costs.exactNs(), EXACT_OVER_SCAN * costs.scanNs());
+    double exactNs = Math.min(costs.exactNs(), EXACT_OVER_SCAN * costs.logScanNs());
     boolean fits = affordableNs(0) >= RETURN_MARGIN * (costs.fetchNs() + exactNs);
     fittedMs = fits ? fittedMs + load.elapsedMs() : 0;
     return fittedMs >= RETURN_AFTER_MS;

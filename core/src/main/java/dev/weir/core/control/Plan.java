@@ -16,16 +16,22 @@ import java.util.Optional;
  */
 public final class Plan {
 
-  /** One stratum's reservoirs, by channel. The terms are those of {@link Reservoir#resize}. */
+  /**
+   * One stratum's reservoirs, by channel. The terms are those of {@link Reservoir#resize}.
+   *
+   * @param mostEvents its events in its fullest partition, by which a tap allows for other
+   *     producers
+   */
   @SuppressWarnings("ArrayRecordComponent") // Only carried to the constructor.
-  public record Entry(Stratum stratum, float[] capacities, float[] meanSizes, float boost) {}
+  public record Entry(
+      Stratum stratum, float[] capacities, float[] meanSizes, float boost, float mostEvents) {}
 
   private final long settledBeforeMs;
   private final long[] partitionEvents;
   private final int channels;
   private final long[] hashes;
 
-  /** For each hash: the boost, then a capacity and a mean size for each channel. */
+  /** For each hash: the boost, a capacity and a mean size for each channel, and the most events. */
   private final float[] values;
 
   private Plan(
@@ -49,12 +55,13 @@ public final class Plan {
         values[at++] = entry.capacities()[channel];
         values[at++] = entry.meanSizes()[channel];
       }
+      values[at++] = entry.mostEvents();
     }
     return new Plan(0, partitionEvents, channels, hashes, values);
   }
 
   private static int stride(int channels) {
-    return 1 + 2 * channels;
+    return 2 + 2 * channels;
   }
 
   public Plan settledBefore(long windowMs) {
@@ -81,6 +88,17 @@ public final class Plan {
     int own = at + 1 + 2 * channel;
     reservoir.resize(values[own] * share, values[own + 1], values[at]);
     return true;
+  }
+
+  boolean has(Stratum stratum) {
+    return Arrays.binarySearch(hashes, stratum.hash()) >= 0;
+  }
+
+  /** A planned stratum's share of a partition's events, if that is where it is fullest. */
+  double density(Stratum stratum, int partition) {
+    long events = partition < partitionEvents.length ? partitionEvents[partition] : 0;
+    int next = Arrays.binarySearch(hashes, stratum.hash()) + 1;
+    return events == 0 ? 0 : values[next * stride(channels) - 1] / (double) events;
   }
 
   public byte[] toBytes() {

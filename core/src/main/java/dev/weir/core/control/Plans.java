@@ -24,7 +24,7 @@ public final class Plans implements Allocation {
   private final int shards;
   private final Map<Integer, Plan> byShard;
   private final float unplannedCapacity;
-  private final boolean countsNeedDecodes;
+  private final float keyedCountShare;
 
   public Plans(Layout layout, int shards) {
     this(layout, shards, Map.of());
@@ -35,7 +35,12 @@ public final class Plans implements Allocation {
     this.shards = shards;
     this.byShard = byShard;
     unplannedCapacity = (float) unplannedCapacity(layout);
-    countsNeedDecodes = layout.countsNeedDecodes();
+    keyedCountShare = keyedCountShare(layout);
+  }
+
+  /** The share of its planned capacity that the count of keyed events gets. */
+  public static float keyedCountShare(Layout layout) {
+    return layout.countsNeedDecodes() ? 1 : KEYED_COUNT_SHARE;
   }
 
   /** What the strictest query needs if sizes predict values perfectly. */
@@ -54,7 +59,7 @@ public final class Plans implements Allocation {
 
   @Override
   public void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
-    float share = channel == 0 && keyed && !countsNeedDecodes ? KEYED_COUNT_SHARE : 1;
+    float share = channel == 0 && keyed ? keyedCountShare : 1;
     Plan plan = byShard.get(shard);
     if (plan == null || !plan.size(reservoir, stratum, channel, share)) {
       reservoir.resize(unplannedCapacity * share, Float.POSITIVE_INFINITY, 1);

@@ -198,6 +198,7 @@ public final class Planner {
       capacities[channel] = (float) (needs[channel] * sums.largestShare());
       meanSizes[channel] = size == 0 ? Float.POSITIVE_INFINITY : (float) (size / sums.events());
     }
-    return new Plan.Entry(sums.stratum(), capacities, meanSizes, (float) boost);
+    float mostEvents = (float) (sums.events() * sums.largestShare());
+    return new Plan.Entry(sums.stratum(), capacities, meanSizes, (float) boost, mostEvents);
   }
 }

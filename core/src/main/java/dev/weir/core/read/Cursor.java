@@ -1,5 +1,6 @@
 package dev.weir.core.read;
 
+import dev.weir.core.digest.Digest;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Scanner;
@@ -55,6 +56,7 @@ public final class Cursor {
   private long heardMs;
   private double eventsPerSecond;
   private long parkedUntilMs;
+  private long digested;
 
   Cursor(Owner owner, Scanner scanner, int partition, long windowLengthMs, Checkpoint at) {
     this.owner = owner;
@@ -164,6 +166,25 @@ public final class Cursor {
   }
 
   /**
+   * Reads on in a digest, as far as it can. The log has shown these offsets to be in the window.
+   */
+  void take(Digest.Run run, long until, double effort, long nowMs) {
+    int taken = scanner.offer(run.events(position, until), position, effort);
+    position += taken;
+    digested += taken;
+    readToMs = run.timestampMs();
+    beganMs = beganMs == 0 ? nowMs : beganMs;
+    if (scanner.rowBytes() > Reader.FLUSH_ROW_BYTES) {
+      flush();
+    }
+  }
+
+  /** How many events it has ever taken from digests. */
+  long digested() {
+    return digested;
+  }
+
+  /**
    * Closes an idle window. The host must know that the leader's clock had passed {@code clockMs}
    * before it said that its log ended at {@code logEnd}, and that it was the leader all along.
    */
@@ -188,7 +209,7 @@ public final class Cursor {
   }
 
   /** Whether it has yet to meet a block of its window. */
-  private boolean isAtStart() {
+  boolean isAtStart() {
     return opens && from == position;
   }
 

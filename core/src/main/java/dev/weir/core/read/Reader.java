@@ -3,11 +3,13 @@ package dev.weir.core.read;
 import dev.weir.core.control.Controller;
 import dev.weir.core.control.Costs;
 import dev.weir.core.control.Plans;
+import dev.weir.core.digest.Digest;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Slice;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -55,6 +57,7 @@ public final class Reader {
   public record Stats(
       long events,
       long opened,
+      long digested,
       long decoded,
       long stragglers,
       Budget budget,
@@ -70,7 +73,7 @@ public final class Reader {
   private static final long FLUSH_ANYWAY_MS = 5000;
   private static final int FLUSH_EVENTS_PER_STRATUM = 200;
   private static final int FLUSH_EVENTS_PER_ROW_BYTE = 1;
-  private static final long FLUSH_ROW_BYTES = 2 << 20;
+  static final long FLUSH_ROW_BYTES = 2 << 20;
 
   /** A cursor that has heard nothing for this long has a broker in trouble, not work to do. */
   private static final long SILENT_MS = 500;
@@ -86,6 +89,7 @@ public final class Reader {
   private final Schedule schedule;
   private final Costs costs = new Costs();
   private final Rehearsal rehearsal;
+  private final Digests digests;
   private final Cursor.Owner owner = new Owner();
   private final Map<Integer, Cursor> live = new TreeMap<>();
   private final Map<Integer, Cursor> late = new TreeMap<>();
@@ -102,6 +106,7 @@ public final class Reader {
   private long lateReadMs;
   private long events;
   private long opened;
+  private long digested;
   private long decoded;
   private long stragglers;
 
@@ -111,6 +116,7 @@ public final class Reader {
     schedule = new Schedule(setup.scanning().layout().job());
     allocation = new Plans(setup.scanning().layout(), setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
+    digests = new Digests(schedule);
   }
 
   /** Takes on a partition, from where its last owner got to. */
@@ -128,6 +134,7 @@ public final class Reader {
     Optional.ofNullable(live.get(partition)).ifPresent(Cursor::flush);
     live.remove(partition);
     late.remove(partition);
+    digests.release(partition);
   }
 
   public Collection<Integer> partitions() {
@@ -192,30 +199,75 @@ public final class Reader {
     Budget budget = isLive ? controller.budget() : controller.budgetForBacklog(lateBacklog());
     lateReadMs = isLive ? lateReadMs : nowMs;
     long openedBefore = opened;
-    long decodedBefore = decoded;
-    long startNs = setup.cpuNs().getAsLong();
-    Scanner scanner = cursor.scanner();
+    boolean tapped = isLive && !budget.decodesAll() && !digests.isEmpty();
+    read(cursor, budget, () -> take(cursor, blocks, budget, tapped, nowMs));
+    if (budget.decodesAll()) {
+      rehearse(blocks.get(0), opened - openedBefore);
+    }
+  }
+
+  private void take(
+      Cursor cursor, List<? extends Block> blocks, Budget budget, boolean tapped, long nowMs) {
     for (Block block : blocks) {
-      long openedSoFar = scanner.eventsEverOpened();
-      long decodedSoFar = scanner.eventsEverDecoded();
-      if (!cursor.take(block, budget, nowMs)) {
+      if (tapped && !digests.forestall(cursor, block, budget, nowMs)) {
         break;
       }
-      events += block.events();
-      opened += scanner.eventsEverOpened() - openedSoFar;
-      decoded += scanner.eventsEverDecoded() - decodedSoFar;
-      if (scanner.rowBytes() > FLUSH_ROW_BYTES) {
+      Block rest = Slice.of(block, cursor.position(), block.nextOffset());
+      if (!cursor.take(rest, budget, nowMs)) {
+        break;
+      }
+      events += rest.events();
+      if (cursor.scanner().rowBytes() > FLUSH_ROW_BYTES) {
         cursor.flush();
       }
     }
+  }
+
+  /** Keeps a digest until its offsets come up. */
+  public void shelve(Digest digest, long nowMs) {
+    if (live.containsKey(digest.partition())) {
+      digests.add(digest, nowMs);
+    }
+  }
+
+  public Digests digests() {
+    return digests;
+  }
+
+  /**
+   * Moves a live cursor on through digests. False if it is to read the log as if there were none.
+   */
+  public boolean followDigests(Cursor cursor, long nowMs) {
+    Budget budget = controller.budget();
+    boolean expected = !budget.decodesAll() && digests.areExpected(cursor);
+    if (expected && digests.canAdvance(cursor)) {
+      read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
+    }
+    return expected;
+  }
+
+  /** Counts what a cursor reads, and learns what that costs. */
+  private void read(Cursor cursor, Budget budget, Runnable reading) {
+    Scanner scanner = cursor.scanner();
+    long openedSoFar = scanner.eventsEverOpened();
+    long decodedSoFar = scanner.eventsEverDecoded();
+    long digestedSoFar = cursor.digested();
+    long startNs = setup.cpuNs().getAsLong();
+    reading.run();
     long spentNs = setup.cpuNs().getAsLong() - startNs;
+    long newlyOpened = scanner.eventsEverOpened() - openedSoFar;
+    long newlyDigested = cursor.digested() - digestedSoFar;
+    long newlyDecoded = scanner.eventsEverDecoded() - decodedSoFar;
     scanCpuNs += spentNs;
+    events += newlyDigested;
+    opened += newlyOpened;
+    digested += newlyDigested;
+    decoded += newlyDecoded;
     if (budget.decodesAll()) {
-      costs.decodedAll(opened - openedBefore, spentNs);
-      rehearse(blocks.get(0), opened - openedBefore);
+      costs.decodedAll(newlyOpened, spentNs);
     } else {
-      costs.sampled(opened - openedBefore, spentNs);
-      costs.decoded(opened - openedBefore, decoded - decodedBefore, budget.effort());
+      costs.sampled(newlyOpened, spentNs, newlyDigested > 0);
+      costs.decoded(newlyOpened, newlyDecoded, budget.effort());
     }
   }
 
@@ -245,6 +297,7 @@ public final class Reader {
     }
     for (int partition : partitions()) {
       keepUp(partition, nowMs);
+      digests.pass(live.get(partition), nowMs);
     }
     double rate = 0;
     long backlog = 0;
@@ -311,6 +364,7 @@ public final class Reader {
     return new Stats(
         events,
         opened,
+        digested,
         decoded,
         stragglers,
         controller.budget(),

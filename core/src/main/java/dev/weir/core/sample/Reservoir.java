@@ -47,6 +47,24 @@ public final class Reservoir {
     return size * capacity * (share < 1 ? share : 1) / (filled + 1);
   }
 
+  /** Undoes the last {@link #fill}, exactly, since sizes are whole numbers. */
+  void unfill(double size) {
+    sizeSoFar -= size;
+    eventsSoFar--;
+  }
+
+  /** What {@link #keep} would be at full effort, had so many more events of the mean size come. */
+  double keepAmong(double size, double otherEvents) {
+    boolean counted = otherEvents > 0 && meanSize < Float.POSITIVE_INFINITY;
+    double own = Math.min(sizeSoFar, eventsSoFar * meanSize);
+    return size * capacity / (own + (counted ? otherEvents * meanSize : 0) + 1);
+  }
+
+  /** Makes it keep whatever another would, as well. */
+  void widenTo(Reservoir other) {
+    resize(Math.max(capacity, other.capacity), Math.min(meanSize, other.meanSize), 1);
+  }
+
   double typicalSize() {
     return Math.floor(sizeSoFar / Math.max(1, eventsSoFar));
   }

@@ -1,5 +1,6 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.digest.Digest;
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Decoder;
@@ -92,7 +93,7 @@ public final class Scanner {
     reset(readFrom, room);
   }
 
-  /** Starts a recorded partial again. Offer each block with the trail's budget for its offset. */
+  /** Starts a recorded partial again. Hand each block to {@link Trail#replay}. */
   public void begin(Trail trail) {
     strata.beginPartial(trail.span().windowMs(), trail.room(), null, new In(trail.reservoirs()));
     reset(trail.readFrom(), trail.room());
@@ -115,11 +116,8 @@ public final class Scanner {
     if (block.events() == 0) {
       return false;
     }
-    if (!allowed.equals(budget)) {
-      budget = allowed;
-      budgets.put(block.baseOffset(), allowed);
-      strata.effort(allowed.effort());
-    }
+    strata.effort(allowed.effort());
+    record(block.baseOffset(), allowed);
     events += block.events();
     double keep = allowed.blockKeep();
     boolean opens = blockDraw.opens(keep, Stage.rank(intakeStream, block.baseOffset()));
@@ -138,6 +136,63 @@ public final class Scanner {
     }
     endBlock(keep);
     return true;
+  }
+
+  /**
+   * Takes a digest's events just as it would take them from an opened block, but stops before one
+   * that it draws and that is only outlined.
+   *
+   * @param from the offset of the first
+   * @return how many it took
+   */
+  public int offer(Digest.Events at, long from, double effort) {
+    strata.effort(effort);
+    rows.beginBlock(from, 1);
+    int taken = 0;
+    for (; at.next(); taken++) {
+      if (at.isWhole()) {
+        sampleOne(at, effort, false);
+      } else if (!shedOutline(at, effort)) {
+        break;
+      }
+    }
+    if (taken > 0) {
+      record(from, new Budget(1, effort));
+      events += taken;
+      everOpened += taken;
+    }
+    return taken;
+  }
+
+  /** Leaves no trace if it returns false. */
+  private boolean shedOutline(Digest.Events at, double effort) {
+    int entered = strata();
+    Cell cell = strata.ofKey(at.buffer(), at.keyStart(), at.keyLength());
+    if (cell == null) {
+      return false;
+    }
+    for (int channel = 1; channel < sizes.length; channel++) {
+      event.setNumber(fieldOfChannel[channel], at.size(channel));
+    }
+    double keep = fillReservoirs(cell, effort);
+    if (Stage.rank(decodeStream, at.offset()) > keep) {
+      shed(cell, true, keep);
+      return true;
+    }
+    for (int channel = 0; channel < sizes.length; channel++) {
+      cell.reservoirs[channel].unfill(sizes[channel]);
+    }
+    if (strata() > entered) {
+      strata.withdrawLast();
+    }
+    return false;
+  }
+
+  private void record(long from, Budget allowed) {
+    if (!allowed.equals(budget)) {
+      budget = allowed;
+      budgets.put(from, allowed);
+    }
   }
 
   // The two loops are separate methods so that the compiler profiles each by itself.

@@ -39,6 +39,7 @@ final class Strata {
   private Allocation allocation;
   private In recorded;
   private Out record;
+  private int recordedBeforeLast;
 
   Strata(Layout layout, Decoder decoder, int shards) {
     this.layout = layout;
@@ -113,12 +114,16 @@ final class Strata {
   }
 
   private boolean takeRoom(int nameLength) {
-    int needed = 1 + nameLength / NAME_BYTES_PER_ROOM;
+    int needed = roomFor(nameLength);
     if (nameLength < 0 || needed > roomLeft) {
       return false;
     }
     roomLeft -= needed;
     return true;
+  }
+
+  private static int roomFor(int nameLength) {
+    return 1 + nameLength / NAME_BYTES_PER_ROOM;
   }
 
   private Cell create(int nameLength, boolean hasKey) {
@@ -131,6 +136,7 @@ final class Strata {
   }
 
   private Cell enter(Cell cell) {
+    recordedBeforeLast = record.size();
     int rows = (int) Math.ceil(layout.job().rowsPerStratum() * Math.min(1, effort));
     for (int channel = 0; channel < layout.channels(); channel++) {
       Reservoir reservoir = cell.reservoirs[channel];
@@ -151,6 +157,14 @@ final class Strata {
     cell.inPartial = true;
     entered.add(cell);
     return cell;
+  }
+
+  /** Takes the cell that has just entered out again, because its event was not taken after all. */
+  void withdrawLast() {
+    Cell cell = entered.remove(entered.size() - 1);
+    cell.leavePartial();
+    roomLeft += isOverflow(cell) ? 0 : roomFor(cell.stratum.name().length);
+    record.cutTo(recordedBeforeLast);
   }
 
   /** The cells in the current partial, in the order of their first events. */

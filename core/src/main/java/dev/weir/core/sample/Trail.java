@@ -19,9 +19,16 @@ import java.util.TreeMap;
 public record Trail(
     Span span, long readFrom, int room, NavigableMap<Long, Budget> budgets, byte[] reservoirs) {
 
-  /** The budget of the block that starts at an offset. */
-  public Budget budgetAt(long offset) {
-    return budgets.floorEntry(offset).getValue();
+  /** Offers a scanner the span's share of a block, cut where the reader's budget changed. */
+  public void replay(Block block, Scanner scanner) {
+    long until = Math.min(span.to(), block.nextOffset());
+    long from = Math.max(readFrom, block.baseOffset());
+    while (block.events() > 0 && from < until) {
+      Long change = budgets.higherKey(from);
+      long to = change == null ? until : Math.min(until, change);
+      scanner.offer(Slice.of(block, from, to), budgets.floorEntry(from).getValue());
+      from = to;
+    }
   }
 
   public byte[] toBytes() {

@@ -65,6 +65,17 @@ public final class In {
     return value;
   }
 
+  /** Passes over bytes without copying them, and says where they start. */
+  public int skip(int length) {
+    int start = buffer.position();
+    buffer.position(start + length);
+    return start;
+  }
+
+  public int remaining() {
+    return buffer.remaining();
+  }
+
   public String text() {
     return flag() ? new String(bytes(), UTF_8) : null;
   }

@@ -40,11 +40,32 @@ public final class Out {
   }
 
   public Out bytes(byte[] value) {
-    number(value.length);
-    reserve(value.length);
-    System.arraycopy(value, 0, bytes, size, value.length);
-    size += value.length;
+    return bytes(value, 0, value.length);
+  }
+
+  public Out bytes(byte[] buffer, int start, int length) {
+    return number(length).copy(buffer, start, length);
+  }
+
+  /** Writes all that another has, as if it had been written here. */
+  public Out append(Out other) {
+    return copy(other.bytes, 0, other.size);
+  }
+
+  private Out copy(byte[] buffer, int start, int length) {
+    reserve(length);
+    System.arraycopy(buffer, start, bytes, size, length);
+    size += length;
     return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Takes back what was written since it had an earlier size. */
+  public void cutTo(int earlierSize) {
+    size = earlierSize;
   }
 
   /** Text that may be null. */

@@ -64,6 +64,12 @@ public record Topics(String namespace) {
     return namespace + ".dead-letters";
   }
 
+  /** From taps to readers, partition for partition. The first tap makes it, so it may be absent. */
+  public String digests() {
+    return namespace + ".digests";
+  }
+
+  /** The topics that nodes make. */
   public List<String> all() {
     return List.of(
         job(),

@@ -2,6 +2,7 @@ package dev.weir.engine.read;
 
 import dev.weir.core.control.Governor;
 import dev.weir.core.control.Plans;
+import dev.weir.core.digest.Digest;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
@@ -56,6 +57,7 @@ final class Lane implements Worker.Task {
   private final Reader reader;
   private final Feed liveFeed;
   private final Feed lateFeed;
+  private final DigestFeed digestFeed;
   private final IdleProofs proofs;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
@@ -91,6 +93,7 @@ final class Lane implements Worker.Task {
     Fetcher fetcher = new Fetcher(brokers);
     liveFeed = new Feed(reader, brokers, fetcher, clock);
     lateFeed = new Feed(reader, brokers, fetcher, clock);
+    digestFeed = new DigestFeed(reader, brokers, clock, shared.outboxBytes());
     proofs = new IdleProofs(reader, brokers, clock);
     stats = reader.stats();
   }
@@ -110,6 +113,10 @@ final class Lane implements Worker.Task {
     wakeUp();
   }
 
+  void offer(Digest digest) {
+    digestFeed.offer(digest);
+  }
+
   Reader.Stats stats() {
     return stats;
   }
@@ -124,6 +131,7 @@ final class Lane implements Worker.Task {
       tick(nowMs);
     }
     outbox.pump();
+    digestFeed.shelve(nowMs);
     long nextMs = ask(nowMs);
     idleNs -= offCpuNs();
     boolean hasWork = liveFeed.hasArrivals() || lateFeed.hasArrivals();
@@ -158,7 +166,8 @@ final class Lane implements Worker.Task {
       return Long.MAX_VALUE;
     }
     proofs.attempt(cursors, nowMs);
-    return feed.ask(cursors, nowMs);
+    boolean tapped = feed == liveFeed && !reader.digests().isEmpty();
+    return tapped ? digestFeed.serve(cursors, feed, nowMs) : feed.ask(cursors, nowMs);
   }
 
   private void tick(long nowMs) {

@@ -1,6 +1,7 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.control.Plans;
+import dev.weir.core.digest.Digest;
 import dev.weir.core.job.Layout;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
@@ -68,6 +69,13 @@ public final class Lanes implements AutoCloseable {
 
   public synchronized void release(int partition) {
     laneOf.remove(partition).release(partition);
+  }
+
+  synchronized void offer(Digest digest) {
+    Lane lane = laneOf.get(digest.partition());
+    if (lane != null) {
+      lane.offer(digest);
+    }
   }
 
   public synchronized Set<Integer> partitions() {

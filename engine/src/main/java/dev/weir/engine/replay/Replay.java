@@ -122,11 +122,7 @@ public final class Replay implements AutoCloseable {
           trail.readFrom(),
           trail.span().to(),
           PATIENCE,
-          batch -> {
-            if (batch.events() > 0) {
-              scanner.offer(batch, trail.budgetAt(batch.baseOffset()));
-            }
-          });
+          batch -> trail.replay(batch, scanner));
     } catch (OffsetOutOfRangeException e) {
       return Optional.empty();
     } finally {

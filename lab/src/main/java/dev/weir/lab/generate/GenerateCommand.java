@@ -86,6 +86,14 @@ public final class GenerateCommand implements Callable<Integer> {
   private boolean stock;
 
   @Option(
+      names = "--tap",
+      arity = "0..1",
+      paramLabel = "NAMESPACE",
+      fallbackValue = "weir",
+      description = "Send through KafkaProducer with a tap, for the job in this namespace (weir).")
+  private String tapFor;
+
+  @Option(
       names = "--acks",
       paramLabel = "FILE",
       description = "Record what the log acknowledged, for verify --acks.")
@@ -111,7 +119,7 @@ public final class GenerateCommand implements Callable<Integer> {
             Optional.ofNullable(acks));
 
     CompletableFuture<Void> finished = new CompletableFuture<>();
-    try (Generator generator = new Generator(kafka, options)) {
+    try (Generator generator = new Generator(kafka, options, Optional.ofNullable(tapFor))) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(generator, finished)));
       print(generator.run(this::startTime, this::print));
     } finally {

@@ -6,6 +6,7 @@ import dev.weir.lab.Part;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
+import dev.weir.tap.TappedProducer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Plays traffic into a topic in real time. The calling thread supervises the sending ones, so a
@@ -62,12 +64,19 @@ public final class Generator implements AutoCloseable {
       String kind, long start, long end, long events, int threads, long maxLagMs) {}
 
   private final Options options;
+  private final Optional<String> tapFor;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
 
   public Generator(KafkaSettings kafka, Options options) {
+    this(kafka, options, Optional.empty());
+  }
+
+  /** Gives every producer a tap, if there is a job's namespace for it to serve. */
+  public Generator(KafkaSettings kafka, Options options, Optional<String> tapFor) {
     this.options = options;
+    this.tapFor = tapFor;
     Optional<AckFile> ackFile = options.acks().map(AckFile::new);
     for (int i = 0; i < options.threads(); i++) {
       sinks.add(sink(kafka));
@@ -143,6 +152,12 @@ public final class Generator implements AutoCloseable {
     boolean keepsReceipts = options.acks().isPresent();
     if (transactional) {
       settings.put("transactional.id", "weir-generate-" + UUID.randomUUID());
+    }
+    if (tapFor.isPresent()) {
+      settings.put("weir.namespace", tapFor.get());
+      var tapped =
+          new TappedProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+      return new ProducerSink(tapped, options.topic(), transactional, keepsReceipts);
     }
     if (transactional || options.stock()) {
       return new ProducerSink(

@@ -1,0 +1,162 @@
+package dev.weir.core.read;
+
+import dev.weir.core.digest.Digest;
+import dev.weir.core.job.Schedule;
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Budget;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Decides, offset by offset, between a digest, the log, and waiting a moment for a digest. Only
+ * live cursors that are sampling use digests: an exact answer needs every event whole.
+ *
+ * <p>A digest is never believed about windows. Its offsets are taken only once the log has shown
+ * that they are visible and inside the cursor's window, and the blocks that open and close a window
+ * are always read from the log.
+ */
+public final class Digests {
+
+  /** How long a reader waits for a digest, as a share of the lag that it is allowed. */
+  private static final double WAIT_SHARE = 0.25;
+
+  /** What the log last said: offsets before {@code until} are not in any later window. */
+  private record Vouched(long windowMs, long until, boolean closed) {}
+
+  private static final class Tapped {
+    final Shelf shelf = new Shelf();
+    Vouched vouched = new Vouched(-1, 0, false);
+    long trustedFromMs;
+    long missedOffset = -1;
+  }
+
+  private final long waitMs;
+  private final Map<Integer, Tapped> partitions = new HashMap<>();
+  private long roomBytes = 32 << 20;
+  private long heldBytes;
+
+  Digests(Schedule schedule) {
+    waitMs = (long) (WAIT_SHARE * (double) schedule.readerLagMs());
+  }
+
+  /** Sets how much memory digests may take. Those that do not fit are dropped. */
+  public void room(long bytes) {
+    roomBytes = bytes;
+  }
+
+  /** Whether no tap has been heard from. */
+  public boolean isEmpty() {
+    return partitions.isEmpty();
+  }
+
+  void add(Digest digest, long nowMs) {
+    if (heldBytes + digest.bytes() <= roomBytes) {
+      heldBytes += digest.bytes();
+      partitions.computeIfAbsent(digest.partition(), p -> new Tapped()).shelf.add(digest, nowMs);
+    }
+  }
+
+  void release(int partition) {
+    Tapped tapped = partitions.remove(partition);
+    heldBytes -= tapped == null ? 0 : tapped.shelf.bytes();
+  }
+
+  void pass(Cursor cursor, long nowMs) {
+    Tapped tapped = partitions.get(cursor.partition());
+    if (tapped != null) {
+      heldBytes -= tapped.shelf.bytes();
+      tapped.shelf.pass(cursor, nowMs, waitMs);
+      heldBytes += tapped.shelf.bytes();
+    }
+  }
+
+  /**
+   * Takes the log's word on where a window ends.
+   *
+   * @param until the first offset stamped at or after the end, or the visible end if there is none
+   */
+  public void vouch(int partition, long windowMs, long until, long visibleEnd) {
+    Tapped tapped = partitions.get(partition);
+    if (tapped != null) {
+      tapped.vouched = new Vouched(windowMs, until, until < visibleEnd);
+    }
+  }
+
+  /** Ignores what was acknowledged before now, since a new leader may have lost some of it. */
+  public void distrust(int partition, long nowMs) {
+    Tapped tapped = partitions.get(partition);
+    if (tapped != null) {
+      tapped.trustedFromMs = nowMs;
+    }
+  }
+
+  /** Whether a cursor should hold its fetches back for digests. */
+  boolean areExpected(Cursor cursor) {
+    Tapped tapped = partitions.get(cursor.partition());
+    return tapped != null && cursor.isLocated() && tapped.shelf.isWorthWaitingFor();
+  }
+
+  /** Whether a cursor that expects digests, and has taken all that it can, must fetch. */
+  public boolean needsLog(Cursor cursor, long nowMs) {
+    Tapped tapped = partitions.get(cursor.partition());
+    Vouched vouched = tapped.vouched;
+    boolean atClose =
+        vouched.closed()
+            && vouched.windowMs() == cursor.windowMs()
+            && cursor.position() >= vouched.until();
+    boolean unheard = nowMs - cursor.heardMs() > waitMs;
+    return atClose || unheard || cursor.isAtStart() || !mayWait(tapped, cursor, nowMs);
+  }
+
+  private boolean mayWait(Tapped tapped, Cursor cursor, long nowMs) {
+    return cursor.position() != tapped.missedOffset
+        && !tapped.shelf.isOverdue(cursor.position())
+        && nowMs < cursor.windowEndMs() + waitMs
+        && tapped.shelf.isWorthWaitingFor();
+  }
+
+  /** Whether a cursor that expects digests is at an offset for which the log has vouched. */
+  boolean canAdvance(Cursor cursor) {
+    Vouched vouched = partitions.get(cursor.partition()).vouched;
+    boolean inside = vouched.windowMs() == cursor.windowMs() && !cursor.isAtStart();
+    return inside && cursor.position() < vouched.until();
+  }
+
+  /** Moves such a cursor on, without the log's blocks. */
+  void advance(Cursor cursor, Budget budget, long nowMs) {
+    Tapped tapped = partitions.get(cursor.partition());
+    advance(tapped, cursor, tapped.vouched.until(), budget, nowMs);
+  }
+
+  /**
+   * Takes what digests have of a block that was fetched, which spares opening it.
+   *
+   * @return false if the rest of the block, and all after it, should wait for a digest
+   */
+  boolean forestall(Cursor cursor, Block block, Budget budget, long nowMs) {
+    Tapped tapped = partitions.get(cursor.partition());
+    boolean inside = !cursor.isAtStart() && block.timestampMs() < cursor.windowEndMs();
+    if (tapped == null || !inside || block.events() == 0) {
+      return true;
+    }
+    advance(tapped, cursor, block.nextOffset(), budget, nowMs);
+    return cursor.position() == block.nextOffset() || !mayWait(tapped, cursor, nowMs);
+  }
+
+  private static void advance(Tapped tapped, Cursor cursor, long until, Budget budget, long nowMs) {
+    long fromMs = Math.max(tapped.trustedFromMs, cursor.windowMs());
+    while (cursor.position() < until && cursor.position() != tapped.missedOffset) {
+      Digest.Run run = tapped.shelf.covering(cursor.position());
+      if (run == null) {
+        return;
+      }
+      boolean plausible = run.timestampMs() >= fromMs && run.timestampMs() < cursor.windowEndMs();
+      if (plausible) {
+        cursor.take(run, until, budget.effort(), nowMs);
+      }
+      if (cursor.position() < Math.min(until, run.to())) {
+        tapped.missedOffset = cursor.position();
+      }
+    }
+  }
+}

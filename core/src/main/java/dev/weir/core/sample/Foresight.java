@@ -1,0 +1,82 @@
+package dev.weir.core.sample;
+
+import java.util.Arrays;
+
+/**
+ * A tap's guess at whether the reader will draw an event of one stratum, partition and window. It
+ * has the reader's ranks and the reader's plan, and lacks only how full the reader's reservoirs
+ * are, since other producers fill them too. Guessing too empty costs bytes in a digest, and too
+ * full costs the reader a fetch. Neither can change an answer.
+ */
+public final class Foresight {
+
+  /** For plans that differ a little from one window to the next, and for aborted events. */
+  private static final double HEADROOM = 1.12;
+
+  // How far an estimate of a count is discounted: by a share, and by standard deviations.
+  private static final double TRUSTED_SHARE = 0.9;
+  private static final double DEVIATIONS = 3;
+
+  private final Reservoir[] reservoirs;
+  private double events;
+  private double density;
+
+  public Foresight(int channels) {
+    reservoirs = new Reservoir[channels];
+    Arrays.setAll(reservoirs, channel -> new Reservoir());
+  }
+
+  /** Starts a window. A plan must be followed before the first event. */
+  public void empty() {
+    events = 0;
+    for (Reservoir reservoir : reservoirs) {
+      reservoir.empty();
+      reservoir.resize(0, Float.POSITIVE_INFINITY, 1);
+    }
+  }
+
+  /**
+   * Allows for one more plan. The reader may hold on to an older one for a while, so both count.
+   */
+  public void follow(int channel, Reservoir planned) {
+    reservoirs[channel].widenTo(planned);
+  }
+
+  /** Sets the stratum's share of the partition's events, as the plan found it; 0 if unknown. */
+  public void density(double share) {
+    density = share;
+  }
+
+  /**
+   * Takes the next event, and says whether the reader might draw it.
+   *
+   * @param ownEvents the tap's events so far in this partition and window, of all strata
+   * @param allEvents those of all producers, as offsets show
+   */
+  public boolean mightDraw(double[] sizes, double rank, long ownEvents, long allEvents) {
+    events++;
+    for (int channel = 0; channel < sizes.length; channel++) {
+      reservoirs[channel].fill(sizes[channel]);
+    }
+    return draws(sizes, rank, 0) && draws(sizes, rank, fewestOthers(ownEvents, allEvents));
+  }
+
+  private boolean draws(double[] sizes, double rank, double otherEvents) {
+    for (int channel = 0; channel < sizes.length; channel++) {
+      if (rank <= HEADROOM * reservoirs[channel].keepAmong(sizes[channel], otherEvents)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The plan misleads when the mix of strata has changed, and the tap's own mix misleads when it
+   * sends more than its share of this one, so the lower of the two is believed.
+   */
+  private double fewestOthers(long ownEvents, long allEvents) {
+    double byOwnMix = (events + 2 * Math.sqrt(events)) * (double) allEvents / (double) ownEvents;
+    double likely = Math.min(density * (double) allEvents, byOwnMix);
+    return Math.max(0, TRUSTED_SHARE * likely - DEVIATIONS * Math.sqrt(likely) - events);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.weir.core.sample;
+
+/**
+ * Part of a block, as a block. A reader that draws an event which a digest only outlines takes up
+ * the log from that very event, so spans and budgets may begin and end inside a record batch.
+ */
+public record Slice(Block whole, long baseOffset, long nextOffset) implements Block {
+
+  /** What a block has of the offsets [from, to). */
+  public static Block of(Block block, long from, long to) {
+    if (from <= block.baseOffset() && to >= block.nextOffset()) {
+      return block;
+    }
+    long base = Math.min(Math.max(from, block.baseOffset()), block.nextOffset());
+    return new Slice(block, base, Math.max(base, Math.min(to, block.nextOffset())));
+  }
+
+  @Override
+  public long timestampMs() {
+    return whole.timestampMs();
+  }
+
+  @Override
+  public int events() {
+    return whole.events() == 0 ? 0 : (int) (nextOffset - baseOffset);
+  }
+
+  /** Leaves the block's own view just before the slice. It would go on past the slice's end. */
+  private Events skipToStart() {
+    Events events = whole.open();
+    for (long skipped = whole.baseOffset(); skipped < baseOffset && events.next(); ) {
+      skipped = events.offset() + 1;
+    }
+    return events;
+  }
+
+  @Override
+  public Events open() {
+    return nextOffset == whole.nextOffset() ? skipToStart() : new Head(skipToStart(), nextOffset);
+  }
+
+  /**
+   * Only replay cuts a block short, so a live reader's loops never meet this third kind of view.
+   */
+  private record Head(Events all, long until) implements Events {
+    @Override
+    public boolean next() {
+      return all.next() && all.offset() < until;
+    }
+
+    @Override
+    public long offset() {
+      return all.offset();
+    }
+
+    @Override
+    public byte[] buffer() {
+      return all.buffer();
+    }
+
+    @Override
+    public int keyStart() {
+      return all.keyStart();
+    }
+
+    @Override
+    public int keyLength() {
+      return all.keyLength();
+    }
+
+    @Override
+    public int valueStart() {
+      return all.valueStart();
+    }
+
+    @Override
+    public int valueLength() {
+      return all.valueLength();
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package dev.weir.lab.tap;
+
+import dev.weir.core.control.Controller;
+import dev.weir.core.control.Costs;
+import dev.weir.core.control.Plan;
+import dev.weir.core.control.Plans;
+import dev.weir.core.digest.Digest;
+import dev.weir.core.digest.Draft;
+import dev.weir.core.digest.Terms;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Planner;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Tiling;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Cursor;
+import dev.weir.core.read.Reader;
+import dev.weir.core.sample.Budget;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Span;
+import dev.weir.core.sample.Trail;
+import dev.weir.lab.traffic.AdEvent;
+import dev.weir.lab.traffic.EventWriter;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.query.JsonDecoder;
+import dev.weir.tap.Copy;
+import dev.weir.tap.Digester;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real taps, a real reader and a real planner, around a log in memory and a clock that is made up. */
+final class TappedRun {
+
+  /** What becomes of a digest between a tap and the reader. */
+  interface Post {
+    Post SOUND = (producer, nowMs, digest) -> List.of(new Letter(digest, 0));
+
+    List<Letter> carry(int producer, long nowMs, byte[] digest);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Letter(byte[] digest, long delayMs) {}
+
+  static final long START_MS = 1_000_000;
+
+  private static final long STEP_MS = 20;
+  private static final int ROOM = 1 << 16;
+
+  final List<Scanner.Output> outputs = new ArrayList<>();
+  final List<Result> results = new ArrayList<>();
+  long inputBytes;
+  long digestBytes;
+
+  private final Layout layout;
+  private final Job job;
+  private final Traffic traffic;
+  private final EventWriter writer;
+  private final Terms terms;
+  private final Scanner.Setup scanning;
+  private final Reader reader;
+  private final Planner planner;
+  private final List<Digester> taps;
+  private final List<List<MemoryBatch>> log;
+  private final TreeMap<Long, List<byte[]>> inTransit = new TreeMap<>();
+  private final SplittableRandom random;
+  private long nowMs = START_MS;
+
+  TappedRun(Job job, Traffic traffic, int producers, long seed, LongFunction<Budget> budgetAt) {
+    this.job = job;
+    this.traffic = traffic;
+    layout = new Layout(job);
+    writer = new EventWriter(traffic);
+    random = new SplittableRandom(seed);
+    terms = Terms.parse(Terms.of(job, seed).toBytes()).orElseThrow();
+    scanning = new Scanner.Setup(layout, new JsonDecoder(job), seed, 1, (p, o, why) -> {});
+    Controller controller = new Scripted(() -> budgetAt.apply(nowMs - START_MS));
+    Reader.Outbox outbox = (output, checkpoint) -> outputs.add(output);
+    reader = new Reader(new Reader.Setup(scanning, controller, false, outbox, random::nextLong, () -> 0));
+    planner = new Planner(layout);
+    taps = Stream.generate(() -> new Digester(terms, 8 << 20)).limit(producers).toList();
+    log = Stream.<List<MemoryBatch>>generate(ArrayList::new).limit(traffic.load().partitions()).toList();
+    partitions().forEach(p -> reader.assign(p, new Checkpoint(START_MS, 0, true, START_MS)));
+  }
+
+  /** Runs until so many windows have results. */
+  TappedRun play(int windows, Post post) {
+    for (; results.size() < windows; nowMs += STEP_MS) {
+      if (nowMs > START_MS + (results.size() + 1) * job.windowMs() + job.deadlineMs() / 2) {
+        throw new AssertionError("Window " + results.size() + " was not read in time");
+      }
+      produce();
+      if (nowMs % Reader.TICK_MS == 0) {
+        publish(post);
+        reader.tick(nowMs, 1);
+      }
+      while (!inTransit.isEmpty() && inTransit.firstKey() <= nowMs) {
+        for (byte[] bytes : inTransit.pollFirstEntry().getValue()) {
+          Digest.parse(bytes, terms).ifPresent(digest -> reader.shelve(digest, nowMs));
+        }
+      }
+      reader.liveToRead(nowMs).forEach(this::read);
+      merge();
+    }
+    return this;
+  }
+
+  Reader.Stats stats() {
+    return reader.stats();
+  }
+
+  /** In each step, every producer writes a batch to every partition. */
+  private void produce() {
+    long from = traffic.eventsBefore(nowMs - START_MS);
+    long to = traffic.eventsBefore(nowMs - START_MS + STEP_MS);
+    AdEvent event = new AdEvent();
+    for (int producer = 0; producer < taps.size(); producer++) {
+      TreeMap<Integer, List<Copy>> batches = new TreeMap<>();
+      for (long number = from + producer; number < to; number += taps.size()) {
+        traffic.describe(number, nowMs - START_MS, event);
+        Copy copy = Copy.of(writer.key(event), writer.value(event));
+        inputBytes += copy.keyLength() + copy.valueLength();
+        batches.computeIfAbsent(event.partition(), p -> new ArrayList<>()).add(copy);
+      }
+      Digester tap = taps.get(producer);
+      batches.forEach(
+          (partition, copies) -> {
+            long base = end(partition);
+            log.get(partition).add(new MemoryBatch(base, nowMs, copies));
+            IntStream.range(0, copies.size()).forEach(i -> tap.add(partition, base + i, nowMs, copies.get(i)));
+          });
+    }
+  }
+
+  private void publish(Post post) {
+    for (int producer = 0; producer < taps.size(); producer++) {
+      for (Draft draft : taps.get(producer).take()) {
+        byte[] digest = draft.seal();
+        digestBytes += digest.length;
+        for (Letter letter : post.carry(producer, nowMs - START_MS, digest)) {
+          inTransit.computeIfAbsent(nowMs + letter.delayMs(), t -> new ArrayList<>()).add(letter.digest());
+        }
+      }
+    }
+  }
+
+  /** What the engine's two feeds do. */
+  private void read(Cursor cursor) {
+    long end = end(cursor.partition());
+    List<MemoryBatch> unread = batches(cursor.partition(), cursor.position(), end);
+    long until =
+        unread.stream().filter(batch -> batch.timestampMs() >= cursor.windowEndMs())
+            .mapToLong(MemoryBatch::baseOffset).findFirst().orElse(end);
+    cursor.sawEnd(end, nowMs);
+    reader.digests().vouch(cursor.partition(), cursor.windowMs(), until, end);
+    if (!reader.followDigests(cursor, nowMs) || reader.digests().needsLog(cursor, nowMs)) {
+      reader.deliver(cursor, batches(cursor.partition(), cursor.position(), end), nowMs);
+    }
+    cursor.provenEnd(end, nowMs);
+  }
+
+  private void merge() {
+    long windowMs = START_MS + results.size() * job.windowMs();
+    List<Tiling> tilings = partitions().mapToObj(p -> Tiling.of(partials(windowMs, p))).toList();
+    if (tilings.stream().allMatch(Tiling::isFinished)) {
+      WindowSums sums = new WindowSums(layout, tilings, ROOM);
+      results.add(Answering.result(layout, windowMs, 0, sums, planner.doubts(sums)));
+      Plan plan = Plan.parse(planner.learn(sums).toBytes()).orElseThrow();
+      reader.follow(new Plans(layout, 1).with(0, plan), 0);
+      taps.forEach(tap -> tap.follow(0, plan));
+    }
+  }
+
+  private List<Partial> partials(long windowMs, int partition) {
+    return outputs.stream()
+        .map(output -> output.partials().get(0))
+        .filter(one -> one.span().windowMs() == windowMs && one.span().partition() == partition)
+        .toList();
+  }
+
+  /** A span made again from its trail and the log, with no digest. */
+  Scanner.Output replay(Trail trail) {
+    Span span = trail.span();
+    Scanner scanner = new Scanner(scanning, span.partition());
+    scanner.begin(Trail.parse(trail.toBytes()).orElseThrow());
+    batches(span.partition(), span.from(), span.to()).forEach(batch -> trail.replay(batch, scanner));
+    return scanner.finish(span);
+  }
+
+  /** A window's answers with nothing shed anywhere, by the log's timestamps alone. */
+  Result exact(long windowMs, Job unbounded) {
+    Layout roomy = new Layout(unbounded);
+    List<Tiling> tilings = new ArrayList<>();
+    for (int partition = 0; partition < log.size(); partition++) {
+      Scanner scanner = new Scanner(new Scanner.Setup(roomy, scanning.decoder(), 0, 1, scanning.rejects()), partition);
+      scanner.begin(windowMs, 0, ROOM, new Plans(roomy, 1));
+      log.get(partition).stream()
+          .filter(batch -> job.windowOf(batch.timestampMs()) == windowMs)
+          .forEach(batch -> scanner.offer(batch, Budget.EXACT));
+      Span span = new Span(0, windowMs, partition, 0, 0, true, true, false);
+      tilings.add(Tiling.of(scanner.finish(span).partials()));
+    }
+    WindowSums sums = new WindowSums(roomy, tilings, ROOM);
+    return Answering.result(roomy, windowMs, 0, sums, new Planner(roomy).doubts(sums));
+  }
+
+  private List<MemoryBatch> batches(int partition, long from, long to) {
+    return log.get(partition).stream().filter(b -> b.nextOffset() > from && b.baseOffset() < to).toList();
+  }
+
+  private long end(int partition) {
+    List<MemoryBatch> batches = log.get(partition);
+    return batches.isEmpty() ? 0 : batches.get(batches.size() - 1).nextOffset();
+  }
+
+  private IntStream partitions() {
+    return IntStream.range(0, log.size());
+  }
+
+  private record Scripted(Supplier<Budget> budgets) implements Controller {
+    @Override
+    public void tick(Load load, Costs costs) {}
+
+    @Override
+    public Budget budget() {
+      return budgets.get();
+    }
+
+    @Override
+    public Budget budgetForBacklog(long events) {
+      return budget();
+    }
+
+    @Override
+    public boolean mayRead() {
+      return true;
+    }
+
+    @Override
+    public boolean hasSpare() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.weir.tap;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.metrics.KafkaMetric;
+import org.apache.kafka.common.serialization.Serializer;
+
+/**
+ * A {@link KafkaProducer} with a tap. Write {@code new TappedProducer<>(config)} in place of {@code
+ * new KafkaProducer<>(config)}; every event is sent just as before.
+ *
+ * <p>It makes the producer that it wraps, so that it can listen in on the serializers. It thus sees
+ * the very bytes that are sent, after any interceptor, and nothing is serialized twice.
+ */
+public final class TappedProducer<K, V> implements Producer<K, V> {
+
+  /** The send that a thread is making, for the serializers to find. */
+  private static final class Sending {
+    Receipt receipt;
+    byte[] key;
+  }
+
+  private final ThreadLocal<Sending> sending = ThreadLocal.withInitial(Sending::new);
+  private final Tap tap;
+  private final Producer<K, V> producer;
+  private final Courier courier;
+
+  public TappedProducer(Properties config) {
+    this(toMap(config));
+  }
+
+  public TappedProducer(Properties config, Serializer<K> keys, Serializer<V> values) {
+    this(toMap(config), keys, values);
+  }
+
+  public TappedProducer(Map<String, Object> config) {
+    this(config, configured(config, true), configured(config, false));
+  }
+
+  public TappedProducer(Map<String, Object> config, Serializer<K> keys, Serializer<V> values) {
+    Settings settings = new Settings(config);
+    tap = new Tap(settings.isTransactional(), settings.memoryBytes());
+    producer = new KafkaProducer<>(config, new Heard<>(keys, true), new Heard<>(values, false));
+    courier = Courier.start(settings, tap, settings.objection());
+  }
+
+  private static Map<String, Object> toMap(Properties properties) {
+    Map<String, Object> map = new HashMap<>();
+    properties.stringPropertyNames().forEach(name -> map.put(name, properties.getProperty(name)));
+    properties.forEach((name, value) -> map.put(name.toString(), value));
+    return map;
+  }
+
+  @SuppressWarnings("unchecked") // As in Kafka, the configuration is taken at its word.
+  private static <T> Serializer<T> configured(Map<String, Object> config, boolean forKeys) {
+    String name =
+        forKeys
+            ? ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG
+            : ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG;
+    ProducerConfig parsed = new ProducerConfig(config);
+    Serializer<T> serializer = parsed.getConfiguredInstance(name, Serializer.class);
+    serializer.configure(parsed.originals(), forKeys);
+    return serializer;
+  }
+
+  @Override
+  public Future<RecordMetadata> send(ProducerRecord<K, V> record) {
+    return send(record, null);
+  }
+
+  @Override
+  public Future<RecordMetadata> send(ProducerRecord<K, V> record, Callback callback) {
+    if (!tap.watches(record.topic())) {
+      return producer.send(record, callback);
+    }
+    Receipt receipt = new Receipt(tap, callback);
+    Sending mine = sending.get();
+    mine.receipt = receipt;
+    try {
+      return producer.send(record, receipt);
+    } catch (RuntimeException e) {
+      receipt.abandon(); // It will get no callback.
+      throw e;
+    } finally {
+      mine.receipt = null;
+      mine.key = null;
+    }
+  }
+
+  /** The producer serializes a key and then its value, on the thread that sends. */
+  private final class Heard<T> implements Serializer<T> {
+    private final Serializer<T> serializer;
+    private final boolean forKeys;
+
+    Heard(Serializer<T> serializer, boolean forKeys) {
+      this.serializer = serializer;
+      this.forKeys = forKeys;
+    }
+
+    @Override
+    public byte[] serialize(String topic, T data) {
+      return serializer.serialize(topic, data);
+    }
+
+    @Override
+    public byte[] serialize(String topic, Headers headers, T data) {
+      byte[] bytes = serializer.serialize(topic, headers, data);
+      Sending mine = tap.watches(topic) ? sending.get() : null;
+      if (mine != null && mine.receipt != null) {
+        if (forKeys) {
+          mine.key = bytes;
+        } else {
+          mine.receipt.keep(mine.key, bytes);
+        }
+      }
+      return bytes;
+    }
+
+    @Override
+    public void close() {
+      serializer.close();
+    }
+  }
+
+  @Override
+  public void initTransactions() {
+    producer.initTransactions();
+  }
+
+  @Override
+  public void beginTransaction() {
+    producer.beginTransaction();
+    tap.endTransaction(false); // In case the last one's outcome was never known.
+  }
+
+  @Override
+  public void commitTransaction() {
+    producer.commitTransaction();
+    tap.endTransaction(true);
+    courier.hurry();
+  }
+
+  @Override
+  public void abortTransaction() {
+    tap.endTransaction(false);
+    producer.abortTransaction();
+  }
+
+  @Override
+  public void sendOffsetsToTransaction(
+      Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
+    producer.sendOffsetsToTransaction(offsets, group);
+  }
+
+  @Override
+  public void flush() {
+    producer.flush();
+  }
+
+  @Override
+  public List<PartitionInfo> partitionsFor(String topic) {
+    return producer.partitionsFor(topic);
+  }
+
+  @Override
+  public Map<MetricName, ? extends Metric> metrics() {
+    return producer.metrics();
+  }
+
+  @Override
+  public void registerMetricForSubscription(KafkaMetric metric) {
+    producer.registerMetricForSubscription(metric);
+  }
+
+  @Override
+  public void unregisterMetricFromSubscription(KafkaMetric metric) {
+    producer.unregisterMetricFromSubscription(metric);
+  }
+
+  @Override
+  public Uuid clientInstanceId(Duration timeout) {
+    return producer.clientInstanceId(timeout);
+  }
+
+  @Override
+  public void close() {
+    try (courier) {
+      producer.close();
+    }
+  }
+
+  @Override
+  public void close(Duration timeout) {
+    try (courier) {
+      producer.close(timeout);
+    }
+  }
+}
