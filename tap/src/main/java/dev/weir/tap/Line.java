@@ -157,8 +157,11 @@ final class Line implements AutoCloseable {
   }
 
   @Override
+  @SuppressWarnings("deprecation") // What replaces it is absent from clients before 4.1.
   public void close() {
-    try (consumer) {
+    try {
+      consumer.close(Duration.ZERO);
+    } finally {
       if (producer != null) {
         producer.close(Duration.ofMillis(200));
       }

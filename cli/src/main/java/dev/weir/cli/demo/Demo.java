@@ -55,6 +55,7 @@ public final class Demo implements AutoCloseable {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Size size;
+  private final boolean tap;
   private final PrintStream out = System.out;
   private final Stage stage = new Stage();
   private final Controls controls = new Controls();
@@ -67,8 +68,9 @@ public final class Demo implements AutoCloseable {
   private long restartMs = NEVER;
   private int bursts;
 
-  public Demo(Size size) throws IOException {
+  public Demo(Size size, boolean tap) throws IOException {
     this.size = size;
+    this.tap = tap;
   }
 
   /** Runs the load for so many seconds, or for ever. Returns the exit code of {@code verify}. */
@@ -228,9 +230,9 @@ public final class Demo implements AutoCloseable {
   }
 
   private void generate(String name, int seed, long startMs, long seconds, long eventsPerSecond) {
-    stage.start(
-        name,
-        "generate",
+    List<Object> options = new ArrayList<>(tap ? List.of("--tap") : List.of());
+    Collections.addAll(
+        options,
         "--scenario=steady",
         "--scale=" + size.scale(),
         "--rate=" + eventsPerSecond,
@@ -238,6 +240,7 @@ public final class Demo implements AutoCloseable {
         "--start-at=" + startMs,
         "--duration=" + seconds,
         "--max-lag=60"); // A laptop has other things to do.
+    stage.start(name, "generate", options.toArray());
   }
 
   private int verify(long toMs) {

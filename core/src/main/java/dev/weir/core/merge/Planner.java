@@ -8,6 +8,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.WindowSums.Group;
+import dev.weir.core.sample.Counts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -110,7 +111,7 @@ public final class Planner {
       }
       roughness.set(q, learned);
     }
-    return Plan.of(sums.partitionEvents(), layout.channels(), entries(needs));
+    return Plan.of(sums.partitionEvents(), layout.channels(), entries(needs, sums.counts()));
   }
 
   private static List<Demand> demands(Layout.Output output) {
@@ -162,7 +163,7 @@ public final class Planner {
    * first. When effort falls short, those at the front keep their reservoirs longest, and those at
    * the back still get the effort's share.
    */
-  private List<Plan.Entry> entries(Map<StratumSums, double[]> needs) {
+  private List<Plan.Entry> entries(Map<StratumSums, double[]> needs, Counts counts) {
     record Claim(StratumSums sums, double decodes, double worth) {}
     int spend = Math.min(1, layout.channels() - 1);
     double allSpend =
@@ -185,12 +186,12 @@ public final class Planner {
     for (Claim claim : claims) {
       decodesSoFar += claim.decodes();
       double boost = Math.max(1, Math.min(MOST_BOOST, allDecodes / decodesSoFar));
-      entries.add(entry(claim.sums(), needs.get(claim.sums()), boost));
+      entries.add(entry(claim.sums(), needs.get(claim.sums()), boost, counts));
     }
     return entries;
   }
 
-  private static Plan.Entry entry(StratumSums sums, double[] needs, double boost) {
+  private static Plan.Entry entry(StratumSums sums, double[] needs, double boost, Counts counts) {
     float[] capacities = new float[needs.length];
     float[] meanSizes = new float[needs.length];
     for (int channel = 0; channel < needs.length; channel++) {
@@ -198,7 +199,8 @@ public final class Planner {
       capacities[channel] = (float) (needs[channel] * sums.largestShare());
       meanSizes[channel] = size == 0 ? Float.POSITIVE_INFINITY : (float) (size / sums.events());
     }
-    float mostEvents = (float) (sums.events() * sums.largestShare());
+    double openedShare = 1 - (double) counts.unopened().events() / (double) counts.events();
+    float mostEvents = (float) (sums.events() * sums.largestShare() / openedShare);
     return new Plan.Entry(sums.stratum(), capacities, meanSizes, (float) boost, mostEvents);
   }
 }

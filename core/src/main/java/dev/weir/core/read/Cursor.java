@@ -56,7 +56,11 @@ public final class Cursor {
   private long heardMs;
   private double eventsPerSecond;
   private long parkedUntilMs;
+
   private long digested;
+  private long countedWindowMs = -1;
+  private long windowEvents;
+  private long windowOpened;
 
   Cursor(Owner owner, Scanner scanner, int partition, long windowLengthMs, Checkpoint at) {
     this.owner = owner;
@@ -160,7 +164,7 @@ public final class Cursor {
       beginSpan(true);
     } else {
       beganMs = beganMs == 0 ? nowMs : beganMs;
-      scanner.offer(block, budget);
+      count(block.events(), scanner.offer(block, budget));
     }
     return true;
   }
@@ -172,11 +176,26 @@ public final class Cursor {
     int taken = scanner.offer(run.events(position, until), position, effort);
     position += taken;
     digested += taken;
+    count(taken, true);
     readToMs = run.timestampMs();
     beganMs = beganMs == 0 ? nowMs : beganMs;
     if (scanner.rowBytes() > Reader.FLUSH_ROW_BYTES) {
       flush();
     }
+  }
+
+  private void count(int events, boolean opened) {
+    if (countedWindowMs != windowMs) {
+      countedWindowMs = windowMs;
+      windowEvents = windowOpened = 0;
+    }
+    windowEvents += events;
+    windowOpened += opened ? events : 0;
+  }
+
+  /** The share of this window's events so far that were not in shed blocks. Never 0. */
+  double openedShare() {
+    return countedWindowMs == windowMs ? (windowOpened + 1.0) / (windowEvents + 1.0) : 1;
   }
 
   /** How many events it has ever taken from digests. */

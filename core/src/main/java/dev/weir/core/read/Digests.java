@@ -20,6 +20,8 @@ public final class Digests {
   /** How long a reader waits for a digest, as a share of the lag that it is allowed. */
   private static final double WAIT_SHARE = 0.25;
 
+  private static final long LONGEST_WAIT_MS = 200;
+
   /** What the log last said: offsets before {@code until} are not in any later window. */
   private record Vouched(long windowMs, long until, boolean closed) {}
 
@@ -36,7 +38,7 @@ public final class Digests {
   private long heldBytes;
 
   Digests(Schedule schedule) {
-    waitMs = (long) (WAIT_SHARE * (double) schedule.readerLagMs());
+    waitMs = Math.min(LONGEST_WAIT_MS, (long) (WAIT_SHARE * (double) schedule.readerLagMs()));
   }
 
   /** Sets how much memory digests may take. Those that do not fit are dropped. */
@@ -143,6 +145,18 @@ public final class Digests {
     return cursor.position() == block.nextOffset() || !mayWait(tapped, cursor, nowMs);
   }
 
+  /**
+   * Shed blocks leave reservoirs emptier than taps suppose, so the reader would draw outlines, go
+   * to the log, and have to shed more blocks. Such a window has lost its tight bounds already, so
+   * it asks for less: in steps, to keep the trail short, and by more than any plan's boost.
+   */
+  private static double effort(Cursor cursor, Budget budget) {
+    double share = cursor.openedShare();
+    return share == 1
+        ? budget.effort()
+        : Math.min(budget.effort(), Math.scalb(1.0, Math.getExponent(share) - 5));
+  }
+
   private static void advance(Tapped tapped, Cursor cursor, long until, Budget budget, long nowMs) {
     long fromMs = Math.max(tapped.trustedFromMs, cursor.windowMs());
     while (cursor.position() < until && cursor.position() != tapped.missedOffset) {
@@ -152,7 +166,7 @@ public final class Digests {
       }
       boolean plausible = run.timestampMs() >= fromMs && run.timestampMs() < cursor.windowEndMs();
       if (plausible) {
-        cursor.take(run, until, budget.effort(), nowMs);
+        cursor.take(run, until, effort(cursor, budget), nowMs);
       }
       if (cursor.position() < Math.min(until, run.to())) {
         tapped.missedOffset = cursor.position();

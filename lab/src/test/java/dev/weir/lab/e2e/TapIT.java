@@ -31,9 +31,12 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Taps in applications that know nothing of Weir's generator, against a node with too little CPU. */
+/**
+ * Taps in applications that know nothing of Weir's generator, against a node with too little CPU.
+ */
 class TapIT {
 
+  private static final String DIGESTED = "weir_events_digested_total";
   private static final int DIGESTED_ENOUGH = 100_000;
 
   @TempDir private Path folder;
@@ -41,48 +44,33 @@ class TapIT {
   private volatile boolean stopping;
 
   @Test
-  void wrappedInterceptedAndUntappedProducersShareAPartitionWithForgeries() throws Exception {
+  void everyKindOfTapSparesTheReaderAndLeavesVerifyAndReplayAsTheyWere() throws Exception {
     try (Site site = new Site(folder, "2s")) {
-      Child node = startNode(site);
-      run(site, TappedProducer::new, Map.of());
+      site.createInput(2, "LogAppendTime");
+      Child node = site.startNode("--cpus", 0.02);
+      site.awaitWindows(windows -> !windows.isEmpty());
+
       run(site, KafkaProducer::new, Map.of("interceptor.classes", TapInterceptor.class.getName()));
+      awaitMoreDigested(node);
+      stop();
+
+      run(site, TappedProducer::new, Map.of("transactional.id", site.input()));
+      awaitMoreDigested(node);
+
+      run(site, TappedProducer::new, Map.of());
       run(site, KafkaProducer::new, Map.of());
-      awaitMetric(node, "weir_events_digested_total", DIGESTED_ENOUGH);
       try (var forger = site.kafka().producer(Map.of())) {
         forger.send(new ProducerRecord<>(site.topics().digests(), 0, null, new byte[99])).get();
-        awaitMetric(node, "weir_digests_refused_total", 1);
       }
+      awaitMetric(node, "weir_digests_refused_total", 1);
+      awaitMoreDigested(node);
 
       finishAndCheck(site, node);
     }
   }
 
-  @Test
-  void anInterceptorAloneIsEnough() throws Exception {
-    try (Site site = new Site(folder, "2s")) {
-      Child node = startNode(site);
-      run(site, KafkaProducer::new, Map.of("interceptor.classes", TapInterceptor.class.getName()));
-      awaitMetric(node, "weir_events_digested_total", DIGESTED_ENOUGH);
-      stop();
-    }
-  }
-
-  @Test
-  void abortedTransactionsAreNeverDigested() throws Exception {
-    try (Site site = new Site(folder, "2s")) {
-      Child node = startNode(site);
-      run(site, TappedProducer::new, Map.of("transactional.id", site.input()));
-      awaitMetric(node, "weir_events_digested_total", DIGESTED_ENOUGH);
-
-      finishAndCheck(site, node);
-    }
-  }
-
-  private static Child startNode(Site site) throws Exception {
-    site.createInput(2, "LogAppendTime");
-    Child node = site.startNode("--cpus", 0.02);
-    site.awaitWindows(windows -> !windows.isEmpty());
-    return node;
+  private static void awaitMoreDigested(Child node) throws IOException {
+    awaitMetric(node, DIGESTED, metric(node, DIGESTED) + DIGESTED_ENOUGH);
   }
 
   /** Verifies the results, and replays them with the digests gone. */
@@ -95,19 +83,24 @@ class TapIT {
     }
     site.verify();
     site.run("replay", "--into", site.input() + "_again");
-    assertThat(records(site, site.input() + "_again")).isEqualTo(records(site, site.topics().results()));
+    assertThat(records(site, site.input() + "_again"))
+        .isEqualTo(records(site, site.topics().results()));
   }
 
   private void stop() {
     stopping = true;
     applications.forEach(CompletableFuture::join);
+    stopping = false;
   }
 
   private static List<String> records(Site site, String topic) {
     return site.results(topic).stream().map(Result::text).sorted().toList();
   }
 
-  private void run(Site site, Function<Map<String, Object>, Producer<String, String>> maker, Map<String, String> more) {
+  private void run(
+      Site site,
+      Function<Map<String, Object>, Producer<String, String>> maker,
+      Map<String, String> more) {
     Map<String, Object> config = new HashMap<>(more);
     config.put("bootstrap.servers", site.kafka().bootstrap());
     config.put("key.serializer", StringSerializer.class.getName());
@@ -128,7 +121,11 @@ class TapIT {
 
   /** Up to 40,000 events a second. Every fourth transaction reaches the log and is aborted. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void serveAds(Producer<String, String> producer, String topic, boolean transactional, SplittableRandom random) {
+  private void serveAds(
+      Producer<String, String> producer,
+      String topic,
+      boolean transactional,
+      SplittableRandom random) {
     long giveUpMs = System.currentTimeMillis() + Site.PATIENCE.toMillis();
     if (transactional) {
       producer.initTransactions();
@@ -141,8 +138,11 @@ class TapIT {
       for (int i = 0; i < 2000; i++) {
         String campaign = "c" + random.nextInt(3);
         String value =
-            "{\"type\":\"impression\",\"campaign_id\":\"" + campaign + "\",\"region\":\"eu\",\"ad\":{\"cost_micros\":7},\"cost_micros\":"
-                + random.nextInt(5000) + "}";
+            "{\"type\":\"impression\",\"campaign_id\":\""
+                + campaign
+                + "\",\"region\":\"eu\",\"ad\":{\"cost_micros\":7},\"cost_micros\":"
+                + random.nextInt(5000)
+                + "}";
         producer.send(new ProducerRecord<>(topic, campaign + "|eu|impression", value));
       }
       producer.flush();
@@ -156,7 +156,10 @@ class TapIT {
   }
 
   private static void awaitMetric(Child node, String name, double least) {
-    await().atMost(Site.PATIENCE).pollInterval(Duration.ofMillis(500)).untilAsserted(() -> assertThat(metric(node, name)).isGreaterThanOrEqualTo(least));
+    await()
+        .atMost(Site.PATIENCE)
+        .pollInterval(Duration.ofMillis(500))
+        .untilAsserted(() -> assertThat(metric(node, name)).isGreaterThanOrEqualTo(least));
   }
 
   private static double metric(Child node, String name) throws IOException {

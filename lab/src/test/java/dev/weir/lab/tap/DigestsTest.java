@@ -40,14 +40,20 @@ class DigestsTest {
   /** Every kind of budget, changing in the middle of batches, partials and windows. */
   private static final LongFunction<Budget> RESTLESS =
       timeMs ->
-          List.of(Budget.ON_TARGET, new Budget(1, 0.3), new Budget(0.5, 0.5), Budget.ON_TARGET, Budget.EXACT)
+          List.of(
+                  Budget.ON_TARGET,
+                  new Budget(1, 0.3),
+                  new Budget(0.5, 0.5),
+                  Budget.ON_TARGET,
+                  Budget.EXACT)
               .get((int) (timeMs / 340 % 5));
 
   private static final Job PACING = job(JobFile.defaultText());
 
   /** Short windows and a loose target, so that little traffic is a heavy load. */
   private static Job job(String text) {
-    return JobFile.parse(text.replace("'10' SECOND", "'2' SECOND").replace("target: 1%", "target: 10%"));
+    return JobFile.parse(
+        text.replace("'10' SECOND", "'2' SECOND").replace("target: 1%", "target: 10%"));
   }
 
   private static Job breakdown(int rows) throws IOException {
@@ -56,7 +62,8 @@ class DigestsTest {
   }
 
   private static Traffic traffic(String scenarios, long seed) {
-    Set<Scenario> set = Arrays.stream(scenarios.split(",")).map(Scenario::valueOf).collect(Collectors.toSet());
+    Set<Scenario> set =
+        Arrays.stream(scenarios.split(",")).map(Scenario::valueOf).collect(Collectors.toSet());
     return new Traffic(LOAD, Bursts.step(3000, 1500, 3), set, seed);
   }
 
@@ -77,9 +84,17 @@ class DigestsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"REFERENCE", "BROKEN,DECOYS,ESCAPES", "HEAVY_TAIL,SPREAD_KEYS", "CHURN,FLOOD,CLUMPED"})
+  @ValueSource(
+      strings = {
+        "REFERENCE",
+        "BROKEN,DECOYS,ESCAPES",
+        "HEAVY_TAIL,SPREAD_KEYS",
+        "CHURN,FLOOD,CLUMPED"
+      })
   void partialsAreThoseOfTheLogUnderEveryBudget(String scenarios) throws IOException {
-    TappedRun run = new TappedRun(breakdown(32), traffic(scenarios, 1), 3, 1, RESTLESS).play(WINDOWS, Post.SOUND);
+    TappedRun run =
+        new TappedRun(breakdown(32), traffic(scenarios, 1), 3, 1, RESTLESS)
+            .play(WINDOWS, Post.SOUND);
 
     assertThat(digestedShare(run)).isGreaterThan(0.2);
     assertSameAsTheLog(run);
@@ -88,15 +103,33 @@ class DigestsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void aSamplingReaderTakesNearlyEverythingFromSmallDigests(int producers) {
-    TappedRun run = new TappedRun(PACING, traffic("REFERENCE", 2), producers, 2, ON_TARGET).play(WINDOWS, Post.SOUND);
+    TappedRun run =
+        new TappedRun(PACING, traffic("REFERENCE", 2), producers, 2, ON_TARGET)
+            .play(WINDOWS, Post.SOUND);
 
     assertThat(digestedShare(run)).isGreaterThan(0.8);
     assertThat((double) run.digestBytes / (double) run.inputBytes).isLessThan(0.15);
   }
 
   @Test
+  void aReaderThatHasShedBlocksStillTakesDigests() {
+    Budget desperate = new Budget(0.01, 0.05);
+    Post notAtFirst =
+        (producer, nowMs, digest) ->
+            nowMs % WINDOW_MS < 500 ? List.of() : List.of(new Letter(digest, 0));
+    TappedRun run =
+        new TappedRun(PACING, traffic("REFERENCE", 7), 4, 7, timeMs -> desperate)
+            .play(WINDOWS, notAtFirst);
+
+    assertThat(digestedShare(run)).isGreaterThan(0.6);
+    assertSameAsTheLog(run);
+  }
+
+  @Test
   void aReaderWithCapacityToSpareIgnoresDigests() {
-    TappedRun run = new TappedRun(PACING, traffic("REFERENCE", 3), 2, 3, timeMs -> Budget.EXACT).play(2, Post.SOUND);
+    TappedRun run =
+        new TappedRun(PACING, traffic("REFERENCE", 3), 2, 3, timeMs -> Budget.EXACT)
+            .play(2, Post.SOUND);
 
     assertThat(run.digestBytes).isPositive();
     assertThat(run.results).allMatch(result -> result.eventsDecoded() == result.events());
@@ -104,7 +137,8 @@ class DigestsTest {
 
   @Test
   void eventsWithoutKeysAreNotWorthADigest() {
-    TappedRun run = new TappedRun(PACING, traffic("NO_KEYS", 4), 2, 4, ON_TARGET).play(1, Post.SOUND);
+    TappedRun run =
+        new TappedRun(PACING, traffic("NO_KEYS", 4), 2, 4, ON_TARGET).play(1, Post.SOUND);
 
     assertThat(run.digestBytes).isZero();
   }
@@ -117,15 +151,18 @@ class DigestsTest {
             switch (producer) {
               case 0 -> List.of(); // It has no tap.
               case 1 -> nowMs < 3300 ? List.of(new Letter(digest, 0)) : List.of();
-              case 2 -> List.of(new Letter(digest, random.nextInt(4) == 0 ? random.nextInt(4000) : 0));
-              case 3 -> List.of(new Letter(digest, 0), new Letter(digest, 20), new Letter(digest, 2000));
+              case 2 ->
+                  List.of(new Letter(digest, random.nextInt(4) == 0 ? random.nextInt(4000) : 0));
+              case 3 ->
+                  List.of(new Letter(digest, 0), new Letter(digest, 20), new Letter(digest, 2000));
               case 4 -> {
                 digest[random.nextInt(digest.length)] ^= (byte) random.nextInt(2);
                 yield List.of(new Letter(digest, 0));
               }
               default -> List.of(new Letter(digest, 0));
             };
-    TappedRun run = new TappedRun(PACING, traffic("BROKEN", 5), 6, 5, ON_TARGET).play(WINDOWS, faulty);
+    TappedRun run =
+        new TappedRun(PACING, traffic("BROKEN", 5), 6, 5, ON_TARGET).play(WINDOWS, faulty);
 
     assertThat(digestedShare(run)).isBetween(0.2, 0.8);
     assertSameAsTheLog(run);
@@ -133,8 +170,10 @@ class DigestsTest {
 
   @Test
   void windowsAreWholeAndOnTimeWhenEveryTapDiesAtThePeak() {
-    Post dying = (producer, nowMs, digest) -> nowMs < 3900 ? List.of(new Letter(digest, 0)) : List.of();
-    TappedRun run = new TappedRun(PACING, traffic("REFERENCE", 6), 2, 6, ON_TARGET).play(WINDOWS, dying);
+    Post dying =
+        (producer, nowMs, digest) -> nowMs < 3900 ? List.of(new Letter(digest, 0)) : List.of();
+    TappedRun run =
+        new TappedRun(PACING, traffic("REFERENCE", 6), 2, 6, ON_TARGET).play(WINDOWS, dying);
 
     assertThat(digestedShare(run)).isBetween(0.2, 0.8);
     assertSameAsTheLog(run);
@@ -145,10 +184,13 @@ class DigestsTest {
     Job job = breakdown(32);
     Job unbounded = breakdown(100_000);
     Map<String, int[]> coveredOfAll = new HashMap<>();
-    Post oneUntapped = (producer, nowMs, digest) -> producer == 0 ? List.of() : List.of(new Letter(digest, 0));
+    Post oneUntapped =
+        (producer, nowMs, digest) -> producer == 0 ? List.of() : List.of(new Letter(digest, 0));
     for (int seed = 0; seed < 4; seed++) {
       Budget budget = new Budget(seed % 2 == 0 ? 1 : 0.5, 0.5);
-      TappedRun run = new TappedRun(job, traffic("HEAVY_TAIL,BROKEN_DEAR", seed), 3, seed, timeMs -> budget).play(WINDOWS, oneUntapped);
+      TappedRun run =
+          new TappedRun(job, traffic("HEAVY_TAIL,BROKEN_DEAR", seed), 3, seed, timeMs -> budget)
+              .play(WINDOWS, oneUntapped);
       assertThat(digestedShare(run)).isGreaterThan(0.2);
       for (Result result : run.results) {
         assertThat(result.eventsUnopened() > 0).isEqualTo(budget.blockKeep() < 1);
@@ -157,7 +199,8 @@ class DigestsTest {
     }
 
     assertThat(coveredOfAll).hasSize(job.queries().size());
-    coveredOfAll.forEach((query, count) -> assertThat((double) count[0] / count[1]).as(query).isGreaterThan(0.95));
+    coveredOfAll.forEach(
+        (query, count) -> assertThat((double) count[0] / count[1]).as(query).isGreaterThan(0.95));
   }
 
   /** Counts only bounds that are not exact, which are the ones that could be wrong. */

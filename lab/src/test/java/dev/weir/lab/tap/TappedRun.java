@@ -37,7 +37,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Real taps, a real reader and a real planner, around a log in memory and a clock that is made up. */
+/**
+ * Real taps, a real reader and a real planner, around a log in memory and a clock that is made up.
+ */
 final class TappedRun {
 
   /** What becomes of a digest between a tap and the reader. */
@@ -84,10 +86,15 @@ final class TappedRun {
     scanning = new Scanner.Setup(layout, new JsonDecoder(job), seed, 1, (p, o, why) -> {});
     Controller controller = new Scripted(() -> budgetAt.apply(nowMs - START_MS));
     Reader.Outbox outbox = (output, checkpoint) -> outputs.add(output);
-    reader = new Reader(new Reader.Setup(scanning, controller, false, outbox, random::nextLong, () -> 0));
+    reader =
+        new Reader(
+            new Reader.Setup(scanning, controller, false, outbox, random::nextLong, () -> 0));
     planner = new Planner(layout);
     taps = Stream.generate(() -> new Digester(terms, 8 << 20)).limit(producers).toList();
-    log = Stream.<List<MemoryBatch>>generate(ArrayList::new).limit(traffic.load().partitions()).toList();
+    log =
+        Stream.<List<MemoryBatch>>generate(ArrayList::new)
+            .limit(traffic.load().partitions())
+            .toList();
     partitions().forEach(p -> reader.assign(p, new Checkpoint(START_MS, 0, true, START_MS)));
   }
 
@@ -135,7 +142,8 @@ final class TappedRun {
           (partition, copies) -> {
             long base = end(partition);
             log.get(partition).add(new MemoryBatch(base, nowMs, copies));
-            IntStream.range(0, copies.size()).forEach(i -> tap.add(partition, base + i, nowMs, copies.get(i)));
+            IntStream.range(0, copies.size())
+                .forEach(i -> tap.add(partition, base + i, nowMs, copies.get(i)));
           });
     }
   }
@@ -146,7 +154,9 @@ final class TappedRun {
         byte[] digest = draft.seal();
         digestBytes += digest.length;
         for (Letter letter : post.carry(producer, nowMs - START_MS, digest)) {
-          inTransit.computeIfAbsent(nowMs + letter.delayMs(), t -> new ArrayList<>()).add(letter.digest());
+          inTransit
+              .computeIfAbsent(nowMs + letter.delayMs(), t -> new ArrayList<>())
+              .add(letter.digest());
         }
       }
     }
@@ -157,8 +167,11 @@ final class TappedRun {
     long end = end(cursor.partition());
     List<MemoryBatch> unread = batches(cursor.partition(), cursor.position(), end);
     long until =
-        unread.stream().filter(batch -> batch.timestampMs() >= cursor.windowEndMs())
-            .mapToLong(MemoryBatch::baseOffset).findFirst().orElse(end);
+        unread.stream()
+            .filter(batch -> batch.timestampMs() >= cursor.windowEndMs())
+            .mapToLong(MemoryBatch::baseOffset)
+            .findFirst()
+            .orElse(end);
     cursor.sawEnd(end, nowMs);
     reader.digests().vouch(cursor.partition(), cursor.windowMs(), until, end);
     if (!reader.followDigests(cursor, nowMs) || reader.digests().needsLog(cursor, nowMs)) {
@@ -191,7 +204,8 @@ final class TappedRun {
     Span span = trail.span();
     Scanner scanner = new Scanner(scanning, span.partition());
     scanner.begin(Trail.parse(trail.toBytes()).orElseThrow());
-    batches(span.partition(), span.from(), span.to()).forEach(batch -> trail.replay(batch, scanner));
+    batches(span.partition(), span.from(), span.to())
+        .forEach(batch -> trail.replay(batch, scanner));
     return scanner.finish(span);
   }
 
@@ -200,7 +214,10 @@ final class TappedRun {
     Layout roomy = new Layout(unbounded);
     List<Tiling> tilings = new ArrayList<>();
     for (int partition = 0; partition < log.size(); partition++) {
-      Scanner scanner = new Scanner(new Scanner.Setup(roomy, scanning.decoder(), 0, 1, scanning.rejects()), partition);
+      Scanner scanner =
+          new Scanner(
+              new Scanner.Setup(roomy, new JsonDecoder(unbounded), 0, 1, scanning.rejects()),
+              partition);
       scanner.begin(windowMs, 0, ROOM, new Plans(roomy, 1));
       log.get(partition).stream()
           .filter(batch -> job.windowOf(batch.timestampMs()) == windowMs)
@@ -213,7 +230,9 @@ final class TappedRun {
   }
 
   private List<MemoryBatch> batches(int partition, long from, long to) {
-    return log.get(partition).stream().filter(b -> b.nextOffset() > from && b.baseOffset() < to).toList();
+    return log.get(partition).stream()
+        .filter(b -> b.nextOffset() > from && b.baseOffset() < to)
+        .toList();
   }
 
   private long end(int partition) {
