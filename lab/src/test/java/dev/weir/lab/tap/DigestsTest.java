@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,20 +34,18 @@ class DigestsTest {
   private static final long WINDOW_MS = 2000;
   private static final int WINDOWS = 3;
   private static final Load LOAD = new Load(25_000, 1, 2, 3);
-  private static final LongFunction<Budget> ON_TARGET = timeMs -> Budget.ON_TARGET;
-
-  /** Every kind of budget, changing in the middle of batches, partials and windows. */
-  private static final LongFunction<Budget> RESTLESS =
-      timeMs ->
-          List.of(
-                  Budget.ON_TARGET,
-                  new Budget(1, 0.3),
-                  new Budget(0.5, 0.5),
-                  Budget.ON_TARGET,
-                  Budget.EXACT)
-              .get((int) (timeMs / 340 % 5));
-
   private static final Job PACING = job(JobFile.defaultText());
+
+  private static Budget onTarget(long timeMs) {
+    return Budget.ON_TARGET;
+  }
+
+  /** Every kind of budget, changing in the middle of partials and windows. */
+  private static Budget restless(long timeMs) {
+    Budget full = Budget.ON_TARGET;
+    return List.of(full, new Budget(1, 0.3), new Budget(0.5, 0.5), full, Budget.EXACT)
+        .get((int) (timeMs / 340 % 5));
+  }
 
   /** Short windows and a loose target, so that little traffic is a heavy load. */
   private static Job job(String text) {
@@ -93,7 +90,7 @@ class DigestsTest {
       })
   void partialsAreThoseOfTheLogUnderEveryBudget(String scenarios) throws IOException {
     TappedRun run =
-        new TappedRun(breakdown(32), traffic(scenarios, 1), 3, 1, RESTLESS)
+        new TappedRun(breakdown(32), traffic(scenarios, 1), 3, 1, DigestsTest::restless)
             .play(WINDOWS, Post.SOUND);
 
     assertThat(digestedShare(run)).isGreaterThan(0.2);
@@ -104,7 +101,7 @@ class DigestsTest {
   @ValueSource(ints = {1, 4})
   void aSamplingReaderTakesNearlyEverythingFromSmallDigests(int producers) {
     TappedRun run =
-        new TappedRun(PACING, traffic("REFERENCE", 2), producers, 2, ON_TARGET)
+        new TappedRun(PACING, traffic("REFERENCE", 2), producers, 2, DigestsTest::onTarget)
             .play(WINDOWS, Post.SOUND);
 
     assertThat(digestedShare(run)).isGreaterThan(0.8);
@@ -138,7 +135,8 @@ class DigestsTest {
   @Test
   void eventsWithoutKeysAreNotWorthADigest() {
     TappedRun run =
-        new TappedRun(PACING, traffic("NO_KEYS", 4), 2, 4, ON_TARGET).play(1, Post.SOUND);
+        new TappedRun(PACING, traffic("NO_KEYS", 4), 2, 4, DigestsTest::onTarget)
+            .play(1, Post.SOUND);
 
     assertThat(run.digestBytes).isZero();
   }
@@ -162,7 +160,8 @@ class DigestsTest {
               default -> List.of(new Letter(digest, 0));
             };
     TappedRun run =
-        new TappedRun(PACING, traffic("BROKEN", 5), 6, 5, ON_TARGET).play(WINDOWS, faulty);
+        new TappedRun(PACING, traffic("BROKEN", 5), 6, 5, DigestsTest::onTarget)
+            .play(WINDOWS, faulty);
 
     assertThat(digestedShare(run)).isBetween(0.2, 0.8);
     assertSameAsTheLog(run);
@@ -173,7 +172,8 @@ class DigestsTest {
     Post dying =
         (producer, nowMs, digest) -> nowMs < 3900 ? List.of(new Letter(digest, 0)) : List.of();
     TappedRun run =
-        new TappedRun(PACING, traffic("REFERENCE", 6), 2, 6, ON_TARGET).play(WINDOWS, dying);
+        new TappedRun(PACING, traffic("REFERENCE", 6), 2, 6, DigestsTest::onTarget)
+            .play(WINDOWS, dying);
 
     assertThat(digestedShare(run)).isBetween(0.2, 0.8);
     assertSameAsTheLog(run);
