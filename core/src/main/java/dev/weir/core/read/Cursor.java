@@ -302,7 +302,7 @@ public final class Cursor {
     return heardMs;
   }
 
-  double eventsPerSecond() {
+  public double eventsPerSecond() {
     return eventsPerSecond;
   }
 

@@ -163,6 +163,13 @@ public final class Brokers implements AutoCloseable {
             });
   }
 
+  /** An address for a connection of its own to a broker; Kafka's client keeps one for each id. */
+  public static Node connection(Node broker, int number) {
+    return number == 0
+        ? broker
+        : new Node(broker.id() ^ (number << 28), broker.host(), broker.port());
+  }
+
   /** Asks again who leads what. */
   public void refresh() {
     metadata.requestUpdate(true);

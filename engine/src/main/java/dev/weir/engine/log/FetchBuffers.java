@@ -12,7 +12,7 @@ final class FetchBuffers implements MemoryPool {
 
   private static final int CAPACITY = Brokers.FETCH_BYTES + (256 << 10);
   private static final int SMALLEST_POOLED = 8 << 10;
-  private static final int MOST_BUFFERS = 4;
+  private static final int MOST_BUFFERS = 6;
 
   private final ArrayDeque<ByteBuffer> free = new ArrayDeque<>();
   private int made;

@@ -31,6 +31,8 @@ final class Seat implements Worker.Task, ShardLog.Listener {
    */
   private static final long TRUCE_MS = 1000;
 
+  private static final int MOST_DOUBLINGS = 3;
+
   /** A gap this long between steps means that the process or Kafka was stalled. */
   private static final long STALL_MS = 1500;
 
@@ -59,6 +61,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private String claimant = "";
   private long ownClaimOffset = -1;
   private long truceUntilMs;
+  private int trucesInARow;
   private long steppedMs;
 
   private long warnedMs;
@@ -102,7 +105,8 @@ final class Seat implements Worker.Task, ShardLog.Listener {
       giveUpClaim();
       long nowMs = nowMs();
       // Let the other seat have its turn: most often this one was fenced by it.
-      truceUntilMs = nowMs + TRUCE_MS / 4 + ThreadLocalRandom.current().nextLong(TRUCE_MS / 2);
+      long waitMs = TRUCE_MS / 4 + ThreadLocalRandom.current().nextLong(TRUCE_MS / 2);
+      truce(waitMs);
       interrupted(nowMs);
       if (nowMs - warnedMs > schedule.windowMs()) {
         warnedMs = nowMs;
@@ -211,6 +215,13 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     merger.settle(ledger, nowMs());
     rowsKeptShare = merger.rowsKeptShare();
     rendered = null;
+    trucesInARow = 0;
+  }
+
+  /** Doubles while nothing gets published, since a slow Kafka may need longer than was allowed. */
+  private void truce(long waitMs) {
+    truceUntilMs = Math.max(truceUntilMs, nowMs() + (waitMs << trucesInARow));
+    trucesInARow = Math.min(trucesInARow + 1, MOST_DOUBLINGS);
   }
 
   private void interrupted(long nowMs) {
@@ -232,7 +243,9 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   public void claimed(String node, long offset) {
     claimant = node;
     if (offset > ownClaimOffset && !node.equals(context.node())) {
-      truceUntilMs = merger == null ? 0 : nowMs() + TRUCE_MS;
+      if (merger != null) {
+        truce(TRUCE_MS);
+      }
       if (holdsClaim) {
         LOG.info("Standing by for shard {}, which {} has claimed", shard, node);
         giveUpClaim();

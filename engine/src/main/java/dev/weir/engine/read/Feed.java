@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a reader's live cursors, or its late ones, supplied from Kafka: finds their places and
- * fetches for them, with one exchange at a time under way with each broker.
+ * fetches for them, with one exchange at a time under way on each connection.
  *
  * <p>Fetches never wait on the broker. The feed paces itself instead, which makes for few and full
  * responses, and leaves the connection free for other questions. When there is more to read, the
@@ -38,6 +38,9 @@ final class Feed {
   /** A broker this slow may be frozen, and someone else may lead its partitions by now. */
   private static final long SUSPECT_AFTER_MS = 300;
 
+  private static final int BUSY_EVENTS_PER_SECOND = 900_000;
+  private static final int BUSY_CONNECTIONS = 3;
+
   /** A cursor as it stood when a broker was asked about it. */
   private record Asked(Cursor cursor, int leaderEpoch, long windowMs, long position) {}
 
@@ -45,7 +48,7 @@ final class Feed {
 
   private record LastBatch(long nextOffset, int leaderEpoch) {}
 
-  /** The exchange with one broker. */
+  /** The exchange on one connection. */
   private static final class Line {
     boolean busy;
     boolean moreWaits;
@@ -85,7 +88,7 @@ final class Feed {
       }
     }
     long nextMs = Long.MAX_VALUE;
-    for (var entry : byLeader.entrySet()) {
+    for (var entry : byConnection(byLeader).entrySet()) {
       Line line = lines.computeIfAbsent(entry.getKey().id(), id -> new Line());
       if (line.busy) {
         if (nowMs - line.askedMs > SUSPECT_AFTER_MS) {
@@ -101,6 +104,30 @@ final class Feed {
       }
     }
     return nextMs;
+  }
+
+  /**
+   * A broker sends a connection one socket buffer at a time, 100 KB unless it is tuned, and that
+   * tops out near two million events a second. So a busy broker is read over several.
+   */
+  private static Map<Node, List<Asked>> byConnection(Map<Node, List<Asked>> byLeader) {
+    Map<Node, List<Asked>> byConnection = new HashMap<>();
+    byLeader.forEach(
+        (leader, all) -> {
+          double events = 0;
+          for (Asked each : all) {
+            events += each.cursor().eventsPerSecond() + (double) each.cursor().backlog();
+          }
+          int ways = events < BUSY_EVENTS_PER_SECOND ? 1 : BUSY_CONNECTIONS;
+          for (Asked each : all) {
+            // Scrambled, since a node is often given every second or third partition.
+            int way = Math.floorMod(each.cursor().partition() * 0x9E3779B1 >> 16, ways);
+            byConnection
+                .computeIfAbsent(Brokers.connection(leader, way), node -> new ArrayList<>())
+                .add(each);
+          }
+        });
+    return byConnection;
   }
 
   private static long dueMs(Line line, List<Asked> asked, long nowMs) {
