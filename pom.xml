@@ -259,7 +259,7 @@
   </build>
 
   <profiles>
-    <!-- Flink is a large download that only the benchmark needs; scripts/flink-baseline builds it. -->
+    <!-- Flink is a large download, so only scripts/flink-baseline and scripts/test build it. -->
     <profile>
       <id>flink</id>
       <modules>

@@ -13,9 +13,6 @@ import java.util.List;
 /** Measures any number of contenders, in as few trials as the machine's cores allow. */
 final class Bench {
 
-  /** Less than the slowest engine gets through on one core. */
-  private static final int EVENTS_PER_AMPLE_CORE = 250_000;
-
   private static final int ATTEMPTS = 3;
 
   private final BenchOptions options;
@@ -37,11 +34,11 @@ final class Bench {
       throws IOException, InterruptedException {
     List<Contender> yardsticks = new ArrayList<>();
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.EXACT_IN_BURST)) {
-      yardsticks.add(Contender.parse("exact").inCpus(ampleCpus(workload)));
+      yardsticks.add(Contender.parse("exact").inCpus(Engine.EXACT.ampleCores(workload.peakRate())));
     }
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.FLINK_AT_NORMAL)) {
       // With few tasks, since idle ones cost CPU too and would inflate what Flink is said to need.
-      double cpus = Math.ceil(workload.load().eventsPerSecond() / EVENTS_PER_AMPLE_CORE);
+      double cpus = Engine.FLINK.ampleCores(workload.load().eventsPerSecond());
       yardsticks.add(Contender.parse("flink").inCpus(cpus));
     }
     Launcher launcher = new Launcher(options);
@@ -68,7 +65,7 @@ final class Bench {
           contender.inCpus(
               switch (contender.unit()) {
                 case CPUS -> 1;
-                case AMPLE -> ampleCpus(workload);
+                case AMPLE -> contender.engine().ampleCores(workload.peakRate());
                 case EXACT_IN_BURST -> exactCpus;
                 case FLINK_AT_NORMAL -> flinkCpus;
               }));
@@ -126,9 +123,5 @@ final class Bench {
         out.println("Starting again, as the generator failed. " + e.getMessage());
       }
     }
-  }
-
-  private static double ampleCpus(Workload workload) {
-    return Math.ceil(workload.peakRate() / EVENTS_PER_AMPLE_CORE);
   }
 }

@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -38,7 +37,7 @@ public final class BenchCommand {
 
   @Command(
       name = "capacity",
-      description = "Find good capacity in one run of about two minutes, to compare commits on.")
+      description = "Find good capacity in one run of two or three minutes, to compare commits on.")
   int capacity(
       @Mixin BenchOptions options,
       @Option(
@@ -46,7 +45,7 @@ public final class BenchCommand {
               split = ",",
               paramLabel = "SYSTEM",
               converter = Contender.Converter.class,
-              defaultValue = "weir:0.6,weir:0.8,weir:1,weir:1.5,weir:2,exact",
+              defaultValue = "weir:0.6,weir:0.8,weir:1,weir:1.25,weir:1.5,weir:2,exact:4",
               description = {SYSTEMS, "Default: ${DEFAULT-VALUE}."})
           List<Contender> systems,
       @Option(names = "--runs", paramLabel = "N", defaultValue = "1", description = "Default: 1.")
@@ -59,7 +58,7 @@ public final class BenchCommand {
           double factor)
       throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    options.rehearsalSeconds = Objects.requireNonNullElse(options.rehearsalSeconds, 3);
+    options.defaultScale(0.05);
     Bench bench = new Bench(options, out);
     List<Contender> order = new ArrayList<>(bench.prepare(systems, options.workload(-1, factor)));
     List<Measurement> all = new ArrayList<>();
@@ -84,13 +83,13 @@ public final class BenchCommand {
           int runs)
       throws IOException, InterruptedException {
     Stream<String> weir =
-        Stream.of("weir:40%", "weir:50%", "weir:60%", "weir:80%", "weir:flink", "exact");
-    Stream<String> flink =
-        Stream.of("flink", "flink:3", "flink-fastest", "flink-fastest:2", "flink-sql");
+        Stream.of(
+            "weir:50%", "weir:60%", "weir:70%", "weir:80%", "weir:90%", "weir:flink", "exact");
+    Stream<String> flink = Stream.of("flink", "flink:5", "flink-fastest", "flink-sql");
     Stream<String> other =
         options.checkout == null
             ? Stream.of()
-            : Stream.of("checkout:60%", "checkout:80%", "checkout:120%");
+            : Stream.of("checkout:60%", "checkout:90%", "checkout:150%");
     var systems = Stream.of(weir, other, flink).flatMap(names -> names).map(Contender::parse);
     return capacity(options, systems.toList(), runs, 5);
   }
@@ -124,8 +123,7 @@ public final class BenchCommand {
       throw new SetupException("A curve needs at least two --factors.");
     }
     PrintWriter out = spec.commandLine().getOut();
-    // An engine that cannot take a rehearsal would still be behind when the real burst began.
-    options.rehearsalSeconds = Objects.requireNonNullElse(options.rehearsalSeconds, 0);
+    options.defaultScale(0.02);
     Bench bench = new Bench(options, out);
     Workload normal = options.workload(0, 1);
     var systems =

@@ -6,14 +6,17 @@ import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Option;
 
 /** The options that every benchmark takes. */
 final class BenchOptions {
 
-  @Option(names = "--scale", description = "The share of the reference load. Default: 0.05.")
-  private double scale = 0.05;
+  @Option(
+      names = "--scale",
+      description = "The share of the reference load. Default: 0.05; in a sweep, 0.02.")
+  private Double scale;
 
   @Option(
       names = "--rate",
@@ -43,8 +46,8 @@ final class BenchOptions {
   @Option(
       names = "--rehearsal",
       paramLabel = "SECONDS",
-      description = "A burst during the warm-up, for the compilers. Default: 3; in a sweep, 0.")
-  Integer rehearsalSeconds;
+      description = "A burst during the warm-up, for the compilers. Default: 3.")
+  int rehearsalSeconds = 3;
 
   @Option(names = "--burst", paramLabel = "SECONDS", description = "Its length. Default: 25.")
   int burstSeconds = 25;
@@ -79,6 +82,11 @@ final class BenchOptions {
       description =
           "For output and Kafka's log, which takes about 200 bytes an event while a trial lasts. Default: .weir/bench.")
   private Path workDir;
+
+  /** The usual scale depends on the command. */
+  void defaultScale(double usualScale) {
+    scale = Objects.requireNonNullElse(scale, usualScale);
+  }
 
   /** The traffic of a run, counting from 0. */
   Workload workload(int run, double burstFactor) {

@@ -14,7 +14,7 @@ record Contender(String name, Engine engine, double amount, Unit unit) {
   /** What a CPU budget is counted in. The last two take a trial to find out. */
   enum Unit {
     CPUS,
-    /** Whole cores that are more than any engine needs to be exact through the burst. */
+    /** Whole cores that are more than the engine needs to be exact through the burst. */
     AMPLE,
     /** What {@code weir run --exact} uses during the burst. */
     EXACT_IN_BURST,

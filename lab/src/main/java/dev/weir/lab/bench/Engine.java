@@ -27,6 +27,13 @@ enum Engine {
     return this == FLINK || this == FLINK_FASTEST || this == FLINK_SQL;
   }
 
+  /** Enough cores to be exact at a rate, with room to spare but not so many that idling counts. */
+  int ampleCores(double eventsPerSecond) {
+    int eventsPerCore =
+        this == FLINK || this == FLINK_SQL ? 200_000 : this == FLINK_FASTEST ? 400_000 : 500_000;
+    return (int) Math.ceil(eventsPerSecond / eventsPerCore);
+  }
+
   /** The name on the command line. */
   @Override
   public String toString() {

@@ -24,6 +24,9 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
     return new Workload(load, scenarios, 1, seed);
   }
 
+  /** Any more, and a slow engine would still be behind when the real burst began. */
+  private static final double REHEARSAL_FACTOR = 5;
+
   double peakRate() {
     return load.eventsPerSecond() * burstFactor;
   }
@@ -35,7 +38,8 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
 
   List<String> warmUp(String bootstrap, Schedule schedule, long rehearsalMs) {
     long lengthMs = schedule.warmMs() - schedule.startMs();
-    return generate(
+ Workload gentle = new Workload(load, scenarios, Math.min(burstFactor, REHEARSAL_FACTOR), seed);
+ return gentle.generate(
         bootstrap,
         seed + 1,
         schedule.startMs(),

@@ -68,6 +68,9 @@ public final class PacingJob implements Callable<Integer> {
   @Option(names = "-D", description = "Overrides a Flink setting.", paramLabel = "KEY=VALUE")
   private Map<String, String> overrides = Map.of();
 
+  @Option(names = "--poll-records", defaultValue = "5000", description = "max.poll.records.")
+  private int pollRecords;
+
   public static void main(String[] args) {
     var command = new CommandLine(new PacingJob()).setCaseInsensitiveEnumValuesAllowed(true);
     System.exit(command.execute(args));
@@ -92,7 +95,7 @@ public final class PacingJob implements Callable<Integer> {
             .setStartingOffsets(OffsetsInitializer.timestamp(firstWindowMs))
             .setDeserializer(variant.schema())
             .setProperty("isolation.level", "read_committed")
-            .setProperty("max.poll.records", "5000")
+            .setProperty("max.poll.records", Integer.toString(pollRecords))
             .setProperty("receive.buffer.bytes", "-1")
             .build();
     // The log's clock never runs backwards within a partition, so nothing needs to be waited for.

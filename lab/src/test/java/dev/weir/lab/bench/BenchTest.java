@@ -1,0 +1,80 @@
+package dev.weir.lab.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.lab.verify.audit.Breach;
+import dev.weir.lab.verify.audit.Report.Violation;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine.TypeConversionException;
+
+class BenchTest {
+
+  private static final List<Violation> NONE = List.of();
+
+  @Test
+  void goodCapacityIsEachRunsBestBudgetThatKeptEveryPromise() {
+    var lie = List.of(new Violation(Breach.EXACT_IS_WRONG, 1, List.of("example")));
+    Spread capacity =
+        Tables.goodCapacity(
+            List.of(
+                measured(1, 100, 1, 1, NONE),
+                measured(1, 200, 0.99, 0.99, NONE),
+                measured(1, 300, 0.98, 1, NONE),
+                measured(1, 400, 1, 0.98, NONE),
+                measured(1, 500, 1, 1, lie),
+                measured(2, 600, 0.5, 0.5, NONE)));
+    assertThat(capacity.sorted()).containsExactly(0.0, 200.0);
+    assertThat(capacity.median()).as("the lower of two").isZero();
+  }
+
+  @Test
+  void aShareOfExactIsRoundedDown() {
+    assertThat(Contender.parse("weir:60%").inCpus(2.03).cpus()).isEqualTo(1.21);
+    assertThatThrownBy(() -> Contender.parse("weir:lots"))
+        .isInstanceOf(TypeConversionException.class);
+  }
+
+  @Test
+  void contendersInAHeatNeverShareACore() {
+    var all =
+        Stream.of("flink:3", "weir:1.2", "weir:0.4", "exact:2").map(Contender::parse).toList();
+    assertThat(Bench.heats(all, 4))
+        .containsExactly(List.of(all.get(0), all.get(2)), List.of(all.get(1), all.get(3)));
+  }
+
+  @Test
+  void theBurstStartsInsideAWindowAndEndsOnAClose() {
+    Schedule schedule = Schedule.startingAfter(3_000, 40_000, 25_000);
+    assertThat(schedule).isEqualTo(new Schedule(3_000, 50_000, 65_000, 90_000));
+    assertThat(schedule.firstBurstWindowMs()).isEqualTo(60_000);
+  }
+
+  private static Measurement measured(
+      long seed,
+      long eventsPerCpuSecond,
+      double byGroup,
+      double bySpend,
+      List<Violation> violations) {
+    return new Measurement(
+        "weir:1",
+        Engine.WEIR,
+        seed,
+        1,
+        true,
+        1,
+        1,
+        eventsPerCpuSecond,
+        1,
+        0,
+        byGroup,
+        bySpend,
+        1,
+        0,
+        List.of(100L),
+        0,
+        violations);
+  }
+}
