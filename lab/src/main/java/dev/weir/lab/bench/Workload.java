@@ -38,8 +38,8 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
 
   List<String> warmUp(String bootstrap, Schedule schedule, long rehearsalMs) {
     long lengthMs = schedule.warmMs() - schedule.startMs();
- Workload gentle = new Workload(load, scenarios, Math.min(burstFactor, REHEARSAL_FACTOR), seed);
- return gentle.generate(
+    Workload gentle = new Workload(load, scenarios, Math.min(burstFactor, REHEARSAL_FACTOR), seed);
+    return gentle.generate(
         bootstrap,
         seed + 1,
         schedule.startMs(),

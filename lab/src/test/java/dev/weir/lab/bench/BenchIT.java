@@ -20,7 +20,11 @@ class BenchIT {
   void aTrialMetersAndVerifiesARealNode(@TempDir Path folder) throws Exception {
     BenchOptions options =
         CommandLine.populateCommand(
-            new BenchOptions(), "--warm-up=5", "--rehearsal=0", "--burst=15", "--work-dir=" + folder);
+            new BenchOptions(),
+            "--warm-up=5",
+            "--rehearsal=0",
+            "--burst=15",
+            "--work-dir=" + folder);
     options.defaultScale(0.0005);
     StringWriter output = new StringWriter();
 
