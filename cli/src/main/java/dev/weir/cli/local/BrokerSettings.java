@@ -44,8 +44,8 @@ final class BrokerSettings {
           entry("replica.lag.time.max.ms", "4000"),
           entry("replica.fetch.wait.max.ms", "200"),
           entry("replica.fetch.backoff.ms", "50"),
-// Not for failover: with the default 100 KB, a busy reader spends its time waiting.
-entry("socket.send.buffer.bytes", "-1"),
+          // Not for failover: with the default 100 KB, a busy reader spends its time waiting.
+          entry("socket.send.buffer.bytes", "-1"),
           entry("socket.connection.setup.timeout.ms", "500"),
           entry("socket.connection.setup.timeout.max.ms", "1000"),
           entry("leader.imbalance.check.interval.seconds", "10"));

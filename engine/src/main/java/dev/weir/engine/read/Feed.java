@@ -121,7 +121,7 @@ final class Feed {
           int ways = events < BUSY_EVENTS_PER_SECOND ? 1 : BUSY_CONNECTIONS;
           for (Asked each : all) {
             // Scrambled, since a node is often given every second or third partition.
-            int way = Math.floorMod(each.cursor().partition() * 0x9E3779B1 >> 16, ways);
+            int way = Math.floorMod((each.cursor().partition() * 0x9E3779B1) >> 16, ways);
             byConnection
                 .computeIfAbsent(Brokers.connection(leader, way), node -> new ArrayList<>())
                 .add(each);
