@@ -1,0 +1,162 @@
+package dev.weir.core;
+
+import dev.weir.core.control.Plans;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Budget;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Span;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * The smallest job that shows an offset lost or counted twice: there is one group, and each event
+ * is worth its own offset.
+ */
+public final class Toy {
+
+  public static final long WINDOW_MS = 10_000;
+  public static final long FIRST_MS = 1_800_000_000_000L;
+  public static final long CAP = 1_000_000;
+  public static final Layout LAYOUT = layout(WINDOW_MS);
+
+  private Toy() {}
+
+  public static Layout layout(long windowMs) {
+    Measure sum = Measure.of("sum", new Aggregate(0, Condition.ALWAYS));
+    Query query = new Query("toy", List.of(), Condition.ALWAYS, List.of(sum), 0.01, 0.95, 2000);
+    List<Field> fields = List.of(Field.integer("offset", 0, CAP));
+    return new Layout(
+        new Job(
+            "toy",
+            "toy",
+            fields,
+            List.of(),
+            Optional.empty(),
+            windowMs,
+            List.of(query),
+            1,
+            16,
+            true));
+  }
+
+  /** The start of the job's nth window. */
+  public static long window(int n) {
+    return FIRST_MS + n * WINDOW_MS;
+  }
+
+  /** What the offsets [from, to) add up to. */
+  public static double sum(long from, long to) {
+    return (double) LongStream.range(from, to).sum();
+  }
+
+  public static Scanner.Setup scanning(Layout layout) {
+    return new Scanner.Setup(layout, new OffsetDecoder(), 1, 1, (partition, offset, why) -> {});
+  }
+
+  public static Block block(long from, long to, long timestampMs) {
+    return new Offsets(from, to, timestampMs, (int) (to - from));
+  }
+
+  /** An offset that is not an event. */
+  public static Block marker(long offset, long timestampMs) {
+    return new Offsets(offset, offset + 1, timestampMs, 0);
+  }
+
+  /** The exact partial of a span in which every offset is an event. */
+  public static Partial partial(Span span) {
+    Scanner scanner = new Scanner(scanning(LAYOUT), span.partition());
+    scanner.begin(span.windowMs(), span.from(), 1, new Plans(LAYOUT, 1));
+    scanner.offer(block(span.from(), span.to(), span.windowMs()), Budget.EXACT);
+    return scanner.finish(span).partials().get(0);
+  }
+
+  private record Offsets(long baseOffset, long nextOffset, long timestampMs, int events)
+      implements Block {
+    @Override
+    public Events open() {
+      return new Walk(baseOffset, nextOffset);
+    }
+  }
+
+  /** Passes each offset off as the place of a value, so that no bytes are needed. */
+  private static final class Walk implements Block.Events {
+    private final byte[] padding = new byte[Decoder.PADDING];
+    private final long end;
+    private long offset;
+
+    Walk(long start, long end) {
+      this.end = end;
+      offset = start - 1;
+    }
+
+    @Override
+    public boolean next() {
+      return ++offset < end;
+    }
+
+    @Override
+    public long offset() {
+      return offset;
+    }
+
+    @Override
+    public byte[] buffer() {
+      return padding;
+    }
+
+    @Override
+    public int keyStart() {
+      return 0;
+    }
+
+    @Override
+    public int keyLength() {
+      return 0;
+    }
+
+    @Override
+    public int valueStart() {
+      return (int) offset;
+    }
+
+    @Override
+    public int valueLength() {
+      return 0;
+    }
+  }
+
+  private static final class OffsetDecoder implements Decoder {
+    @Override
+    public boolean readKey(byte[] buffer, int start, int length, Event into) {
+      return false;
+    }
+
+    @Override
+    public void peekSizes(byte[] buffer, int start, int length, Event into) {
+      into.setNumber(0, start);
+    }
+
+    @Override
+    public boolean peek(byte[] buffer, int start, int length, Event into) {
+      into.setNumber(0, start);
+      return true;
+    }
+
+    @Override
+    public String decode(byte[] buffer, int start, int length, Event into) {
+      into.setNumber(0, start);
+      return null;
+    }
+  }
+}

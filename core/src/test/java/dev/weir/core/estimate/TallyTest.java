@@ -1,0 +1,170 @@
+package dev.weir.core.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TallyTest {
+
+  private static final Confidence SURE = Confidence.stated(0.95);
+  private static final double CAP = 1000;
+
+  private final Tally tally = new Tally();
+
+  @Test
+  void noEventsAreExactlyZero() {
+    assertThat(bound()).isEqualTo(Bound.exact(0));
+  }
+
+  @Test
+  void aSampleThatHappenedToKeepEverythingIsExact() {
+    tally.addDecoded(30, 40, 0.1);
+    tally.addDecoded(5, 5, 0.5);
+
+    assertThat(bound()).isEqualTo(Bound.exact(35));
+  }
+
+  @Test
+  void sheddingEventsOfNoSizeLosesNothing() {
+    tally.addKnown(7);
+    tally.addShed(0, 0.01);
+
+    assertThat(bound()).isEqualTo(Bound.exact(7));
+  }
+
+  @Test
+  void withNothingDecodedAnyValueUpToTheSizesIsPossible() {
+    tally.addShed(100, 0.01);
+
+    assertThat(bound().low()).isZero();
+    assertThat(bound().high()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,10", "2,10", "1,0", "2,0"})
+  void oneOrTwoDecodesThatAgreeProveLittle(int decodes, double value) {
+    for (int i = 0; i < decodes; i++) {
+      tally.addDecoded(value, 10, 0.01);
+    }
+    for (int i = 0; i < 100 * decodes; i++) {
+      tally.addShed(10, 0.01);
+    }
+
+    assertThat(bound().high() - bound().low()).isGreaterThan(0.5 * tally.size());
+  }
+
+  @Test
+  void aShedBlockMayHideAnEventOfAnyGroup() {
+    Bound bound = tally.bound(SURE, Unopened.block(10, 0.5, false), CAP);
+
+    assertThat(bound).isEqualTo(new Bound(0, 0, 10 * CAP));
+  }
+
+  @Property
+  void aBoundStaysWithinWhatIsPossibleAndIsAPointOnlyIfNothingIsHidden(@ForAll long seed) {
+    Sample sample = Sample.draw(new Random(seed), new Tally());
+    Bound bound = sample.tally().bound(SURE, sample.unopened(), CAP);
+
+    assertThat(bound.low()).isBetween(sample.seen(), bound.estimate());
+    assertThat(bound.high()).isBetween(bound.estimate(), sample.seen() + sample.hidden());
+    assertThat(bound.isExact()).isEqualTo(sample.hidden() == 0);
+  }
+
+  @Property
+  void talliesMergeAlikeInMemoryAndOverTheWire(@ForAll long seed) {
+    Random random = new Random(seed);
+    Tally inMemory = new Tally();
+    Tally overWire = new Tally();
+    Tally reused = new Tally();
+    Unopened unopened = Unopened.NONE;
+    for (int part = 0; part < 3; part++) {
+      long partSeed = random.nextLong();
+      inMemory.add(Sample.draw(new Random(partSeed), new Tally()).tally());
+      reused.clear();
+      unopened = unopened.plus(Sample.draw(new Random(partSeed), reused).unopened());
+      Out out = new Out();
+      reused.write(out);
+      overWire.add(new In(out.toBytes()));
+    }
+
+    assertThat(overWire.bound(SURE, unopened, CAP)).isEqualTo(inMemory.bound(SURE, unopened, CAP));
+    assertThat(overWire.roughness()).isEqualTo(inMemory.roughness());
+  }
+
+  @Test
+  void rowsAreExactWhenNoEventIsWithoutOne() {
+    RowTally rows = new RowTally();
+    rows.add(10, 0.5, 0, 1);
+
+    assertThat(rows.bound(SURE, 20, 0)).isEqualTo(Bound.exact(10));
+    assertThat(rows.bound(SURE, 20, 1).isExact()).isFalse();
+  }
+
+  @Test
+  void aSubgroupWithNoRowsMayStillHaveEvents() {
+    Bound bound = new RowTally().bound(SURE, 50, 10_000);
+
+    assertThat(bound.low()).isZero();
+    assertThat(bound.high()).isBetween(3 * 50.0, 10_000.0);
+  }
+
+  @Test
+  void rowsFromOneBlockAreLessEvidenceThanRowsFromMany() {
+    RowTally clumped = new RowTally();
+    RowTally spread = new RowTally();
+    for (int row = 0; row < 100; row++) {
+      clumped.add(1, 0.1, 0, 0.1);
+      spread.add(1, 0.1, row, 0.1);
+    }
+
+    assertThat(clumped.bound(SURE, 0, 1e6).high() - 1000)
+        .isCloseTo(10 * (spread.bound(SURE, 0, 1e6).high() - 1000), withinPercentage(1));
+  }
+
+  private Bound bound() {
+    return tally.bound(SURE, Unopened.NONE, CAP);
+  }
+
+  /** A few tiny blocks: the value that was decoded, and the most that the rest can be worth. */
+  private record Sample(Tally tally, Unopened unopened, double seen, double hidden) {
+
+    static Sample draw(Random random, Tally tally) {
+      Unopened unopened = Unopened.NONE;
+      double seen = 0;
+      double hidden = 0;
+      for (int blocks = random.nextInt(4); blocks > 0; blocks--) {
+        int events = 1 + random.nextInt(4);
+        double blockKeep = random.nextBoolean() ? 1 : 0.6;
+        boolean opened = random.nextDouble() < blockKeep;
+        unopened = unopened.plus(Unopened.block(events, blockKeep, opened));
+        if (!opened) {
+          hidden += events * CAP;
+          continue;
+        }
+        tally.beginBlock();
+        for (; events > 0; events--) {
+          int size = random.nextInt(3) * random.nextInt(500);
+          int value = random.nextBoolean() ? size : random.nextInt(size + 1);
+          double keep = new double[] {1e-6, 0.5, 0.999, 1}[random.nextInt(4)];
+          if (keep == 1 || random.nextBoolean()) {
+            tally.addDecoded(value, size, keep);
+            seen += value;
+          } else {
+            tally.addShed(size, keep);
+            hidden += size;
+          }
+        }
+        tally.endBlock(blockKeep);
+      }
+      return new Sample(tally, unopened, seen, hidden);
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package dev.weir.core.merge;
+
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Schedule;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MergerTest {
+
+  private static final Schedule SCHEDULE = new Schedule(Toy.LAYOUT.job());
+  private static final long MAX_BYTES = 20_000;
+  private static final long CUTOFF_MS = SCHEDULE.cutoffMs(window(0));
+
+  private final List<Partial> topic = new ArrayList<>();
+  private Merger merger = merger(false, Ledger.startingAt(window(0)), window(-5));
+
+  @Test
+  void aWindowIsDueAsSoonAsEveryPartitionIsTiled() {
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 5, true, false);
+    assertThat(merger.due(window(1) + 10, true)).isEmpty();
+
+    send(0, 1, 5, 20, false, true);
+    assertThat(merger.due(window(1) + 20, false)).contains(window(0));
+    assertThat(sum(0)).isEqualTo(Bound.exact(Toy.sum(0, 10) + Toy.sum(0, 20)));
+    assertThat(answer(0).reasons()).isEmpty();
+  }
+
+  @Test
+  void repeatsAndOverlapsAreNeverAdded() {
+    send(0, 0, 0, 0, true, true);
+    send(0, 1, 0, 5, true, false);
+    merger.accept(topic.get(1), 2, window(1));
+    send(0, 1, 5, 12, false, false);
+    send(0, 1, 5, 9, false, false);
+    send(0, 1, 9, 20, false, true);
+    send(0, 1, 0, 20, true, true);
+
+    assertThat(sum(0)).isEqualTo(Bound.exact(Toy.sum(0, 20)));
+    assertThat(result(0).events()).isEqualTo(20);
+  }
+
+  @Test
+  void aPartialThatFillsAGapFinishesTheWindow() {
+    send(0, 0, 0, 0, true, true);
+    send(0, 1, 8, 20, false, true);
+    assertThat(merger.draft(window(0)).isWhole()).isFalse();
+
+    send(0, 1, 0, 8, true, false);
+    assertThat(merger.due(window(1), true)).contains(window(0));
+    assertThat(sum(0)).isEqualTo(Bound.exact(Toy.sum(0, 20)));
+  }
+
+  @Test
+  void aGapIsCountedAndPricedAtTheCapButNeverEstimated() {
+    send(0, 0, 0, 0, true, true);
+    send(0, 1, 0, 5, true, false);
+    send(0, 1, 8, 20, false, true);
+
+    double seen = Toy.sum(0, 5) + Toy.sum(8, 20);
+    assertThat(sum(0)).isEqualTo(new Bound(seen, seen, seen + 3 * Toy.CAP));
+    assertThat(result(0).events()).isEqualTo(20);
+    assertThat(result(0).eventsMissing()).hasValue(3);
+    assertThat(answer(0).unlisted()).containsEntry("sum", 3.0 * Toy.CAP);
+    assertThat(answer(0).reasons()).contains(Result.Reason.MISSING_INPUT);
+  }
+
+  @Test
+  void aSilentPartitionIsWaitedForUntilTheCutoffAndThenOpensTheBound() {
+    send(0, 0, 0, 10, true, true);
+
+    assertThat(merger.due(CUTOFF_MS - 1, true)).isEmpty();
+    assertThat(merger.due(CUTOFF_MS, false)).as("with partials unread").isEmpty();
+    assertThat(merger.due(CUTOFF_MS, true)).contains(window(0));
+    assertThat(sum(0).high()).isInfinite();
+    assertThat(result(0).eventsMissing()).isEmpty();
+  }
+
+  @Test
+  void aPartitionAddedToTheInputIsNotOverlooked() {
+    sendWhole(0);
+    assertThat(sum(0).isExact()).isTrue();
+
+    merger.inputHas(3);
+    assertThat(merger.due(window(1), true)).isEmpty();
+    assertThat(sum(0).high()).isInfinite();
+  }
+
+  @Test
+  void newsOfALossUndoesAnExactDraft() {
+    sendWhole(0);
+    assertThat(sum(0).isExact()).isTrue();
+
+    merger.accept(
+        Toy.partial(new Span(99, window(0), 1, 10, 10, false, false, true)), 2, window(1));
+    assertThat(sum(0).high()).isInfinite();
+  }
+
+  @Test
+  void anExactJobIsLateRatherThanIncomplete() {
+    merger = merger(true, Ledger.startingAt(window(0)), window(-5));
+    send(0, 0, 0, 10, true, true);
+
+    assertThat(merger.due(CUTOFF_MS + 100, true)).isEmpty();
+  }
+
+  @Test
+  void aMergerThatHasJustStartedGivesItsReadersTime() {
+    merger = merger(false, Ledger.startingAt(window(0)), window(1));
+
+    assertThat(merger.due(CUTOFF_MS, true)).isEmpty();
+  }
+
+  @Test
+  void aLateWindowWaitsWhileReadersMakeProgressButNotForEver() {
+    long heardMs = window(10) + 3000;
+    merger.accept(Toy.partial(new Span(1, window(0), 0, 0, 5, true, false, false)), 0, heardMs);
+
+    assertThat(merger.due(heardMs + Merger.PATIENCE_MS, true)).isEmpty();
+    assertThat(merger.due(heardMs + Merger.PATIENCE_MS + 1, true)).contains(window(0));
+
+    merger.wasInterrupted(heardMs + 5000);
+    assertThat(merger.due(heardMs + Merger.PATIENCE_MS + 1, true)).isEmpty();
+  }
+
+  @Test
+  void aWindowThatCanBeOnTimeGoesBeforeABacklog() {
+    IntStream.of(1, 0, 5).forEach(this::sendWhole);
+
+    List<Long> order = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      order.add(merger.due(window(6), true).orElseThrow());
+      publish(order.get(i));
+    }
+    assertThat(order).containsExactly(window(5), window(0), window(1));
+    assertThat(merger.plan().settledBeforeMs()).isEqualTo(window(2));
+  }
+
+  @Test
+  void aPublishedWindowIsForgottenAndNeverDueAgain() {
+    sendWhole(0);
+    publish(window(0));
+    sendWhole(0);
+
+    assertThat(merger.due(CUTOFF_MS, true)).isEmpty();
+    assertThat(merger.bytesHeld()).isZero();
+  }
+
+  @Test
+  void aSuccessorThatResumesFromTheLedgerSeesEveryUnpublishedPartial() {
+    send(0, 0, 0, 10, true, true);
+    send(1, 0, 10, 15, true, true);
+    send(0, 1, 0, 10, true, true);
+    send(1, 1, 10, 20, true, true);
+    Ledger ledger = merger.ledgerWith(window(0));
+    assertThat(ledger.resumeOffset()).isEqualTo(1);
+
+    merger = merger(false, ledger, window(1));
+    for (int offset = 1; offset < topic.size(); offset++) {
+      merger.accept(topic.get(offset), offset, window(2));
+    }
+    assertThat(merger.due(window(2), true)).contains(window(1));
+    assertThat(sum(1)).isEqualTo(Bound.exact(Toy.sum(10, 15) + Toy.sum(10, 20)));
+  }
+
+  @Test
+  void aStandbyGivesThePublisherItsTurnAndStillHasTimeToTakeOver() {
+    sendWhole(0);
+    merger.due(window(1), true);
+    assertThat(merger.standbyShouldPublish(window(0), window(1) + 100)).isFalse();
+    assertThat(merger.standbyShouldPublish(window(0), window(1) + 1000)).isTrue();
+
+    long cutoffMs = SCHEDULE.cutoffMs(window(1));
+    assertThat(merger.due(cutoffMs, true)).contains(window(1));
+    assertThat(merger.standbyShouldPublish(window(1), cutoffMs)).isFalse();
+    assertThat(merger.standbyShouldPublish(window(1), SCHEDULE.takeoverMs(window(1)))).isTrue();
+  }
+
+  @Test
+  void aCommitInsideTheMarginIsMarkedLateAndTheMarkIsRecorded() {
+    sendWhole(0);
+    Merger.Draft draft = merger.draft(window(0));
+    long lastMs = window(1) + 2000 - Schedule.LATE_MARGIN_MS;
+
+    assertThat(merger.decide(draft, lastMs).late()).containsExactly(false);
+    Decision late = merger.decide(draft, lastMs + 1);
+    assertThat(late.late()).containsExactly(true);
+    assertThat(Decision.parse(late.toBytes())).contains(late);
+  }
+
+  @Test
+  void aFloodOfPartialsFillsNoMoreThanItsRoomAndTheOldestWindowStillFits() {
+    IntStream.range(1, 1000).forEach(n -> send(n, 0, 0, 10, true, true));
+    sendWhole(0);
+
+    assertThat(merger.isFull()).isTrue();
+    assertThat(merger.bytesHeld()).isLessThan(MAX_BYTES * 3 / 2);
+    assertThat(sum(0).isExact()).isTrue();
+    assertThat(result(999).eventsMissing()).as("a window whose partial was dropped").isEmpty();
+  }
+
+  private static Merger merger(boolean waitsForAll, Ledger ledger, long nowMs) {
+    return new Merger(
+        Toy.LAYOUT, new Merger.Settings(0, waitsForAll, 10, MAX_BYTES), ledger, 2, nowMs);
+  }
+
+  private void sendWhole(int window) {
+    send(window, 0, 0, 10, true, true);
+    send(window, 1, 0, 10, true, true);
+  }
+
+  private void send(int n, int partition, long from, long to, boolean opens, boolean closes) {
+    Span span = new Span(topic.size(), window(n), partition, from, to, opens, closes, false);
+    topic.add(Partial.parse(Toy.partial(span).toBytes()).orElseThrow());
+    merger.accept(topic.get(topic.size() - 1), topic.size() - 1, window(n + 1));
+  }
+
+  private void publish(long windowMs) {
+    merger.settle(merger.ledgerWith(windowMs), windowMs + Toy.WINDOW_MS);
+  }
+
+  private Result result(int n) {
+    return merger.draft(window(n)).result();
+  }
+
+  private Result.Answer answer(int n) {
+    return result(n).answers().get(0);
+  }
+
+  private Bound sum(int n) {
+    return answer(n).rows().get(0).measures().get(0);
+  }
+}

@@ -1,0 +1,362 @@
+package dev.weir.core.read;
+
+import static dev.weir.core.Toy.block;
+import static dev.weir.core.Toy.marker;
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.control.Controller;
+import dev.weir.core.control.Governor;
+import dev.weir.core.control.Plans;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Schedule;
+import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Tiling;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Partial;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ReaderTest {
+
+  private final List<Partial> partials = new ArrayList<>();
+  private final List<Checkpoint> checkpoints = new ArrayList<>();
+  private long spanIds;
+  private long nowMs = window(0);
+  private Reader reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
+
+  @Test
+  void aWindowStaysOpenUntilABlockIsStampedAtItsEnd() {
+    read(block(0, 5, window(0)), block(5, 9, window(1) - 1));
+    nowMs = window(1) + 1000;
+    reader.tick(nowMs, 1);
+    assertThat(tiling(0).bounded()).isFalse();
+
+    read(block(9, 12, window(1)));
+    assertExact(0, 0, 9);
+  }
+
+  @Test
+  void aTimestampThatGoesBackStaysInTheWindowOfItsOffset() {
+    read(
+        block(0, 5, window(0)),
+        block(5, 7, window(1)),
+        block(7, 9, window(0) + 1),
+        block(9, 10, window(2)));
+
+    assertExact(0, 0, 5);
+    assertExact(1, 5, 9);
+  }
+
+  @Test
+  void blocksBeforeTheFirstWindowBelongToNone() {
+    read(block(0, 5, window(0) - 1), block(5, 7, window(0)), block(7, 8, window(1)));
+
+    assertExact(0, 5, 7);
+    assertThat(reader.stats().stragglers()).isZero();
+  }
+
+  @Test
+  void windowsThatATimestampJumpsOverAreExactlyEmpty() {
+    read(block(0, 5, window(0)), block(5, 6, window(3)));
+
+    assertExact(1, 5, 5);
+    assertExact(2, 5, 5);
+    assertThat(tiling(3).bounded()).isFalse();
+  }
+
+  @Test
+  void markersTakeOffsetsAndCloseWindowsButAreNotEvents() {
+    read(block(0, 5, window(0)), marker(5, window(0)), marker(6, window(1)));
+
+    assertThat(tiling(0).isFinished()).isTrue();
+    assertThat(result(0).events()).isEqualTo(5);
+    assertThat(result(0).eventsMissing()).hasValue(0);
+  }
+
+  @Test
+  void aWildTimestampClosesWindowsNoFasterThanTheClock() {
+    read(block(0, 1, window(1_000_000)));
+
+    assertThat(partials).hasSizeLessThan(10);
+    assertThat(reader.liveToRead(nowMs)).isEmpty();
+    assertThat(reader.liveToRead(nowMs + Toy.WINDOW_MS)).hasSize(1);
+  }
+
+  @Test
+  void anIdleWindowClosesOnlyOnceTheLogIsReadToItsProvenEnd() {
+    read(block(0, 5, window(0)));
+    live().provenEnd(6, window(2));
+    live().provenEnd(5, window(1) - 1);
+    assertThat(partials).isEmpty();
+
+    live().provenEnd(5, window(2));
+    assertExact(0, 0, 5);
+    assertExact(1, 5, 5);
+    assertThat(tiling(2).bounded()).isFalse();
+  }
+
+  @Test
+  void eventsStampedInsideAProvenWindowAreReportedAndJoinNoOther() {
+    read(block(0, 5, window(0)));
+    live().provenEnd(5, window(1));
+    read(block(5, 8, window(1) - 1), block(8, 9, window(1)), block(9, 10, window(2)));
+
+    assertThat(reader.stats().stragglers()).isEqualTo(3);
+    assertExact(1, 8, 9);
+  }
+
+  @Test
+  void aWindowWhoseStartMayBeDeletedIsNotExact() {
+    nowMs = window(5);
+    live().located(100, 100, nowMs);
+    read(block(100, 105, window(1) + 1), block(105, 108, window(2)), block(108, 109, window(3)));
+
+    assertUnknown(0, 1);
+    assertExact(2, 105, 108);
+  }
+
+  @Test
+  void aLossTaintsEveryWindowThatItCouldTouchAndNoLaterOne() {
+    read(block(0, 5, window(0)));
+    nowMs = window(5);
+    live().lost(50, nowMs);
+    read(block(50, 55, window(2) + 1), block(55, 58, window(3)), block(58, 59, window(4)));
+
+    assertUnknown(0, 1, 2);
+    assertExact(3, 55, 58);
+  }
+
+  @Test
+  void aLossIsNotForgottenWhenThePartitionChangesHands() {
+    read(block(0, 5, window(0)));
+    nowMs = window(5);
+    live().lost(50, nowMs);
+    reader.release(0);
+
+    takeOverFrom(checkpoints.size() - 1);
+    if (!live().isLocated()) {
+      live().located(50, 50, nowMs);
+    }
+    read(block(50, 55, window(2) + 1), block(55, 58, window(3)), block(58, 59, window(4)));
+
+    assertUnknown(0, 1, 2);
+    assertExact(3, 55, 58);
+  }
+
+  @Test
+  void afterATruncationTheWindowIsFoundAgainAndIsNotExact() {
+    read(block(0, 9, window(0)));
+    live().truncated(nowMs);
+    read(block(0, 4, window(0)), block(4, 12, window(1)), block(12, 13, window(2)));
+
+    assertUnknown(0);
+    assertExact(1, 4, 12);
+  }
+
+  @Test
+  void aSuccessorDoesNotResumeFromAnOffsetThatWasTruncatedAway() {
+    read(block(0, 9, window(0)));
+    live().truncated(nowMs);
+
+    takeOverFrom(checkpoints.size() - 1);
+    read(
+        block(0, 4, window(0)),
+        block(4, 9, window(1)),
+        block(9, 12, window(1)),
+        block(12, 13, window(2)));
+
+    assertUnknown(0);
+    assertExact(1, 4, 12);
+  }
+
+  @Test
+  void aBacklogIsLeftToALateCursorWhileTheLiveOneMovesToThePresent() {
+    Block[] log = {
+      block(0, 5, window(0)),
+      block(5, 9, window(1)),
+      block(9, 12, window(3)),
+      block(12, 13, window(4))
+    };
+    read(log[0]);
+    nowMs = window(3) + 5000;
+    reader.tick(nowMs, 1);
+
+    read(log);
+    assertExact(3, 9, 12);
+    assertThat(checkpoints.get(checkpoints.size() - 1).owedFromMs()).isEqualTo(window(0));
+
+    read(reader.lateToRead(nowMs).get(0), log);
+    assertExact(0, 0, 5);
+    assertExact(1, 5, 9);
+    assertExact(2, 9, 9);
+    assertThat(reader.lateToRead(nowMs)).isEmpty();
+    assertThat(reader.stats().events()).as("each read once").isEqualTo(13);
+  }
+
+  @Test
+  void windowsThatArePublishedAlreadyAreNotReadAgain() {
+    nowMs = window(9) + 5000;
+    reader.follow(new Plans(Toy.LAYOUT, 1), window(7));
+    reader.tick(nowMs, 1);
+
+    assertThat(reader.lateToRead(nowMs)).extracting(Cursor::windowMs).containsExactly(window(7));
+  }
+
+  @Test
+  void aNewerWindowWaitsForAnOlderOneUnlessThatOnesBrokerIsSilent() {
+    read(block(0, 5, window(0)));
+    live().sawEnd(100, nowMs);
+    reader.assign(1, Checkpoint.startOf(window(1)));
+
+    assertThat(reader.liveToRead(nowMs)).extracting(Cursor::partition).containsExactly(0);
+    assertThat(reader.liveToRead(nowMs + 1000)).hasSize(2);
+  }
+
+  @Test
+  void aLongWindowSendsNoMorePartialsThanAMergerCanHold() {
+    long hourMs = 3_600_000;
+    reader = reader(Toy.layout(hourMs), Checkpoint.startOf(window(0)));
+    for (long offset = 0; nowMs < window(0) + hourMs; offset += 100, nowMs += 250) {
+      read(block(offset, offset + 100, nowMs));
+      reader.tick(nowMs, 1);
+    }
+
+    assertThat(partials).hasSizeBetween(10, 100);
+  }
+
+  /**
+   * Readers stall, die and hand over at random. A successor starts from any checkpoint that was
+   * ever sent, and the partials that were sent after that one may or may not have been saved.
+   */
+  @Property(tries = 300)
+  void partialsTileEveryWindowWhereverATakeoverStarts(@ForAll long seed) {
+    Random random = new Random(seed);
+    partials.clear();
+    checkpoints.clear();
+    nowMs = window(0);
+    reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
+    List<Block> log = new ArrayList<>();
+    for (long offset = 0; nowMs < window(6); offset = log.get(log.size() - 1).nextOffset()) {
+      nowMs += random.nextInt(20) == 0 ? 12_000 : random.nextInt(1500);
+      log.add(block(offset, offset + 1 + random.nextInt(5), nowMs - random.nextInt(2000)));
+      if (random.nextInt(8) == 0 && !checkpoints.isEmpty()) {
+        changeHands(random);
+      }
+      reader.tick(nowMs, 1);
+      cursors()
+          .filter(cursor -> random.nextBoolean())
+          .forEach(c -> read(c, log.toArray(Block[]::new)));
+    }
+    long end = log.get(log.size() - 1).nextOffset();
+    log.add(block(end, end + 1, nowMs + Toy.WINDOW_MS));
+    cursors().forEach(cursor -> read(cursor, log.toArray(Block[]::new)));
+
+    for (int n = 0; n < 6; n++) {
+      assertExact(n, firstOffset(log, window(n)), firstOffset(log, window(n + 1)));
+    }
+  }
+
+  @Test
+  void onlyWeirsOwnCheckpointsAreBelieved() {
+    assertThat(Stream.of(null, "", "12", "1,2,yes,1", "1,2,true,99999999999999999999"))
+        .allMatch(text -> Checkpoint.parse(text).isEmpty());
+  }
+
+  private void changeHands(Random random) {
+    if (random.nextBoolean()) {
+      reader.release(0);
+    }
+    int committed = Math.max(0, checkpoints.size() - 1 - random.nextInt(4));
+    int saved = committed + 1 + random.nextInt(checkpoints.size() - committed);
+    partials.subList(saved, partials.size()).clear();
+    checkpoints.subList(saved, checkpoints.size()).clear();
+    takeOverFrom(committed);
+  }
+
+  private void takeOverFrom(int checkpoint) {
+    reader =
+        reader(Toy.LAYOUT, Checkpoint.parse(checkpoints.get(checkpoint).toText()).orElseThrow());
+  }
+
+  private Reader reader(Layout layout, Checkpoint from) {
+    Reader.Outbox outbox =
+        (output, checkpoint) -> {
+          partials.add(output.partials().get(0));
+          checkpoints.add(checkpoint);
+        };
+    Controller neverSheds = new Governor(new Schedule(layout.job()), true);
+    Reader made =
+        new Reader(
+            new Reader.Setup(
+                Toy.scanning(layout), neverSheds, false, outbox, () -> ++spanIds, () -> 0));
+    made.assign(0, from);
+    return made;
+  }
+
+  private Cursor live() {
+    return reader.liveToRead(nowMs).get(0);
+  }
+
+  private Stream<Cursor> cursors() {
+    return Stream.concat(reader.liveToRead(nowMs).stream(), reader.lateToRead(nowMs).stream());
+  }
+
+  private void read(Block... log) {
+    read(live(), log);
+  }
+
+  private void read(Cursor cursor, Block... log) {
+    if (!cursor.isLocated()) {
+      boolean late = cursor.windowMs() > window(0);
+      cursor.located(late ? firstOffset(List.of(log), cursor.windowMs()) : 0, 0, nowMs);
+    }
+    List<Block> unread = Stream.of(log).filter(b -> b.nextOffset() > cursor.position()).toList();
+    reader.deliver(cursor, unread, nowMs);
+  }
+
+  /** The contract's definition of where a window starts; the log's end if it has not. */
+  private static long firstOffset(List<Block> log, long timeMs) {
+    return log.stream()
+        .filter(block -> block.timestampMs() >= timeMs)
+        .mapToLong(Block::baseOffset)
+        .findFirst()
+        .orElse(log.get(log.size() - 1).nextOffset());
+  }
+
+  private Tiling tiling(int n) {
+    return Tiling.of(partials.stream().filter(p -> p.span().windowMs() == window(n)).toList());
+  }
+
+  private Result result(int n) {
+    WindowSums sums = new WindowSums(Toy.LAYOUT, List.of(tiling(n)), 10);
+    return Answering.result(
+        Toy.LAYOUT, window(n), 0, sums, new Doubts(false, List.of(new BitSet())));
+  }
+
+  private void assertExact(int n, long from, long to) {
+    Result result = result(n);
+    assertThat(result.eventsMissing()).as("missing from window %d", n).hasValue(0);
+    assertThat(result.events()).as("events of window %d", n).isEqualTo(to - from);
+    assertThat(result.answers().get(0).rows())
+        .flatExtracting(Result.Row::measures)
+        .isEqualTo(from == to ? List.of() : List.of(Bound.exact(Toy.sum(from, to))));
+  }
+
+  private void assertUnknown(int... windows) {
+    for (int n : windows) {
+      assertThat(result(n).eventsMissing()).as("missing from window %d", n).isEmpty();
+    }
+  }
+}
