@@ -126,6 +126,11 @@ public final class Fetcher {
     } else if (FetchResponse.isDivergingEpoch(data)) {
       return Fetched.failed(Outcome.DIVERGED);
     }
+    return read(data, unpacker);
+  }
+
+  /** Splits a partition's bytes into batches. The last may have been cut short, and is left out. */
+  static Fetched read(FetchResponseData.PartitionData data, Unpacker unpacker) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     Aborts aborts = new Aborts(data.abortedTransactions());
     ByteBuffer bytes = records.buffer();

@@ -1,0 +1,260 @@
+package dev.weir.query.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Budget;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Trail;
+import dev.weir.query.scan.Sale.Form;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What holds with certainty, whatever the draw. How often bounds hold is studied in the lab. */
+class AnswersTest {
+
+  private static final Layout LAYOUT = Sales.layout(1000);
+  private static final Supplier<Budget> EXACT = () -> Budget.EXACT;
+
+  private final Random random = new Random(1);
+  private final Pipeline pipeline = new Pipeline(LAYOUT, random);
+
+  @ParameterizedTest
+  @EnumSource(Form.class)
+  void withNothingShedEveryQueryIsAnsweredExactly(Form form) {
+    for (int events : new int[] {1, 0, 2, 30, 1500}) {
+      List<Sale> sales = sales(events, 5, form, form, Form.KEYED);
+      List<Result> results = pipeline.window(sales, EXACT);
+
+      long invalid = sales.stream().filter(Sale::isInvalid).count();
+      assertThat(results.stream().mapToLong(Result::eventsInvalid).sum()).isEqualTo(invalid);
+      assertThat(results)
+          .allMatch(each -> each.events() == events && each.eventsDecoded() == events);
+      for (Query query : LAYOUT.job().queries()) {
+        Map<List<String>, List<Bound>> expected = new HashMap<>();
+        Sales.truth(query.name(), sales)
+            .forEach(
+                (group, values) -> expected.put(group, values.stream().map(Bound::exact).toList()));
+        assertThat(rows(results, query)).as(query.name()).isEqualTo(expected);
+      }
+      assertThat(results)
+          .flatExtracting(Result::answers)
+          .allSatisfy(
+              answer -> {
+                assertThat(answer.unlisted().values()).containsOnly(0.0);
+                assertThat(answer.reasons())
+                    .isEqualTo(invalid == 0 ? Set.of() : Set.of(Result.Reason.INVALID_INPUT));
+              });
+    }
+  }
+
+  @Test
+  void keyedCountsStayExactWhileDecodesAreShed() {
+    List<Sale> sales = sales(5000, 2, Form.KEYED, Form.KEY_DISAGREES, Form.INVALID_KEYED);
+    List<Result> results = pipeline.window(sales, () -> new Budget(1, 0.02));
+
+    assertThat(results.get(0).eventsDecoded()).isLessThan(2500);
+    Map<List<String>, List<Bound>> rows = rows(results, LAYOUT.job().queries().get(0));
+    Sales.truth("totals", sales)
+        .forEach(
+            (group, truth) -> {
+              assertThat(rows.get(group).get(0)).as("count").isEqualTo(Bound.exact(truth.get(0)));
+              assertThat(rows.get(group).get(1).isExact()).as("sum is exact").isFalse();
+              assertThat(rows.get(group).get(3))
+                  .as("ratio of counts")
+                  .isEqualTo(Bound.exact(truth.get(3)));
+            });
+  }
+
+  @Test
+  void invalidInputIsRememberedWhileSamplingCouldHideIt() {
+    pipeline.window(sales(100, 1, Form.INVALID_KEYED), EXACT);
+
+    assertThat(reasons(pipeline.window(sales(2000, 1, Form.KEYED), () -> new Budget(1, 0.01))))
+        .contains(Result.Reason.INVALID_INPUT);
+    assertThat(reasons(pipeline.window(sales(100, 1, Form.KEYED), EXACT))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,10000", "10000,4", "1,1"})
+  void strataThatFindNoRoomWidenEveryBoundThatTheyCouldTouch(int inReader, int inMerger) {
+    List<Sale> sales = sales(1500, 10, Form.values());
+    List<Result> results = pipeline.withRoom(inReader, inMerger).window(sales, EXACT);
+
+    assertThat(reasons(results)).contains(Result.Reason.ACCURACY);
+    assertHonest(results, sales, bound -> true);
+    assertThat(pipeline.scanned())
+        .flatExtracting(each -> each.output().partials())
+        .allMatch(partial -> partial.strata() <= inReader + 1);
+  }
+
+  @Test
+  void namesTooLongToKeepAreUnlistedAndNotLost() {
+    List<Sale> sales = new ArrayList<>(sales(200, 2, Form.KEYED));
+    for (Form form : List.of(Form.KEYED, Form.UNKEYED)) {
+      sales.add(new Sale("s".repeat(5000), 0, false, 900, 60, "tv", form));
+      sales.add(new Sale("m".repeat(900), 0, false, 900, 60, "d".repeat(5000), form));
+    }
+    List<Result> results = pipeline.window(sales, EXACT);
+
+    assertHonest(results, sales, bound -> true);
+    assertThat(rows(results, LAYOUT.job().queries().get(0)))
+        .containsKey(List.of("m".repeat(900), "0"));
+  }
+
+  @Test
+  void aLabelTooLongToKeepIsUnlistedInItsOwnShardOnly() {
+    List<Sale> sales = List.of(new Sale("shop", 0, false, 900, 60, "d".repeat(5000), Form.KEYED));
+
+    assertThat(pipeline.window(sales, EXACT))
+        .extracting(result -> result.answers().get(2))
+        .filteredOn(answer -> answer.unlisted().get("events") > 0)
+        .singleElement()
+        .satisfies(answer -> assertThat(answer.rows()).isEmpty());
+  }
+
+  @Property(tries = 60)
+  void underAnyBudgetWhatIsCalledExactIsRightAndUnlistedGroupsAreCovered(@ForAll long seed) {
+    Random chaos = new Random(seed);
+    Pipeline run = new Pipeline(Sales.layout(16), chaos);
+    for (int window = 0; window < 3; window++) {
+      List<Sale> sales = randomWindow(chaos);
+      List<Result> results = run.window(sales, budgets(chaos));
+
+      assertThat(results).allMatch(result -> result.events() == sales.size());
+      assertHonest(results, sales, Bound::isExact);
+    }
+  }
+
+  @Property(tries = 60)
+  void aNewScannerMakesEachPartialAgainFromItsTrailAlone(@ForAll long seed) {
+    Random chaos = new Random(seed);
+    Pipeline run = new Pipeline(Sales.layout(16), chaos);
+    for (int window = 0; window < 3; window++) {
+      run.withRoom(chaos.nextBoolean() ? Pipeline.AMPLE : 1 + chaos.nextInt(40), Pipeline.AMPLE);
+      run.window(randomWindow(chaos), budgets(chaos));
+    }
+
+    for (Pipeline.Scanned original : run.scanned()) {
+      Trail trail = Trail.parse(original.output().trail().toBytes()).orElseThrow();
+      Scanner scanner = run.newScanner(trail.span().partition());
+      scanner.begin(trail);
+      original.blocks().forEach(block -> scanner.offer(block, trail.budgetAt(block.baseOffset())));
+
+      assertThat(bytes(scanner.finish(trail.span()))).isEqualTo(bytes(original.output()));
+    }
+  }
+
+  private static List<ByteBuffer> bytes(Scanner.Output output) {
+    return Stream.concat(
+            Stream.of(output.trail().toBytes()), output.partials().stream().map(Partial::toBytes))
+        .map(ByteBuffer::wrap)
+        .toList();
+  }
+
+  /** From a few events to a thousand, in one shop or in a flood of them. */
+  private static List<Sale> randomWindow(Random random) {
+    int shops = random.nextInt(4) == 0 ? 300 : 1 + random.nextInt(3);
+    return Stream.generate(() -> Sale.random(random, shops, Form.values()))
+        .limit(1L << random.nextInt(11))
+        .toList();
+  }
+
+  /** Changes from block to block, down to some rung of the ladder. */
+  private static Supplier<Budget> budgets(Random random) {
+    List<Budget> ladder =
+        List.of(
+            Budget.EXACT,
+            Budget.ON_TARGET,
+            new Budget(1, 0.02),
+            new Budget(1, 0.001),
+            new Budget(0.7, 0.05),
+            new Budget(0.01, 1));
+    int rungs = 2 + random.nextInt(ladder.size() - 1);
+    return () -> ladder.get(random.nextInt(rungs));
+  }
+
+  /** Checks the bounds that must hold, the flags, and that no group without a row is too big. */
+  private static void assertHonest(
+      List<Result> results, List<Sale> sales, Predicate<Bound> mustHold) {
+    for (int q = 0; q < LAYOUT.outputs().size(); q++) {
+      Query query = LAYOUT.job().queries().get(q);
+      Map<List<String>, List<Double>> truths = new HashMap<>(Sales.truth(query.name(), sales));
+      Map<String, Double> unlisted = new HashMap<>();
+      for (Result result : results) {
+        Result.Answer answer = result.answers().get(q);
+        answer.unlisted().forEach((name, most) -> unlisted.merge(name, most, Double::sum));
+        answer
+            .rows()
+            .forEach(row -> assertHonest(query, row, truths.remove(row.group()), mustHold));
+      }
+      for (int m = 0; m < query.measures().size(); m++) {
+        int measure = m;
+        Double most = unlisted.get(query.measures().get(m).name());
+        if (most != null) {
+          assertThat(truths.values().stream().mapToDouble(values -> values.get(measure)).sum())
+              .as("unlisted %s of %s", query.measures().get(m).name(), query.name())
+              .isLessThanOrEqualTo(most);
+        }
+      }
+    }
+  }
+
+  /** The truth is null for a group that was listed because it might have had events. */
+  private static void assertHonest(
+      Query query, Result.Row row, List<Double> truth, Predicate<Bound> mustHold) {
+    for (int m = 0; m < row.measures().size(); m++) {
+      Bound bound = row.measures().get(m);
+      boolean isRatio = query.measures().get(m).denominator().isPresent();
+      double actual = truth != null ? truth.get(m) : isRatio ? Double.NaN : 0;
+      if (mustHold.test(bound) && !Double.isNaN(actual)) {
+        assertThat(actual).as("%s", row).isBetween(bound.low(), bound.high());
+      }
+      if (!isRatio) {
+        assertThat(bound.estimate()).as("%s", row).isBetween(bound.low(), bound.high());
+      }
+      if (!bound.isWithin(query.target())) {
+        assertThat(row.reasons()).contains(Result.Reason.ACCURACY);
+      }
+    }
+  }
+
+  private List<Sale> sales(int events, int shops, Form... forms) {
+    return Stream.generate(() -> Sale.random(random, shops, forms)).limit(events).toList();
+  }
+
+  /** Fails if two shards list the same group. */
+  private static Map<List<String>, List<Bound>> rows(List<Result> results, Query query) {
+    return results.stream()
+        .flatMap(result -> result.answers().stream())
+        .filter(answer -> answer.query().name().equals(query.name()))
+        .flatMap(answer -> answer.rows().stream())
+        .collect(Collectors.toMap(Result.Row::group, Result.Row::measures));
+  }
+
+  private static List<Result.Reason> reasons(List<Result> results) {
+    return results.stream()
+        .flatMap(r -> r.answers().stream())
+        .flatMap(a -> a.reasons().stream())
+        .toList();
+  }
+}
