@@ -235,9 +235,9 @@ public final class Cursor {
   /** Starts the window again, because the log no longer holds what was read from it. */
   public void truncated(long nowMs) {
     lossy = true;
+    blindUntilMs = nowMs;
     finish(span(false), false);
     moveTo(Checkpoint.startOf(windowMs));
-    blindUntilMs = nowMs;
     visibleEnd = -1;
   }
 
@@ -276,8 +276,9 @@ public final class Cursor {
 
   /** Where the span in hand began. A successor must discover a loss for itself. */
   Checkpoint checkpoint(long owedFromMs) {
-    boolean blind = opens && windowMs <= blindUntilMs;
-    return new Checkpoint(windowMs, blind ? Checkpoint.UNLOCATED : from, opens, owedFromMs);
+    return windowMs <= blindUntilMs
+        ? new Checkpoint(windowMs, Checkpoint.UNLOCATED, true, owedFromMs)
+        : new Checkpoint(windowMs, from, opens, owedFromMs);
   }
 
   /** Makes it stop at the start of a window. */

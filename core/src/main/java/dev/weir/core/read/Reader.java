@@ -70,7 +70,8 @@ public final class Reader {
 
   // A partial is a checkpoint too, so more of them mean less to read again after a crash.
   private static final long FLUSH_MS = 1000;
-  private static final long FLUSH_ANYWAY_MS = 5000;
+  private static final int MOST_FLUSHES_PER_WINDOW = 60; // A merger holds them all until the close.
+  private static final int FLUSH_ANYWAY_PERIODS = 5;
   private static final int FLUSH_EVENTS_PER_STRATUM = 200;
   private static final int FLUSH_EVENTS_PER_ROW_BYTE = 1;
   static final long FLUSH_ROW_BYTES = 2 << 20;
@@ -352,9 +353,10 @@ public final class Reader {
         (long) FLUSH_EVENTS_PER_STRATUM * scanner.strata()
             + FLUSH_EVENTS_PER_ROW_BYTE * scanner.rowBytes();
     long ageMs = cursor.spanAgeMs(nowMs);
-    boolean newSecond =
-        nowMs / FLUSH_MS != tickedMs / FLUSH_MS; // Together, so they share requests.
-    if (newSecond && ageMs >= (scanner.events() >= worthwhile ? FLUSH_MS / 2 : FLUSH_ANYWAY_MS)) {
+    long periodMs = Math.max(FLUSH_MS, schedule.windowMs() / MOST_FLUSHES_PER_WINDOW);
+    long dueAgeMs = scanner.events() >= worthwhile ? periodMs / 2 : FLUSH_ANYWAY_PERIODS * periodMs;
+    boolean newPeriod = nowMs / periodMs != tickedMs / periodMs; // Together, to share requests.
+    if (newPeriod && ageMs >= dueAgeMs) {
       cursor.flush();
     }
   }

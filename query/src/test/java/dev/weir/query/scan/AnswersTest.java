@@ -33,7 +33,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class AnswersTest {
 
   private static final Layout LAYOUT = Sales.layout(1000);
-  private static final Supplier<Budget> EXACT = () -> Budget.EXACT;
 
   private final Random random = new Random(1);
   private final Pipeline pipeline = new Pipeline(LAYOUT, random);
@@ -43,7 +42,7 @@ class AnswersTest {
   void withNothingShedEveryQueryIsAnsweredExactly(Form form) {
     for (int events : new int[] {1, 0, 2, 30, 1500}) {
       List<Sale> sales = sales(events, 5, form, form, Form.KEYED);
-      List<Result> results = pipeline.window(sales, EXACT);
+      List<Result> results = pipeline.window(sales, () -> Budget.EXACT);
 
       long invalid = sales.stream().filter(Sale::isInvalid).count();
       assertThat(results.stream().mapToLong(Result::eventsInvalid).sum()).isEqualTo(invalid);
@@ -87,18 +86,18 @@ class AnswersTest {
 
   @Test
   void invalidInputIsRememberedWhileSamplingCouldHideIt() {
-    pipeline.window(sales(100, 1, Form.INVALID_KEYED), EXACT);
+    pipeline.window(sales(100, 1, Form.INVALID_KEYED), () -> Budget.EXACT);
 
     assertThat(reasons(pipeline.window(sales(2000, 1, Form.KEYED), () -> new Budget(1, 0.01))))
         .contains(Result.Reason.INVALID_INPUT);
-    assertThat(reasons(pipeline.window(sales(100, 1, Form.KEYED), EXACT))).isEmpty();
+    assertThat(reasons(pipeline.window(sales(100, 1, Form.KEYED), () -> Budget.EXACT))).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"10,10000", "10000,4", "1,1"})
   void strataThatFindNoRoomWidenEveryBoundThatTheyCouldTouch(int inReader, int inMerger) {
     List<Sale> sales = sales(1500, 10, Form.values());
-    List<Result> results = pipeline.withRoom(inReader, inMerger).window(sales, EXACT);
+    List<Result> results = pipeline.withRoom(inReader, inMerger).window(sales, () -> Budget.EXACT);
 
     assertThat(reasons(results)).contains(Result.Reason.ACCURACY);
     assertHonest(results, sales, bound -> true);
@@ -114,7 +113,7 @@ class AnswersTest {
       sales.add(new Sale("s".repeat(5000), 0, false, 900, 60, "tv", form));
       sales.add(new Sale("m".repeat(900), 0, false, 900, 60, "d".repeat(5000), form));
     }
-    List<Result> results = pipeline.window(sales, EXACT);
+    List<Result> results = pipeline.window(sales, () -> Budget.EXACT);
 
     assertHonest(results, sales, bound -> true);
     assertThat(rows(results, LAYOUT.job().queries().get(0)))
@@ -125,7 +124,7 @@ class AnswersTest {
   void aLabelTooLongToKeepIsUnlistedInItsOwnShardOnly() {
     List<Sale> sales = List.of(new Sale("shop", 0, false, 900, 60, "d".repeat(5000), Form.KEYED));
 
-    assertThat(pipeline.window(sales, EXACT))
+    assertThat(pipeline.window(sales, () -> Budget.EXACT))
         .extracting(result -> result.answers().get(2))
         .filteredOn(answer -> answer.unlisted().get("events") > 0)
         .singleElement()
