@@ -1,10 +1,14 @@
 package dev.weir.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.sample.Block;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.log.Batch;
 import dev.weir.engine.log.BatchFetcher;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,22 +16,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.weir.cli.local.LocalKafka;
-import java.nio.file.Path;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Here rather than beside its subject because it needs a broker. */
@@ -41,12 +41,17 @@ class BatchFetcherIT {
   private final Random random = new Random(1);
 
   @Test
-  void readsWhatAnOrdinaryConsumerReadsAndSaysWhenThatIsGone(@TempDir Path folder) throws Exception {
+  void readsWhatAnOrdinaryConsumerReadsAndSaysWhenThatIsGone(@TempDir Path folder)
+      throws Exception {
     try (LocalKafka cluster = LocalKafka.in(folder).heap("512m").start();
         Admin admin = cluster.settings().admin();
         BatchFetcher fetcher = new BatchFetcher(cluster.settings(), PARTITION.topic())) {
-      Map<String, String> configs = Map.of("message.timestamp.type", "LogAppendTime", "max.message.bytes", "8000000");
-      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1).configs(configs))).all().get();
+      Map<String, String> configs =
+          Map.of("message.timestamp.type", "LogAppendTime", "max.message.bytes", "8000000");
+      admin
+          .createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1).configs(configs)))
+          .all()
+          .get();
       long end = produce(cluster.settings());
       List<Seen> expected = consume(cluster.settings(), end);
 
@@ -59,11 +64,15 @@ class BatchFetcherIT {
         long from = starts.get(i);
         long to = starts.get(i + 5);
         assertThat(fetch(fetcher, from, to))
-            .isEqualTo(expected.stream().filter(seen -> seen.offset() >= from && seen.offset() < to).toList());
+            .isEqualTo(
+                expected.stream()
+                    .filter(seen -> seen.offset() >= from && seen.offset() < to)
+                    .toList());
       }
 
       admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(end - 1))).all().get();
-      assertThatThrownBy(() -> fetch(fetcher, 0, end)).isInstanceOf(OffsetOutOfRangeException.class);
+      assertThatThrownBy(() -> fetch(fetcher, 0, end))
+          .isInstanceOf(OffsetOutOfRangeException.class);
       assertThat(fetch(fetcher, end - 1, end)).containsExactly(expected.get(expected.size() - 1));
     }
   }
@@ -72,8 +81,10 @@ class BatchFetcherIT {
   private long produce(KafkaSettings kafka) throws ExecutionException, InterruptedException {
     for (String codec : List.of("none", "gzip", "snappy", "lz4", "zstd")) {
       try (var plain = kafka.producer(settings("compression.type", codec));
-          var first = kafka.producer(settings("compression.type", codec, "transactional.id", "first"));
-          var second = kafka.producer(settings("compression.type", codec, "transactional.id", "second"))) {
+          var first =
+              kafka.producer(settings("compression.type", codec, "transactional.id", "first"));
+          var second =
+              kafka.producer(settings("compression.type", codec, "transactional.id", "second"))) {
         first.initTransactions();
         second.initTransactions();
         first.beginTransaction();
@@ -87,7 +98,11 @@ class BatchFetcherIT {
       }
     }
     try (var producer = kafka.producer(settings("max.request.size", "8000000"))) {
-      return producer.send(new ProducerRecord<>(PARTITION.topic(), new byte[5_000_000])).get().offset() + 1;
+      return producer
+              .send(new ProducerRecord<>(PARTITION.topic(), new byte[5_000_000]))
+              .get()
+              .offset()
+          + 1;
     }
   }
 
@@ -102,7 +117,8 @@ class BatchFetcherIT {
   @SuppressWarnings("FutureReturnValueIgnored") // The consumer's count shows that all arrived.
   private void send(Producer<byte[], byte[]> producer) {
     for (int i = 0; i < 300; i++) {
-      List<Header> headers = random.nextBoolean() ? List.of() : List.of(new RecordHeader("h", field(9)));
+      List<Header> headers =
+          random.nextBoolean() ? List.of() : List.of(new RecordHeader("h", field(9)));
       producer.send(new ProducerRecord<>(PARTITION.topic(), 0, field(30), field(1500), headers));
     }
     producer.flush();
@@ -120,7 +136,9 @@ class BatchFetcherIT {
       consumer.assign(List.of(PARTITION));
       while (consumer.position(PARTITION) < end) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
-          seen.add(new Seen(record.offset(), record.timestamp(), wrap(record.key()), wrap(record.value())));
+          seen.add(
+              new Seen(
+                  record.offset(), record.timestamp(), wrap(record.key()), wrap(record.value())));
         }
       }
     }
@@ -130,7 +148,10 @@ class BatchFetcherIT {
   private static List<Seen> fetch(BatchFetcher fetcher, long from, long to) {
     List<Seen> seen = new ArrayList<>();
     fetcher.read(
-        PARTITION.partition(), from, to, PATIENCE,
+        PARTITION.partition(),
+        from,
+        to,
+        PATIENCE,
         batch -> {
           for (Block.Events at = batch.open(); batch.events() > 0 && at.next(); ) {
             ByteBuffer key = copy(at.buffer(), at.keyStart(), at.keyLength());

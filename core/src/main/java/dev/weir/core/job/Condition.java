@@ -66,7 +66,12 @@ public sealed interface Condition {
   record TextIn(int field, List<String> values, boolean negated) implements Leaf {
     @Override
     public boolean test(Event event) {
-      return event.has(field) && values.contains(event.text(field)) != negated;
+      for (int i = 0; i < values.size(); i++) {
+        if (event.textIs(field, values.get(i))) {
+          return !negated;
+        }
+      }
+      return negated && event.has(field);
     }
   }
 

@@ -71,6 +71,17 @@ public final class Event {
     };
   }
 
+  /** Whether a text field has this value. Makes no string unless the two agree up to non-ASCII. */
+  public boolean textIs(int field, String value) {
+    for (int i = 0; i < value.length() && i < lengths[field]; i++) {
+      byte own = buffers[field][starts[field] + i];
+      if (own != value.charAt(i)) {
+        return own < 0 && value.charAt(i) > Byte.MAX_VALUE && value.equals(text(field));
+      }
+    }
+    return lengths[field] == value.length();
+  }
+
   public byte[] textBuffer(int field) {
     return buffers[field];
   }

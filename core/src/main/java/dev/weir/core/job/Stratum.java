@@ -1,7 +1,5 @@
 package dev.weir.core.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 
@@ -37,8 +35,7 @@ public final class Stratum {
     int length = 0;
     for (int field : fields) {
       if (event.isNumber(field)) {
-        byte[] digits = event.text(field).getBytes(UTF_8);
-        length = append(digits, 0, digits.length, into, length);
+        length = append(event.number(field), into, length);
       } else {
         byte[] text = event.textBuffer(field);
         length = append(text, event.textStart(field), event.textLength(field), into, length);
@@ -59,6 +56,33 @@ public final class Stratum {
     return at + length + 1;
   }
 
+  /** In decimal, and without a string, since this runs for every event that has no key. */
+  private static int append(long number, byte[] into, int at) {
+    int end = number < 0 ? at + 2 : at + 1;
+    for (long rest = number / 10; rest != 0; rest /= 10) {
+      end++;
+    }
+    if (end >= MAX_BYTES) {
+      return -1;
+    }
+    into[at] = '-'; // Overwritten by a digit unless it is wanted.
+    into[end] = END;
+    int digit = end;
+    for (long rest = number; rest != 0 || digit == end; rest /= 10) {
+      into[--digit] = (byte) ('0' + Math.abs(rest % 10));
+    }
+    return end + 1;
+  }
+
+  private long numberAt(int start, int end) {
+    int sign = name[start] == '-' ? -1 : 1;
+    long number = 0;
+    for (int digit = sign < 0 ? start + 1 : start; digit < end; digit++) {
+      number = 10 * number + (name[digit] - '0');
+    }
+    return sign * number;
+  }
+
   /** Sets an event's stratum fields to this stratum's values. */
   public void copyTo(Job job, Event event) {
     int start = 0;
@@ -68,9 +92,10 @@ public final class Stratum {
       while (name[end] != END) {
         end++;
       }
-      event.setText(field, name, start, end - start);
       if (job.fields().get(field).type() == Field.Type.INTEGER) {
-        event.setNumber(field, Long.parseLong(event.text(field)));
+        event.setNumber(field, numberAt(start, end));
+      } else {
+        event.setText(field, name, start, end - start);
       }
       start = end + 1;
     }

@@ -123,7 +123,12 @@ final class Placement {
   private boolean lightenHeaviest() {
     List<Holder> byStrain =
         readers.stream().sorted(Comparator.comparingDouble(reader -> -reader.strain(0))).toList();
-    return byStrain.stream().anyMatch(from -> lighten(from, byStrain.get(byStrain.size() - 1)));
+    // Judged with a partition more, since an idle node may be too small to take one.
+    double usual = Arrays.stream(loads).average().orElse(0);
+    return readers.stream()
+        .min(Comparator.comparingDouble(reader -> reader.strain(usual)))
+        .map(to -> byStrain.stream().anyMatch(from -> lighten(from, to)))
+        .orElse(false);
   }
 
   private boolean lighten(Holder from, Holder to) {

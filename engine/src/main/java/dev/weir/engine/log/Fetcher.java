@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -54,7 +55,8 @@ public final class Fetcher {
    *
    * @param batches good until {@link Brokers#recycle}
    * @param visibleEnd how far the partition could be read
-   * @param corruptUntil if the batch after these failed its checksum, the offset after it; else -1
+   * @param corruptUntil if the batch after these is corrupt, the offset after it, or 0 if that is
+   *     unknown; else -1
    */
   public record Fetched(Outcome outcome, List<Batch> batches, long visibleEnd, long corruptUntil) {
     /** The offset after the last batch, or {@code otherwise} if there is none. */
@@ -136,14 +138,18 @@ public final class Fetcher {
     ByteBuffer bytes = records.buffer();
     List<Batch> batches = new ArrayList<>();
     int at = bytes.position();
-    for (RecordBatch any : records.batches()) {
-      if (!(any instanceof DefaultRecordBatch batch) || !batch.isValid()) {
-        return new Fetched(Outcome.READ, batches, data.lastStableOffset(), any.nextOffset());
+    try {
+      for (RecordBatch any : records.batches()) {
+        if (!(any instanceof DefaultRecordBatch batch) || !batch.isValid()) {
+          return new Fetched(Outcome.READ, batches, data.lastStableOffset(), any.nextOffset());
+        }
+        int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        ByteBuffer body = bytes.slice(at + header, batch.sizeInBytes() - header);
+        batches.add(new Batch(batch, body, aborts.isVisible(batch), unpacker));
+        at += batch.sizeInBytes();
       }
-      int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-      ByteBuffer body = bytes.slice(at + header, batch.sizeInBytes() - header);
-      batches.add(new Batch(batch, body, aborts.isVisible(batch), unpacker));
-      at += batch.sizeInBytes();
+    } catch (CorruptRecordException e) { // In a header, so even the batch's length is unknown.
+      return new Fetched(Outcome.READ, batches, data.lastStableOffset(), 0);
     }
     return new Fetched(Outcome.READ, batches, data.lastStableOffset(), -1);
   }

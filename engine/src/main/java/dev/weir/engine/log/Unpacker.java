@@ -36,6 +36,9 @@ final class Unpacker implements Block.Events {
   private static final int USUAL_BUFFER_BYTES = 4 * PIECE_BYTES;
   private static final int LONGEST_VARINT = 5;
 
+  /** Some clients declare LZ4 blocks of 4 MB in every batch, however small it is. */
+  private static final int LONGEST_KEPT_BUFFER = 8 << 20;
+
   private final BufferSupplier supplier = BufferSupplier.create();
   private byte[] buffer = new byte[USUAL_BUFFER_BYTES];
   private Source source;
@@ -52,7 +55,7 @@ final class Unpacker implements Block.Events {
   private int valueLength;
 
   Block.Events open(DefaultRecordBatch batch, ByteBuffer records) {
-    if (buffer.length > 16 * USUAL_BUFFER_BYTES) {
+    if (buffer.length > LONGEST_KEPT_BUFFER) {
       buffer = new byte[USUAL_BUFFER_BYTES];
     }
     closeSource();
