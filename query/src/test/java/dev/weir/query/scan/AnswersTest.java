@@ -157,7 +157,7 @@ class AnswersTest {
       Trail trail = Trail.parse(original.output().trail().toBytes()).orElseThrow();
       Scanner scanner = run.newScanner(trail.span().partition());
       scanner.begin(trail);
-      original.blocks().forEach(block -> scanner.offer(block, trail.budgetAt(block.baseOffset())));
+      original.blocks().forEach(block -> trail.replay(block, scanner));
 
       assertThat(bytes(scanner.finish(trail.span()))).isEqualTo(bytes(original.output()));
     }
