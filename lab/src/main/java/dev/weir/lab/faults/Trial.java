@@ -5,6 +5,7 @@ import static dev.weir.lab.faults.Track.WINDOW_MS;
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.lab.faults.judge.Logbook;
@@ -78,8 +79,7 @@ final class Trial implements AutoCloseable {
     rig.shrinkSegments(plan.job().topic());
     rig.nodes().forEach(Host::start);
     every(1000, rig::reviveCrashed);
-    Wait.until(START_PATIENCE, () -> Charter.read(rig.kafka(), topics).isPresent());
-    Charter charter = Charter.read(rig.kafka(), topics).orElseThrow();
+    Charter charter = awaitCharter();
     try (Roles roles = new Roles(rig, topics, charter.shards());
         Client client = new Client(rig.kafka(), plan.job(), charter.shards())) {
       Path acks = plan.rig().folder().resolve("acks.txt");
@@ -111,6 +111,14 @@ final class Trial implements AutoCloseable {
       crashes.addAll(rig.crashes());
       return logbook(loadedMs, windows(owed, report, client, bookkeeper), report, crashes);
     }
+  }
+
+  private Charter awaitCharter() {
+    Wait.until(
+        START_PATIENCE,
+        () -> !rig.crashes().isEmpty() || Charter.read(rig.kafka(), topics).isPresent());
+    return Charter.read(rig.kafka(), topics)
+        .orElseThrow(() -> new SetupException("The nodes did not start. " + rig.crashes()));
   }
 
   private Child generate(Path acks) {
