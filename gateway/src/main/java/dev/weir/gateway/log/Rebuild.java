@@ -2,12 +2,12 @@ package dev.weir.gateway.log;
 
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.log.Batch;
 import dev.weir.gateway.store.Store;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 
@@ -30,7 +30,9 @@ final class Rebuild implements Persistent.Work {
   private final String topic;
   private final long oldestMs;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final long[] positions;
 
+  private Loader loader;
   private long[] loadedFrom;
   private long loadedFromMs;
   private long paidCpuNs = FREE_CPU_NS;
@@ -43,20 +45,26 @@ final class Rebuild implements Persistent.Work {
     this.cpus = cpus;
     this.topic = new Topics(store.job().namespace()).results();
     this.oldestMs = fromMs - store.horizonMs();
+    this.positions = new long[from.length];
     this.loadedFrom = from;
     this.loadedFromMs = fromMs;
   }
 
   @Override
   public void run() throws InterruptedException {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = kafka.admin();
+        Tail tail = new Tail(kafka, topic, positions, this::take)) {
       Landmarks landmarks = new Landmarks(admin, topic, store.shards());
       while (store.rebuilding()) {
         long fromMs = loadedFromMs - STEP_MS;
         long[] from = landmarks.at(fromMs);
         boolean last = fromMs < oldestMs || Arrays.equals(from, landmarks.earliest());
-        Loader loader = new Loader(store, groups, from, () -> {});
-        read(from.clone(), loader);
+        System.arraycopy(from, 0, positions, 0, from.length);
+        loader = new Loader(store, groups, from, () -> {});
+        while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
+          Persistent.stopIfClosed();
+          tail.poll(this::unfinished, Tail.WAIT_MS);
+        }
         store.loaded(loader.wholeAfter(), last ? 0 : fromMs);
         loadedFrom = from;
         loadedFromMs = fromMs;
@@ -64,25 +72,15 @@ final class Rebuild implements Persistent.Work {
     }
   }
 
-  /** Reads up to what is loaded, and on to the end of any transaction that straddles it. */
-  private void read(long[] positions, Loader loader) throws InterruptedException {
-    IntPredicate unfinished =
-        shard -> positions[shard] < loadedFrom[shard] || !loader.isIdle(shard);
-    try (Tail tail =
-        new Tail(
-            kafka,
-            topic,
-            positions,
-            (batch, shard) -> {
-              if (unfinished.test(shard)) {
-                loader.take(batch, shard);
-                rest();
-              }
-            })) {
-      while (IntStream.range(0, positions.length).anyMatch(unfinished)) {
-        Persistent.stopIfClosed();
-        tail.poll(unfinished, Tail.WAIT_MS);
-      }
+  /** A step reads up to what is loaded, and on to the end of any transaction that straddles it. */
+  private boolean unfinished(int shard) {
+    return positions[shard] < loadedFrom[shard] || !loader.isIdle(shard);
+  }
+
+  private void take(Batch batch, int shard) {
+    if (unfinished(shard)) {
+      loader.take(batch, shard);
+      rest();
     }
   }
 

@@ -2,7 +2,6 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Totals of a breakdown query, whose rows are the <em>parts</em> of another query's groups.
@@ -80,20 +80,31 @@ public final class Breakdown {
     double[] narrowest;
   }
 
-  /** Each total is owed every group's ceiling for an absent part, less those where it had a row. */
+  /**
+   * A total is owed a ceiling for each whole group that could hold a part of it, and is excused
+   * from those in which it has a row.
+   */
   private final class Adding {
 
     final Map<Group, double[]> sums = new HashMap<>();
+    private final Map<Group, double[]> owedByWholes = new HashMap<>();
     private final Map<Group, double[]> excused = new HashMap<>();
-    private final double[] owed = ofParts.noCeilings();
+    private final double[] owedByUnlistedWholes = ofParts.noCeilings();
     private final Filter filter;
     private final Filter wholeFilter;
     private final int[] by;
+
+    // The fields that a total's key and a whole group both have, by their positions in each.
+    private final int[] commonInKey;
+    private final int[] commonInWhole;
 
     Adding(Filter filter, int[] by) {
       this.filter = filter;
       this.wholeFilter = filter.project(wholePositions);
       this.by = by;
+      List<Integer> whole = IntStream.of(wholePositions).boxed().toList();
+      commonInKey = IntStream.range(0, by.length).filter(i -> whole.contains(by[i])).toArray();
+      commonInWhole = IntStream.of(commonInKey).map(i -> whole.indexOf(by[i])).toArray();
     }
 
     void add(Pair pair) {
@@ -106,11 +117,12 @@ public final class Breakdown {
         }
       }
       for (Result wholes : pair.wholes.shards()) {
-        Sums.addAll(owed, ofWholes.rearrange(ofWholes.unlisted(wholes.summary()), ofParts));
+        double[] unlisted = ofWholes.unlisted(wholes.summary());
+        Sums.addAll(owedByUnlistedWholes, ofWholes.rearrange(unlisted, ofParts));
         for (int row : wholes.rows().select(wholeFilter)) {
-          double[] whole = ofWholes.rearrange(ofWholes.highs(wholes.rows(), row), ofParts);
-          Siblings siblings = families.get(wholes.rows().group(row));
-          owe(Sums.least(whole, allUnlisted), siblings);
+          Group whole = wholes.rows().group(row);
+          double[] highs = ofWholes.rearrange(ofWholes.highs(wholes.rows(), row), ofParts);
+          owe(whole, Sums.least(highs, allUnlisted), families.get(whole));
         }
       }
     }
@@ -127,22 +139,27 @@ public final class Breakdown {
       siblings.keys.add(key);
     }
 
-    private void owe(double[] most, Siblings siblings) {
+    private void owe(Group whole, double[] most, Siblings siblings) {
       double[] ceiling = siblings == null ? most : Sums.least(most, siblings.narrowest);
-      Sums.addAll(owed, ceiling);
+      Sums.addAll(ceilingsOf(owedByWholes, whole.project(commonInWhole)), ceiling);
       if (siblings != null) {
-        for (Group key : siblings.keys) {
-          Sums.addAll(excused.computeIfAbsent(key, k -> ofParts.noCeilings()), ceiling);
-        }
+        siblings.keys.forEach(key -> Sums.addAll(ceilingsOf(excused, key), ceiling));
       }
     }
 
     double[] owedTo(Group key) {
-      double[] less = excused.getOrDefault(key, ofParts.noCeilings());
-      double[] left = owed.clone();
-      Arrays.setAll(
-          left, i -> Double.isInfinite(left[i]) ? left[i] : Math.max(0, left[i] - less[i]));
+      double[] owed = ceilingsOf(owedByWholes, key.project(commonInKey));
+      double[] less = ceilingsOf(excused, key);
+      double[] left = owedByUnlistedWholes.clone();
+      for (int slot = 0; slot < left.length; slot++) {
+        left[slot] +=
+            Double.isInfinite(owed[slot]) ? owed[slot] : Math.max(0, owed[slot] - less[slot]);
+      }
       return left;
+    }
+
+    private double[] ceilingsOf(Map<Group, double[]> ceilings, Group group) {
+      return ceilings.computeIfAbsent(group, g -> ofParts.noCeilings());
     }
   }
 }

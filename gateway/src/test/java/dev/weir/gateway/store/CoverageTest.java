@@ -12,10 +12,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** How often totals hold the truth. For the journal's table, run it with -Dhours=20. */
+/** How often totals hold the truth. For the journal's table, run it with -Dhours=10. */
 class CoverageTest {
 
   private static final int HOURS = Integer.getInteger("hours", 1);
@@ -48,16 +49,16 @@ class CoverageTest {
         total(hour, "a campaign for a window", nth, nth + 1, 0);
         total(hour, "everything for a window", nth, nth + 1);
       }
-      breakDown(hour, "a publisher for an hour", 0, WINDOWS);
+      breakDown(hour, "publisher for an hour", 0, WINDOWS);
       for (int nth = 0; nth < WINDOWS; nth += 6) {
-        breakDown(hour, "a publisher for a minute", nth, nth + 6);
+        breakDown(hour, "publisher for a minute", nth, nth + 6);
       }
     }
 
     scores.forEach(
         (name, score) ->
             System.out.printf(
-                "%-15s %-25s %6d totals, %5.1f%% covered, median width %.2f%%%n",
+                "%-15s %-29s %6d totals, %5.1f%% covered, median width %.2f%%%n",
                 trouble,
                 name,
                 score.widths.size(),
@@ -69,6 +70,7 @@ class CoverageTest {
     if (trouble == SampledHour.Trouble.NONE) {
       assertThat(scores.get("a campaign for an hour").medianWidth())
           .isLessThan(scores.get("a campaign for a window").medianWidth() / 3);
+      assertThat(scores.get("top publisher for an hour").medianWidth()).isLessThan(0.5);
     }
   }
 
@@ -86,10 +88,12 @@ class CoverageTest {
             hour.store.windows(wholes, START + from * WINDOW, START + to * WINDOW),
             hour.store.windows(parts, START + from * WINDOW, START + to * WINDOW));
     Breakdown breakdown = Breakdown.of(hour.job, wholes, parts).orElseThrow();
-    for (int campaign = 0; campaign < SampledHour.CAMPAIGNS; campaign++) {
-      Filter filter = Filter.ALL.and(0, List.of("c" + campaign));
-      score(name, breakdown.totals(windows, 0, filter, 0, 2), hour.truth.subList(from, to), 0, 2);
-    }
+    // The first has half of each group. The last has 1/128, and mostly no row.
+    Map<Boolean, List<Total>> byWhetherFirst =
+        breakdown.totals(windows, 0, Filter.ALL, 0, 2).stream()
+            .collect(Collectors.partitioningBy(total -> "p0".equals(total.group().value(1))));
+    score("top " + name, byWhetherFirst.get(true), hour.truth.subList(from, to), 0, 2);
+    score("other " + name, byWhetherFirst.get(false), hour.truth.subList(from, to), 0, 2);
   }
 
   private void score(String name, List<Total> totals, List<Map<Group, Long>> windows, int... by) {

@@ -143,7 +143,7 @@ public final class SubscribersCommand implements Callable<Integer> {
     if (fatal && kill == Kill.BETWEEN) {
       gateways.get(0).kill();
     }
-    if (kill != Kill.NEVER && nth < warmUp / 2 * 2) {
+    if (kill != Kill.NEVER && nth < (warmUp - 2) / 2 * 2) {
       // Back and forth, so that the second gateway has served someone before it is needed.
       audience.moveAll();
       await(audience, () -> audience.listening() == subscribers, "every subscriber to move");

@@ -1,0 +1,235 @@
+package dev.weir.lab.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.core.job.Job;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.gateway.Gateway;
+import dev.weir.lab.subscribers.MadeUpResults;
+import dev.weir.query.JobFile;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The gateway against a real broker. Its own module tests what it does with results. */
+class GatewayIT {
+
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final long WINDOW_MS = 10_000;
+
+  @TempDir private Path folder;
+
+  @Test
+  void servesOnlyWhatWasCommittedAndJudgesLatenessByTheCommitMarker() throws Exception {
+    KafkaSettings kafka = SharedKafka.get().settings();
+    Job job = createJob(kafka, "markers", "LogAppendTime");
+    try (var results = new MadeUpResults(kafka, "markers.results", 1, 2)) {
+      results.write(0);
+      results.abort();
+      long startMs = System.currentTimeMillis() - WINDOW_MS;
+      results.write(startMs);
+      long deadlineMs = startMs + WINDOW_MS + job.deadlineMs();
+      await().until(() -> System.currentTimeMillis() > deadlineMs);
+      results.commit();
+
+      try (Gateway gateway = follow(kafka, job, 0)) {
+        JsonNode late = awaitAnswer(gateway.port(), "latest", answer -> answer.has("rows"));
+        assertThat(late.get("late").asBoolean()).isTrue();
+        assertThat(late.get("committed_at").asLong()).isGreaterThan(deadlineMs);
+        assertThat(ask(gateway.port(), "history?from=0").get("windows")).hasSize(1);
+
+        results.write(startMs + 3_600_000);
+        results.commit();
+        awaitAnswer(gateway.port(), "latest", answer -> !answer.path("late").asBoolean(true));
+      }
+    }
+  }
+
+  @Test
+  void aNewGatewayRebuildsThePastEvenWhereItsStepsCutResultsInTwo() throws Exception {
+    KafkaSettings kafka = SharedKafka.get().settings();
+    Job job = createJob(kafka, "past", "CreateTime");
+    long firstMs = job.windowOf(System.currentTimeMillis()) - 500 * WINDOW_MS;
+    try (var producer = kafka.producer(Map.of("batch.size", 0, "request.timeout.ms", 30_000))) {
+      for (int nth = 0; nth < 500; nth++) {
+        long startMs = firstMs + nth * WINDOW_MS;
+        // Steps are whole minutes back from the last record, so each begins at a window record.
+        long timeMs = startMs + WINDOW_MS;
+        String row =
+            """
+            {"kind":"row","query":"pacing","group":{"campaign_id":"c1","region":"eu"},
+             "measures":{"spend":{"estimate":3,"low":3,"high":3}}}""";
+        String window =
+            """
+            {"kind":"window","query":"pacing","window_start":%d,"window_end":%d,"rows":1,
+             "unlisted":{"spend":{"high":0}},"reasons":[]}"""
+                .formatted(startMs, timeMs);
+        for (String json : List.of(row, "not JSON", window)) {
+          var unused =
+              producer.send(
+                  new ProducerRecord<>("past.results", 0, timeMs++, null, json.getBytes(UTF_8)));
+        }
+      }
+    }
+
+    try (Gateway gateway = follow(kafka, job, firstMs)) {
+      JsonNode totals = awaitAnswer(gateway.port(), "totals?last=2h", answer -> answer.has("rows"));
+
+      assertThat(totals.get("missing_windows").asInt()).isZero();
+      assertThat(totals.at("/rows/0/measures/spend/high").asLong()).isEqualTo(1500);
+    }
+  }
+
+  @Test
+  void saysThatItIsBehindWhileItsBrokerIsFrozen() throws Exception {
+    try (LocalKafka own = LocalKafka.in(folder).heap("256m").start();
+        Gateway gateway =
+            follow(own.settings(), createJob(own.settings(), "frozen", "LogAppendTime"), 0)) {
+      awaitAnswer(gateway.port(), "latest", hasError("no_results_yet"));
+
+      own.brokers().get(0).process().signal("STOP");
+      awaitAnswer(gateway.port(), "latest", hasError("catching_up"));
+      own.brokers().get(0).process().signal("CONT");
+
+      awaitAnswer(gateway.port(), "latest", hasError("no_results_yet"));
+    }
+  }
+
+  @Test
+  void twoGatewaysAgreeOnTotalsThatHoldTheTruthOfAnOverloadedLog() throws Exception {
+    try (Site site = new Site(folder, "2s")) {
+      site.createInput(4, "LogAppendTime");
+      site.startNode("--cpus", 0.05, "--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      Site.succeed(
+          site.start(
+              "generate",
+              "--topic=" + site.input(),
+              "--scenario=steady,heavy-tail",
+              "--campaigns=10",
+              "--rate=100000",
+              "--duration=8",
+              "--max-lag=60"));
+      List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
+      assertThat(windows).anyMatch(window -> window.eventsDecoded() < window.events() / 2);
+      Charter charter = Charter.read(site.kafka(), site.topics()).orElseThrow();
+      Job job = JobFile.parse(charter.jobFile());
+      long endMs = windows.stream().mapToLong(WindowSummary::windowStart).max().orElseThrow();
+      String question = "totals?by=campaign_id&from=0&to=" + endMs;
+
+      try (Gateway one = follow(site.kafka(), job, charter);
+          Gateway other = follow(site.kafka(), job, charter)) {
+        JsonNode totals = awaitAnswer(one.port(), question, answer -> answer.has("rows"));
+        assertThat(awaitAnswer(other.port(), question, answer -> answer.has("rows")))
+            .isEqualTo(totals);
+        Map<String, Long> truth = spendByCampaign(site);
+        assertThat(totals.get("rows"))
+            .hasSize(truth.size())
+            .allSatisfy(
+                row -> {
+                  JsonNode spend = row.at("/measures/spend");
+                  assertThat((double) truth.get(row.at("/group/campaign_id").asText()))
+                      .isBetween(spend.get("low").asDouble(), spend.get("high").asDouble(1e300));
+                });
+      }
+    }
+  }
+
+  @Test
+  void subscribersMissAndRepeatNothingWhenTheirGatewayIsKilledWhileSending() {
+    try (Site site = new Site(folder)) {
+      String report =
+          Site.succeed(
+              site.launch(
+                  "bench",
+                  "subscribers",
+                  "--subscribers=300",
+                  "--campaigns=100",
+                  "--warm-up=0",
+                  "--windows=4",
+                  "--every-ms=500",
+                  "--dir=" + folder.resolve("bench")));
+
+      assertThat(report).contains("gateway killed", "1200 delivered", "0 missed, 0 repeated");
+    }
+  }
+
+  private static Map<String, Long> spendByCampaign(Site site) {
+    Map<String, Long> spend = new HashMap<>();
+    try (var consumer = site.kafka().consumer(Map.of("max.poll.records", 10_000))) {
+      var partitions =
+          IntStream.range(0, 4).mapToObj(p -> new TopicPartition(site.input(), p)).toList();
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      while (partitions.stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
+        for (var record : consumer.poll(Duration.ofMillis(200))) {
+          JsonNode event = Json.read(record.value(), JsonNode.class);
+          spend.merge(
+              event.get("campaign_id").asText(), event.get("cost_micros").asLong(), Long::sum);
+        }
+      }
+    }
+    return spend;
+  }
+
+  private static Job createJob(KafkaSettings kafka, String namespace, String timestampType)
+      throws Exception {
+    Topics topics = new Topics(namespace);
+    try (Admin admin = kafka.admin()) {
+      NewTopic results = new NewTopic(topics.results(), 1, (short) 1);
+      results.configs(Map.of("message.timestamp.type", timestampType));
+      admin.createTopics(List.of(results, new NewTopic(topics.status(), 1, (short) 1))).all().get();
+    }
+    return JobFile.parse(JobFile.defaultText() + "\nnamespace: " + namespace + "\n");
+  }
+
+  private static Gateway follow(KafkaSettings kafka, Job job, long firstWindowMs) {
+    return follow(kafka, job, new Charter("", firstWindowMs, 0, 1));
+  }
+
+  private static Gateway follow(KafkaSettings kafka, Job job, Charter charter) {
+    var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    Gateway gateway = Gateway.start(Gateway.Options.local(0), meters);
+    gateway.serve(kafka, job, charter);
+    return gateway;
+  }
+
+  private static Predicate<JsonNode> hasError(String code) {
+    return answer -> answer.path("error").asText().equals(code);
+  }
+
+  private static JsonNode awaitAnswer(int port, String question, Predicate<JsonNode> expected) {
+    return await().atMost(Site.PATIENCE).until(() -> ask(port, question), expected);
+  }
+
+  private static JsonNode ask(int port, String question) throws Exception {
+    URI uri = URI.create("http://127.0.0.1:" + port + "/api/queries/pacing/" + question);
+    var request = HttpRequest.newBuilder(uri).build();
+    return Json.read(
+        HTTP.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);
+  }
+}
