@@ -21,6 +21,7 @@ final class Bench {
   private final Path folder;
   private final List<Measurement> everything = new ArrayList<>();
   private int trials;
+  private Upstream lastUpstream;
 
   Bench(BenchOptions options, PrintWriter out) throws IOException {
     this.options = options;
@@ -77,7 +78,8 @@ final class Bench {
   List<Measurement> measure(String title, List<Contender> contenders, Workload workload)
       throws IOException, InterruptedException {
     List<Measurement> measurements = new ArrayList<>();
-    for (List<Contender> heat : heats(contenders, cores.count() - workload.loadCores())) {
+    int room = options.producers.tapped ? 0 : cores.count() - workload.loadCores();
+    for (List<Contender> heat : heats(contenders, room)) {
       out.println();
       out.println(title + ": " + workload);
       List<Measurement> found = attempt(heat, workload);
@@ -87,6 +89,11 @@ final class Bench {
       Files.write(folder.resolve("measurements.json"), Json.write(everything));
     }
     return measurements;
+  }
+
+  /** What producers and the broker spent in the last trial's burst. */
+  Upstream lastUpstream() {
+    return lastUpstream;
   }
 
   /** Puts each contender into the first heat that has cores for it, or else into a new one. */
@@ -114,7 +121,10 @@ final class Bench {
     }
     for (int attempt = 1; ; attempt++) {
       try {
-        return new Trial(options, workload, folder.resolve("trial-" + ++trials)).run(heat, cores);
+        Trial trial = new Trial(options, workload, folder.resolve("trial-" + ++trials));
+        List<Measurement> found = trial.run(heat, cores);
+        lastUpstream = trial.upstream();
+        return found;
       } catch (Trial.Spoiled e) {
         if (attempt == ATTEMPTS) {
           throw new SetupException(

@@ -1,6 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.lab.alternatives.InProducerBench;
 import dev.weir.lab.alternatives.PeekBench;
 import dev.weir.lab.bench.uniform.UniformCommand;
 import dev.weir.lab.subscribers.SubscribersCommand;
@@ -25,7 +26,13 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Measure good answers for each CPU-second, on real processes and a fresh broker.",
-    subcommands = {UniformCommand.class, SubscribersCommand.class, PeekBench.class})
+    subcommands = {
+      UniformCommand.class,
+      SubscribersCommand.class,
+      PeekBench.class,
+      InProducerBench.class,
+      TapBench.class
+    })
 public final class BenchCommand {
 
   private static final String SYSTEMS =

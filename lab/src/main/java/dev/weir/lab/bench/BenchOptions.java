@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that every benchmark takes. */
@@ -82,6 +83,8 @@ final class BenchOptions {
       description =
           "For output and Kafka's log, which takes about 200 bytes an event while a trial lasts. Default: .weir/bench.")
   private Path workDir;
+
+  @Mixin Producers producers = new Producers();
 
   /** The usual scale depends on the command. */
   void defaultScale(double usualScale) {

@@ -3,6 +3,7 @@ package dev.weir.lab.bench;
 import static dev.weir.lab.bench.Schedule.DEADLINE_MS;
 import static dev.weir.lab.bench.Schedule.WINDOW_MS;
 
+import dev.weir.cli.local.Broker;
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.LastWill;
 import dev.weir.cli.local.LocalKafka;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -37,12 +39,14 @@ final class Trial {
 
   private static final long BOOT_MS = 8000;
   private static final long READ_CPU_EVERY_MS = 25;
+  private static final String KEEP_COMPILERS = "-XX:-UseDynamicNumberOfCompilerThreads";
 
   private final BenchOptions options;
   private final Workload workload;
   private final Path folder;
   private final List<Entrant> entrants = new ArrayList<>();
   private final List<Child> generators = new ArrayList<>();
+  private Upstream upstream;
 
   Trial(BenchOptions options, Workload workload, Path folder) {
     this.options = options;
@@ -60,13 +64,14 @@ final class Trial {
     try (LocalKafka kafka =
         LocalKafka.in(log)
             .prefix(id -> forLoad.pin(List.of()))
+            .jvmFlag(KEEP_COMPILERS)
             .set("log.retention.bytes", -1)
             .start()) {
       new InputTopic(INPUT, workload.load().partitions(), 0, 0).ensure(kafka.settings());
       Schedule schedule;
       try {
         enter(contenders, cores, kafka.settings());
-        schedule = play(kafka.bootstrap(), forLoad);
+        schedule = play(kafka, forLoad);
       } finally {
         generators.forEach(Child::kill);
         entrants.parallelStream().forEach(Entrant::close);
@@ -84,7 +89,7 @@ final class Trial {
       throws IOException {
     Cores free = cores;
     for (Contender contender : contenders) {
-      Topics topics = new Topics(contender.engine() + "-" + entrants.size());
+      Topics topics = new Topics(namespace(contender, entrants.size()));
       Cores own = free.first(contender.cores());
       free = free.skip(own.count());
       Path home = folder.resolve(topics.namespace());
@@ -93,27 +98,51 @@ final class Trial {
     }
   }
 
-  private Schedule play(String bootstrap, Cores cores)
+  private Schedule play(LocalKafka kafka, Cores cores)
       throws IOException, InterruptedException, Spoiled {
     Schedule schedule =
         Schedule.startingAfter(
             System.currentTimeMillis() + BOOT_MS,
             options.warmUpSeconds * 1000L,
             options.burstSeconds * 1000L);
-    var warmUp = workload.warmUp(bootstrap, schedule, options.rehearsalSeconds * 1000L);
-    generators.add(Child.start(cores.pin(warmUp), folder.resolve("warm-up.log")));
-    generators.add(
-        Child.start(
-            cores.pin(workload.measured(bootstrap, schedule)), folder.resolve("generate.log")));
+    var warmUp = workload.warmUp(kafka.bootstrap(), schedule, options.rehearsalSeconds * 1000L);
+    generate(cores.pin(warmUp), "warm-up.log");
+    Child generator =
+        generate(cores.pin(workload.measured(kafka.bootstrap(), schedule)), "generate.log");
 
     // Sharing one core with its work, a JIT needs minutes. So nobody is confined until now.
     watch(schedule.warmMs(), () -> false);
     for (Entrant entrant : entrants) {
       entrant.confine();
     }
+    Broker broker = kafka.broker(0);
+    watch(schedule.burstStartMs(), () -> false);
+    Upstream before = Upstream.read(generator.pid(), broker.pid(), broker.dataDir());
+    watch(schedule.burstEndMs(), () -> false);
+    upstream = Upstream.read(generator.pid(), broker.pid(), broker.dataDir()).minus(before);
     watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;
+  }
+
+  private Child generate(List<String> command, String log) throws IOException {
+    String namespace = namespace(entrants.get(0).contender(), 0);
+    Child generator =
+        Child.start(
+            options.producers.applyTo(command, namespace, folder),
+            Map.of("WEIR_JAVA_OPTS", KEEP_COMPILERS),
+            folder.resolve(log));
+    generators.add(generator);
+    return generator;
+  }
+
+  private static String namespace(Contender contender, int place) {
+    return contender.engine() + "-" + place;
+  }
+
+  /** What producers and the broker spent during the burst. */
+  Upstream upstream() {
+    return upstream;
   }
 
   private boolean allArrived(Schedule schedule) {

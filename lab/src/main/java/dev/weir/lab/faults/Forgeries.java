@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 
 /** Writes records that should not be there. Each method says how many the log acknowledged. */
 final class Forgeries {
@@ -23,11 +27,13 @@ final class Forgeries {
   private final KafkaSettings kafka;
   private final TopicPartition input;
   private final TopicPartition partials;
+  private final TopicPartition digests;
 
   Forgeries(KafkaSettings kafka, String inputTopic, Topics topics) {
     this.kafka = kafka;
     input = new TopicPartition(inputTopic, 1);
     partials = new TopicPartition(topics.partials(), 0);
+    digests = new TopicPartition(topics.digests(), input.partition());
   }
 
   int repeatPartials() {
@@ -38,23 +44,65 @@ final class Forgeries {
     return write(latest(input, EVENTS));
   }
 
+  int repeatDigests() {
+    return write(latest(digests, PARTIALS));
+  }
+
   int corruptPartials(Random dice) {
-    List<ProducerRecord<byte[], byte[]>> damaged = new ArrayList<>();
-    for (var record : latest(partials, PARTIALS)) {
-      byte[] bytes = record.value();
-      if (bytes != null && bytes.length > 0) {
-        damaged.add(partial(Arrays.copyOf(bytes, dice.nextInt(bytes.length))));
-        bytes[dice.nextInt(bytes.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
-        damaged.add(partial(bytes));
+    return corrupt(partials, dice);
+  }
+
+  int corruptDigests(Random dice) {
+    return corrupt(digests, dice);
+  }
+
+  /** Says how many digests got into a partition all the same, once brokers had the new limit. */
+  long refuseDigests(long holdMs) {
+    try (Admin admin = kafka.admin();
+        var consumer = kafka.consumer(Map.of())) {
+      if (consumer.endOffsets(List.of(digests)).get(digests) == 0) {
+        throw new IllegalStateException("no tap was at work");
+      }
+      limitDigests(admin, AlterConfigOp.OpType.SET);
+      try {
+        Wait.millis(holdMs / 2);
+        long before = consumer.endOffsets(List.of(digests)).get(digests);
+        Wait.millis(holdMs / 2);
+        return consumer.endOffsets(List.of(digests)).get(digests) - before;
+      } finally {
+        limitDigests(admin, AlterConfigOp.OpType.DELETE);
       }
     }
-    damaged.add(partial(new byte[0]));
-    damaged.add(partial(null));
+  }
+
+  private void limitDigests(Admin admin, AlterConfigOp.OpType how) {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, digests.topic());
+    AlterConfigOp limit = new AlterConfigOp(new ConfigEntry("max.message.bytes", "1"), how);
+    admin
+        .incrementalAlterConfigs(Map.of(topic, List.of(limit)))
+        .all()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join();
+  }
+
+  private int corrupt(TopicPartition in, Random dice) {
+    List<ProducerRecord<byte[], byte[]>> damaged = new ArrayList<>();
+    for (var record : latest(in, PARTIALS)) {
+      byte[] bytes = record.value();
+      if (bytes != null && bytes.length > 0) {
+        damaged.add(record(in, Arrays.copyOf(bytes, dice.nextInt(bytes.length))));
+        bytes[dice.nextInt(bytes.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
+        damaged.add(record(in, bytes));
+      }
+    }
+    damaged.add(record(in, new byte[0]));
+    damaged.add(record(in, null));
     return write(damaged);
   }
 
-  private ProducerRecord<byte[], byte[]> partial(byte[] bytes) {
-    return new ProducerRecord<>(partials.topic(), partials.partition(), null, bytes);
+  private static ProducerRecord<byte[], byte[]> record(TopicPartition in, byte[] bytes) {
+    return new ProducerRecord<>(in.topic(), in.partition(), null, bytes);
   }
 
   private List<ProducerRecord<byte[], byte[]>> latest(TopicPartition from, int count) {

@@ -1,0 +1,43 @@
+package dev.weir.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that say what the generator sends through. */
+final class Producers {
+
+  @Option(
+      names = "--tap",
+      description =
+          "Give the producers taps. They serve one job, so each system gets its own trial.")
+  boolean tapped;
+
+  @Option(names = "--stock-producer", description = "Send through KafkaProducer, as taps do.")
+  boolean stock;
+
+  @Option(names = "--producers", paramLabel = "N", description = "Default: as few as will do.")
+  private Integer count;
+
+  @Option(names = "--linger-ms", paramLabel = "MS", description = "Theirs. Default: 50.")
+  private Integer lingerMs;
+
+  /** A command for the generator, with these options. */
+  List<String> applyTo(List<String> generate, String namespace, Path folder) throws IOException {
+    List<String> command = new ArrayList<>(generate);
+    if (tapped || stock) {
+      command.add(tapped ? "--tap=" + namespace : "--stock-producer");
+    }
+    if (count != null) {
+      command.replaceAll(word -> word.startsWith("--threads=") ? "--threads=" + count : word);
+    }
+    if (lingerMs != null) {
+      Path file = Files.writeString(folder.resolve("producer.properties"), "linger.ms=" + lingerMs);
+      command.add("--kafka-config=" + file);
+    }
+    return command;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.weir.lab.bench;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** What producers and the broker have spent. A tap moves work here, and is charged for it. */
+record Upstream(double producerSeconds, double brokerSeconds, long inputBytes, long digestBytes) {
+
+  /** The totals so far. The JIT is left out, as the measured generator is only seconds old. */
+  static Upstream read(long generatorPid, long brokerPid, Path log) throws IOException {
+    return new Upstream(
+        seconds(generatorPid), seconds(brokerPid), bytes(log, Trial.INPUT), bytes(log, ".digests"));
+  }
+
+  Upstream minus(Upstream earlier) {
+    return new Upstream(
+        producerSeconds - earlier.producerSeconds,
+        brokerSeconds - earlier.brokerSeconds,
+        inputBytes - earlier.inputBytes,
+        digestBytes - earlier.digestBytes);
+  }
+
+  private static double seconds(long pid) {
+    CpuTime time = new CpuTime.Meter(pid).read();
+    return time.seconds() - time.compilerSeconds();
+  }
+
+  private static long bytes(Path log, String topicEnding) throws IOException {
+    try (Stream<Path> partitions = Files.list(log)) {
+      return partitions
+          .filter(folder -> folder.toString().replaceAll("-\\d+$", "").endsWith(topicEnding))
+          .flatMap(
+              folder -> Stream.of(folder.toFile().listFiles((in, name) -> name.endsWith(".log"))))
+          .mapToLong(File::length)
+          .sum();
+    }
+  }
+}
