@@ -88,8 +88,8 @@ public final class InProducerBench implements Runnable {
         Locale.ROOT,
         "%-36s %6.0f ns %8.2f bytes%n",
         name,
-        (double) spentNs / offset,
-        (double) bytes / offset);
+        (double) spentNs / (double) offset,
+        (double) bytes / (double) offset);
   }
 
   private static final class Tapping implements Design {
@@ -133,7 +133,9 @@ public final class InProducerBench implements Runnable {
     @Override
     public long flush() {
       Out out = new Out();
-      sums.forEach((key, sum) -> out.bytes(key.array()).number(sum[0]).number(sum[1]));
+      sums.forEach(
+          (key, sum) ->
+              out.bytes(key.array(), key.arrayOffset(), key.limit()).number(sum[0]).number(sum[1]));
       sums.clear();
       return out.seal().length;
     }
