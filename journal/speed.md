@@ -1,0 +1,75 @@
+# Where a node's CPU goes
+
+**Problem.** The first working version (438141b), on one core with `--cpus 0.9`, shed 37 to 56% of
+its blocks in a burst of 2M events/s while using only 0.57 of the core. No answer was good.
+
+The figures here are from single runs at `--scale 0.05`, on 8-core virtual machines that also ran the
+broker and the generator, and differ by 15% from run to run. They chose the next step. The results,
+from alternating runs on a quiet machine, are in [the benchmarks](../docs/benchmarks.md).
+
+## The compiler was the second largest cost
+
+Fifty seconds after start-up, on a shared core, 23% of the process's CPU was still the JIT, working
+through Kafka's client and other code that runs a few hundred times a second.
+
+| Option | JIT, ms in each 10 s, 20 to 40 s after the load began | In a burst's third window |
+|---|---|---|
+| Default | 520-570 | 610 |
+| Thresholds for the optimising compiler 20 times higher | 120-250 | 130-400 |
+| The optimising compiler for per-event code only (`cli/hot-code.json`) | 110-160 | 60-140 |
+
+The last was chosen. It leaves merging and the gateway with the quick compiler, so a node that is
+only a gateway does not get the file. An idle group consumer also used 3% of a core, because its
+heartbeat thread wakes every `retry.backoff.ms`, which had been tuned to 10 ms.
+
+The sampling code would first run when a burst arrives, uncompiled. So an exact reader samples one
+block in 200 a second time and discards the result, which also tells it what a scan costs.
+
+## The reader was waiting, not working
+
+A trace of each tick showed the lane idle for 15 to 50% of the time with a million events of backlog.
+The governor took the backlog for overload, and shed blocks, which did not help.
+
+| Option | Result |
+|---|---|
+| Ask for the next response before scanning the last; 4 MB and not 2 | Kept. The reference burst became good on 0.8 CPU, at 295 to 350 ns an event |
+| Shed blocks only if the lane is really using its CPU | Kept |
+| Nap 0.7 ms between reads, to be woken less often | Far worse: 15% busy, input missing |
+| Read the socket between slices of a scan | No change: still waiting 14 to 38% of the time |
+| `socket.send.buffer.bytes=-1` on the broker | Waiting fell to 0-8%. The local broker now has it |
+| Three connections to a busy broker | Kept. On stock buffers the backlog was 30-316k events, against 250k-3M |
+
+**Wrong guess.** I took the kernel's large receive buffer (18 MB) to mean that a response arrives
+during a scan. The nap showed otherwise: delivery is paced by the broker's 100 KB send buffer.
+
+## What is left
+
+Of 338 ns an event in a sampled burst:
+
+| | Share |
+|---|---|
+| LZ4, native | 43% |
+| The peek | 16% |
+| Finding the stratum, the draw and the sums | 12% |
+| The kernel's receive path | 11% |
+| Decoding the 4% that are drawn | 6% |
+| All other threads, the JIT and GC included | 3% |
+
+`--exact` cost about 460 ns in the same bursts. So sampling saves only a third: decompression is the
+floor, and the hand-written decoder is fast. That is why a node with 60% of what `--exact` needs
+cannot scan the whole reference burst. Slowing the exact path would meet that figure and help
+nobody. Only [the tap](tap.md) gets under the floor.
+
+Tried against the floor, and dropped:
+
+- **LZ4 in Java without branches.** An event is 29.5 sequences, a third of them with a length that
+  the processor is likely to mispredict. On a busy machine, in ns an event: native 200; unconditional
+  word copies 310-335; unconditional 64-byte array copies 415, or 220 with AVX-512 masked inlining.
+- **Unrolling the peek's probes by eight.** 7% slower for the whole scan. With a constant stride as
+  well, within noise of the plain loop.
+- **Starting each window's threshold from the last window's total** would cut decodes from 4.1% to
+  about 2.6% by arithmetic, or 2% of the CPU. It was not built: when input stops just after a close,
+  every group of that window would miss its target.
+
+Shrinking samples under lag was also a loss at first. Late in a window decodes are 1% of events, so
+it saved nothing and put 150 of 328 groups off target. A sample under 3% is now left alone.
