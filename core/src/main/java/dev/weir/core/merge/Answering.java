@@ -127,16 +127,17 @@ public final class Answering {
   private Bound bound(Measure measure, Sampled sampled) {
     int top = output.sourceOf().get(measure.numerator());
     if (measure.denominator().isEmpty()) {
-      return sampled.bound(top, alone).plusAtMost(worstCase(top));
+      return bound(top, sampled, alone);
     }
     int bottom = output.sourceOf().get(measure.denominator().get());
     boolean oneIsCertain =
         sampled.bound(top, alone).isExact() || sampled.bound(bottom, alone).isExact();
     Confidence each = oneIsCertain ? alone : paired;
-    return sampled
-        .bound(top, each)
-        .plusAtMost(worstCase(top))
-        .over(sampled.bound(bottom, each).plusAtMost(worstCase(bottom)));
+    return bound(top, sampled, each).over(bound(bottom, sampled, each));
+  }
+
+  private Bound bound(int source, Sampled sampled, Confidence confidence) {
+    return sampled.bound(source, confidence).allowingForRounding().plusAtMost(worstCase(source));
   }
 
   /** Divides a group by the labels of its strata's rows. */

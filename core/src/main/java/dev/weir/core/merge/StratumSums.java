@@ -6,6 +6,7 @@ import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.RowReservoir;
 import dev.weir.core.wire.In;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** One stratum's sums for a window, over all partitions. */
 public final class StratumSums {
@@ -19,14 +20,13 @@ public final class StratumSums {
   private double eventsBeforePartition;
   private double mostEventsInPartition;
 
-  StratumSums(Layout layout, Stratum stratum) {
+  StratumSums(Layout layout, Stratum stratum, int rowCapacity) {
     this.layout = layout;
     this.stratum = stratum;
     tallies = new Tally[layout.terms().size()];
     Arrays.setAll(tallies, term -> new Tally());
     rows = new RowReservoir[layout.channels()];
-    Arrays.setAll(
-        rows, c -> layout.keepsRows(c) ? new RowReservoir(layout.job().rowsPerStratum()) : null);
+    Arrays.setAll(rows, c -> layout.keepsRows(c) ? new RowReservoir(rowCapacity) : null);
   }
 
   /**
@@ -60,6 +60,18 @@ public final class StratumSums {
 
   RowReservoir rows(int channel) {
     return rows[channel];
+  }
+
+  int rowsHeld() {
+    int held = 0;
+    for (RowReservoir reservoir : rows) {
+      held += reservoir == null ? 0 : reservoir.size();
+    }
+    return held;
+  }
+
+  void shrinkRowsTo(int capacity) {
+    Arrays.stream(rows).filter(Objects::nonNull).forEach(each -> each.shrinkTo(capacity));
   }
 
   /** Its events in opened blocks. */

@@ -33,6 +33,12 @@ public final class WindowSums {
    */
   public record Group(List<String> key, List<List<StratumSums>> strata, List<Tally> tallies) {}
 
+  /** A row, with the result that it may become, takes about a quarter of a stratum's memory. */
+  private static final int ROWS_PER_ROOM = 4;
+
+  /** Priority sampling has no finite variance with fewer. */
+  private static final int FEWEST_ROWS = 2;
+
   private final Layout layout;
   private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
@@ -43,16 +49,19 @@ public final class WindowSums {
   private long gaps;
   private boolean gapsAreAll = true;
   private long rowsOffered;
+  private long rowsHeld;
+  private int rowCapacity;
 
   /**
    * Adds up the partials.
    *
    * @param tilings one for each partition of the input
-   * @param room how many strata it may hold; the rest overflow
+   * @param room how many strata it may hold; the rest overflow. It bounds their rows too.
    */
   public WindowSums(Layout layout, List<Tiling> tilings, int room) {
     this.layout = layout;
-    overflow = new StratumSums(layout, Stratum.OVERFLOW);
+    rowCapacity = layout.job().rowsPerStratum();
+    overflow = new StratumSums(layout, Stratum.OVERFLOW, FEWEST_ROWS);
     partitionEvents = new long[tilings.size()];
     for (Tiling tiling : tilings) {
       gaps += tiling.gaps();
@@ -73,10 +82,24 @@ public final class WindowSums {
       if (sums == null && (strata.size() >= room || stratum.equals(Stratum.OVERFLOW))) {
         sums = overflow;
       } else if (sums == null) {
-        sums = new StratumSums(layout, stratum);
+        sums = new StratumSums(layout, stratum, rowCapacity);
         strata.put(stratum, sums);
       }
+      rowsHeld -= sums.rowsHeld();
       rowsOffered += sums.add(in, partition);
+      rowsHeld += sums.rowsHeld();
+      while (rowsHeld > (long) ROWS_PER_ROOM * room && rowCapacity > FEWEST_ROWS) {
+        halveReservoirs();
+      }
+    }
+  }
+
+  private void halveReservoirs() {
+    rowCapacity = Math.max(FEWEST_ROWS, rowCapacity / 2);
+    rowsHeld = overflow.rowsHeld();
+    for (StratumSums sums : strata.values()) {
+      sums.shrinkRowsTo(rowCapacity);
+      rowsHeld += sums.rowsHeld();
     }
   }
 
@@ -151,14 +174,6 @@ public final class WindowSums {
 
   /** The share of the rows sent by readers that the reservoirs kept. */
   double rowsKeptShare() {
-    long kept = 0;
-    for (int channel = 0; channel < layout.channels(); channel++) {
-      if (layout.keepsRows(channel)) {
-        for (StratumSums sums : strata.values()) {
-          kept += sums.rows(channel).size();
-        }
-      }
-    }
-    return rowsOffered == 0 ? 1 : (double) kept / rowsOffered;
+    return rowsOffered == 0 ? 1 : (double) rowsHeld / rowsOffered;
   }
 }

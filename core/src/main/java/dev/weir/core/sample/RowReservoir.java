@@ -40,7 +40,7 @@ public final class RowReservoir {
   private static final Comparator<Row> BY_PRIORITY = Comparator.comparingDouble(Row::priority);
 
   private final PriorityQueue<Row> rows = new PriorityQueue<>(BY_PRIORITY);
-  private final int capacity;
+  private int capacity;
   private double threshold;
 
   public RowReservoir(int capacity) {
@@ -57,7 +57,13 @@ public final class RowReservoir {
 
   void add(Row row) {
     rows.add(row);
-    if (rows.size() > capacity) {
+    shrinkTo(capacity);
+  }
+
+  /** Leaves it as it would be had it always been this small. */
+  public void shrinkTo(int newCapacity) {
+    capacity = newCapacity;
+    while (rows.size() > capacity) {
       threshold = Math.max(threshold, rows.remove().priority());
     }
   }

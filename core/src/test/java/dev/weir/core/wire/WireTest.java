@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WireTest {
 
-  @Property
+  @Property(tries = 2000)
   void whatIsWrittenIsReadBack(
       @ForAll long number, @ForAll double real, @ForAll float shortReal, @ForAll byte[] bytes) {
     Out out = new Out().number(number).word(number).real(real).shortReal(shortReal).bytes(bytes);

@@ -13,6 +13,7 @@ import dev.weir.core.sample.Trail;
 import dev.weir.query.scan.Sale.Form;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -104,6 +106,23 @@ class AnswersTest {
     assertThat(pipeline.scanned())
         .flatExtracting(each -> each.output().partials())
         .allMatch(partial -> partial.strata() <= inReader + 1);
+  }
+
+  @Test
+  void aMergerHoldsNoMoreRowsThanItsRoomAllows() {
+    int room = 30;
+    List<Sale> sales =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> new Sale("s" + n % room, 0, false, 9, 60, "d" + n, Form.KEYED))
+            .toList();
+    List<Result> results =
+        pipeline.withRoom(Pipeline.AMPLE, room).window(sales, () -> Budget.EXACT);
+
+    Collection<List<Bound>> rows = rows(results, LAYOUT.job().queries().get(2)).values();
+    assertThat(rows).hasSizeBetween(room, results.size() * 4 * room);
+    assertThat(results.stream().mapToDouble(r -> r.answers().get(2).unlisted().get("events")).sum())
+        .isGreaterThanOrEqualTo(sales.size() - rows.size());
+    assertHonest(results, sales, Bound::isExact);
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param tip may be null, as may {@code device}
  */
 record Sale(
-    String shop, int tier, boolean refund, int price, Integer tip, String device, Form form) {
+    String shop, int tier, boolean refund, long price, Integer tip, String device, Form form) {
 
   /** How it is written. */
   enum Form {

@@ -83,20 +83,20 @@ final class Sales {
   private static List<Double> totals(List<Sale> sales) {
     return List.of(
         sum(sales, s -> 1),
-        sum(sales, Sale::price),
+        sum(sales, s -> (double) s.price()),
         sum(sales, Sales::tip) / sum(sales, s -> s.tip() == null ? 0 : 1),
         sum(sales, s -> s.refund() ? 1 : 0) / sales.size());
   }
 
   private static List<Double> filtered(List<Sale> sales) {
     return List.of(
-        sum(sales, Sale::price),
+        sum(sales, s -> (double) s.price()),
         sum(sales, s -> s.device() == null ? 1 : 0),
         sum(sales, s -> s.device() == null || s.device().equals("tv") ? 0 : tip(s)));
   }
 
   private static List<Double> byDevice(List<Sale> sales) {
-    return List.of(sum(sales, s -> 1), sum(sales, s -> tip(s) > 50 ? s.price() : 0));
+    return List.of(sum(sales, s -> 1), sum(sales, s -> tip(s) > 50 ? (double) s.price() : 0));
   }
 
   private static int tip(Sale sale) {
