@@ -3,6 +3,8 @@ package dev.weir.lab.bench;
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.alternatives.InProducerBench;
 import dev.weir.lab.alternatives.PeekBench;
+import dev.weir.lab.alternatives.merger.MergersCommand;
+import dev.weir.lab.alternatives.merger.StreamsMergerCommand;
 import dev.weir.lab.bench.uniform.UniformCommand;
 import dev.weir.lab.subscribers.SubscribersCommand;
 import java.io.IOException;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Spec;
       UniformCommand.class,
       SubscribersCommand.class,
       PeekBench.class,
+      MergersCommand.class,
+      StreamsMergerCommand.class,
       InProducerBench.class,
       TapBench.class
     })

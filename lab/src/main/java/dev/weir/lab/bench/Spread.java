@@ -5,26 +5,26 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /** A few values in ascending order. A quantile is always one of them, or NaN if there are none. */
-record Spread(List<Double> sorted) {
+public record Spread(List<Double> sorted) {
 
-  static <T> Spread of(Collection<T> items, ToDoubleFunction<T> value) {
+  public static <T> Spread of(Collection<T> items, ToDoubleFunction<T> value) {
     return new Spread(items.stream().mapToDouble(value).sorted().boxed().toList());
   }
 
-  double quantile(double share) {
+  public double quantile(double share) {
     int rank = Math.max(1, (int) Math.ceil(share * sorted.size()));
     return sorted.isEmpty() ? Double.NaN : sorted.get(rank - 1);
   }
 
-  double median() {
+  public double median() {
     return quantile(0.5);
   }
 
-  double min() {
+  public double min() {
     return quantile(0);
   }
 
-  double max() {
+  public double max() {
     return quantile(1);
   }
 }

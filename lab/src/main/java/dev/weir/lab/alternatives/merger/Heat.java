@@ -1,0 +1,217 @@
+package dev.weir.lab.alternatives.merger;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.engine.Worker;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/** One design under one kind of fault: a job of its own, with a reader and two mergers. */
+final class Heat implements AutoCloseable {
+
+  static final long WINDOW_MS = 4000;
+  static final long DEADLINE_MS = 2000;
+
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** Time for a merger that has come back to become a standby. */
+  private static final long SETTLE_MS = 5000;
+
+  /** On a stock Kafka, a dead member holds its place in the group for most of this. */
+  private static final long LEAST_GAP_MS = 10_000;
+
+  /** What {@code weir run} chooses, with a smaller heap, so that both designs get the same. */
+  private static final Map<String, String> JVM =
+      Map.of(
+          "WEIR_JAVA_OPTS",
+          "-Xmx384m -Xmn64m -XX:+UseSerialGC -XX:CICompilerCount=2 -XX:MaxTenuringThreshold=2"
+              + " -XX:+UnlockDiagnosticVMOptions -XX:-DisplayVMOutput -XX:CompilerDirectivesFile="
+              + Home.path().resolve("cli/hot-code.json"));
+
+  enum Fault {
+    KILL,
+    FREEZE
+  }
+
+  /** A stretch with no fault. CPU is in cores. */
+  record Calm(List<Long> delaysMs, double publisherCpu, double standbyCpu) {}
+
+  private final Design design;
+  private final Fault fault;
+  private final boolean stock;
+  private final KafkaSettings kafka;
+  private final Topics topics;
+  private final Path folder;
+  private final Path job;
+  private final Child reader;
+  private final List<Child> mergers = new ArrayList<>();
+  private final Witness witness;
+  private final Worker watching;
+  private int launches;
+
+  Heat(Design design, Fault fault, boolean stock, KafkaSettings kafka, Path parent)
+      throws IOException {
+    this.design = design;
+    this.fault = fault;
+    this.stock = stock;
+    this.kafka = kafka;
+    topics = new Topics((design + "-" + fault).toLowerCase(Locale.ROOT));
+    folder = Files.createDirectories(parent.resolve(topics.namespace()));
+    String text = JobFile.defaultText().replace("'10' SECOND", "'" + WINDOW_MS / 1000 + "' SECOND");
+    job = folder.resolve("job.yaml");
+    Files.writeString(job, text + "\nshards: 1\nnamespace: " + topics.namespace() + "\n");
+    reader = launchNode("reader", List.of("run", "--roles=reader", "--http-port=0"));
+    mergers.add(launchMerger(0));
+    mergers.add(launchMerger(1));
+    awaitRunning(reader);
+    mergers.forEach(this::awaitRunning);
+    witness = new Witness(kafka, topics);
+    watching = new Worker("witness", witness, new CompletableFuture<>());
+  }
+
+  String name() {
+    return topics.namespace();
+  }
+
+  Calm rest(long windows) {
+    long fromMs = nextCloseAfter(System.currentTimeMillis());
+    long toMs = fromMs + windows * WINDOW_MS;
+    sleepUntil(fromMs);
+    long[] before = mergers.stream().mapToLong(Heat::cpuMs).toArray();
+    sleepUntil(toMs);
+    int publisher = publisher();
+    return new Calm(
+        awaitDelays(fromMs, toMs - WINDOW_MS),
+        (double) (cpuMs(mergers.get(publisher)) - before[publisher]) / (toMs - fromMs),
+        (double) (cpuMs(mergers.get(1 - publisher)) - before[1 - publisher]) / (toMs - fromMs));
+  }
+
+  /**
+   * Strikes the publisher this long after a close, and brings it back only once the other merger
+   * has taken over, which also proves that the right one was struck.
+   *
+   * @return the longest delay of any window from that close until the takeover
+   */
+  long strike(long phaseMs) {
+    long closeMs = nextCloseAfter(System.currentTimeMillis() - phaseMs);
+    sleepUntil(closeMs + phaseMs);
+    int victim = publisher();
+    if (fault == Fault.KILL) {
+      mergers.get(victim).kill();
+    } else {
+      mergers.get(victim).signal("STOP");
+    }
+    await("a takeover", () -> publisher() != victim);
+    long lastCloseMs = nextCloseAfter(System.currentTimeMillis()) - WINDOW_MS;
+    List<Long> delaysMs = awaitDelays(closeMs, Math.max(closeMs, lastCloseMs));
+    if (fault == Fault.KILL) {
+      mergers.set(victim, launchMerger(victim));
+      awaitRunning(mergers.get(victim));
+    } else {
+      mergers.get(victim).signal("CONT");
+    }
+    sleepUntil(Math.max(System.currentTimeMillis() + SETTLE_MS, closeMs + phaseMs + LEAST_GAP_MS));
+    return delaysMs.stream().max(Long::compare).orElseThrow();
+  }
+
+  Collection<Long> delaysSince(long timeMs) {
+    return List.copyOf(witness.delaysMs().tailMap(timeMs).values());
+  }
+
+  /** Stops the job, and says whether its results, and a replay of them, pass {@code verify}. */
+  boolean stopAndVerify() {
+    String to = "--to=" + witness.delaysMs().lastKey();
+    close();
+    String replayed = name() + ".replayed";
+    return passes("verify", "verify", "--job=" + job, to)
+        && passes("replay", "replay", "--namespace=" + name(), "--into=" + replayed)
+        && passes("again", "verify", "--job=" + job, to, "--results=" + replayed, "--values-only");
+  }
+
+  private boolean passes(String log, String... arguments) {
+    return launch(log, List.of(arguments)).awaitExit(PATIENCE) == 0;
+  }
+
+  private int publisher() {
+    return witness.publisher().startsWith("merger-0") ? 0 : 1;
+  }
+
+  private List<Long> awaitDelays(long firstCloseMs, long lastCloseMs) {
+    List<Long> closes =
+        LongStream.iterate(firstCloseMs, ms -> ms <= lastCloseMs, ms -> ms + WINDOW_MS)
+            .boxed()
+            .toList();
+    await("results", () -> witness.delaysMs().keySet().containsAll(closes));
+    return closes.stream().map(witness.delaysMs()::get).toList();
+  }
+
+  private Child launchMerger(int index) {
+    return launchNode("merger-" + index, design.command(stock));
+  }
+
+  private Child launchNode(String node, List<String> command) {
+    List<String> arguments = new ArrayList<>(command);
+    arguments.addAll(List.of("--job=" + job, "--data-dir=" + folder.resolve(node)));
+    return launch(node, arguments);
+  }
+
+  private Child launch(String log, List<String> arguments) {
+    List<String> command = Home.weir(arguments.toArray());
+    command.add("--bootstrap=" + kafka.bootstrap());
+    return Child.start(command, JVM, folder.resolve("%02d-%s.log".formatted(launches++, log)));
+  }
+
+  private void awaitRunning(Child node) {
+    await("a node to start", () -> !node.isAlive() || node.output().contains(" is running"));
+    if (!node.isAlive()) {
+      throw new IllegalStateException("A node did not start:\n" + node.lastLines(20));
+    }
+  }
+
+  private void await(String what, BooleanSupplier condition) {
+    long untilMs = System.currentTimeMillis() + PATIENCE.toMillis();
+    while (!condition.getAsBoolean()) {
+      if (System.currentTimeMillis() > untilMs) {
+        throw new IllegalStateException("Gave up waiting for " + what + " in " + folder);
+      }
+      Worker.rest(50);
+    }
+  }
+
+  private static long cpuMs(Child child) {
+    return ProcessHandle.of(child.pid())
+        .flatMap(process -> process.info().totalCpuDuration())
+        .orElseThrow()
+        .toMillis();
+  }
+
+  private static long nextCloseAfter(long timeMs) {
+    return (timeMs / WINDOW_MS + 1) * WINDOW_MS;
+  }
+
+  private static void sleepUntil(long timeMs) {
+    while (System.currentTimeMillis() < timeMs) {
+      Worker.rest(timeMs - System.currentTimeMillis());
+    }
+  }
+
+  @Override
+  public void close() {
+    watching.close();
+    reader.kill();
+    mergers.forEach(Child::kill);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.weir.lab.alternatives.merger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.merge.ResultJson;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.processor.PunctuationType;
+import org.apache.kafka.streams.processor.api.Processor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+
+/**
+ * Hosts one shard's {@link Merger} in a Streams task. The store holds the ledger and the partials
+ * of unpublished windows, so whoever inherits the task can rebuild the merger from it.
+ *
+ * <p>Streams fences a zombie only when it commits an input offset, so a result is published only
+ * while a record is being processed. Usually that is the window's last partial. When time alone
+ * makes a window due, the punctuator publishes nothing and asks for a tick.
+ */
+final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardProcessor.Output> {
+
+  /** The key under which either design names a shard's publisher in the ledger topic. */
+  static final String PUBLISHER_KEY = "publisher";
+
+  private static final String STORE = "pending";
+  private static final String MERGE = "merge";
+
+  /** Every other key in the store is the offset of a partial. */
+  private static final long LEDGER = Long.MAX_VALUE;
+
+  private static final Duration WATCH = Duration.ofMillis(20);
+  private static final long TICK_FRESH_MS = 200;
+  private static final int ROOM = 25_000;
+  private static final long MAX_BYTES = 64 << 20;
+
+  /** A value for a shard's own partition of some topic. */
+  record Output(int shard, Bytes value) {}
+
+  private final String node;
+  private final Layout layout;
+  private final Charter charter;
+  private final Topics topics;
+  private final Ticker ticker;
+
+  private ProcessorContext<byte[], Output> context;
+  private KeyValueStore<Long, byte[]> store;
+  private Merger merger;
+  private int shard;
+  private long nextTickMs;
+  private boolean announced;
+
+  private ShardProcessor(String node, Layout layout, Charter charter, Ticker ticker) {
+    this.node = node;
+    this.layout = layout;
+    this.charter = charter;
+    this.ticker = ticker;
+    topics = new Topics(layout.job().namespace());
+  }
+
+  @SuppressWarnings("removal") // A partitioner's only abstract method is the deprecated one.
+  static Topology topology(String node, Layout layout, Charter charter, Ticker ticker) {
+    Topics topics = new Topics(layout.job().namespace());
+    var bytes = Serdes.ByteArray();
+    Topology topology =
+        new Topology()
+            .addSource("partials", bytes.deserializer(), bytes.deserializer(), topics.partials())
+            .addProcessor(
+                MERGE, () -> new ShardProcessor(node, layout, charter, ticker), "partials")
+            .addStateStore(
+                Stores.keyValueStoreBuilder(
+                    Stores.inMemoryKeyValueStore(STORE), Serdes.Long(), bytes),
+                MERGE);
+    for (String topic :
+        List.of(topics.results(), topics.decisions(), topics.plan(), topics.ledger())) {
+      topology.<byte[], Output>addSink(
+          topic,
+          topic,
+          bytes.serializer(),
+          (to, output) -> output.value().get(),
+          (to, key, output, partitions) -> Optional.of(Set.of(output.shard())),
+          MERGE);
+    }
+    return topology;
+  }
+
+  @Override
+  public void init(ProcessorContext<byte[], Output> taskContext) {
+    context = taskContext;
+    store = context.getStateStore(STORE);
+    shard = context.taskId().partition();
+    announced = false;
+    byte[] saved = store.get(LEDGER);
+    merger =
+        new Merger(
+            layout,
+            new Merger.Settings(shard, false, ROOM, MAX_BYTES),
+            saved == null ? Ledger.startingAt(charter.firstWindowMs()) : Ledger.parse(saved),
+            ticker.inputPartitions(),
+            ManagementFactory.getRuntimeMXBean().getStartTime()); // An heir is owed no grace.
+    long nowMs = System.currentTimeMillis();
+    merger.wasInterrupted(nowMs);
+    try (var partials = store.range(0L, LEDGER - 1)) {
+      partials.forEachRemaining(
+          each -> merger.accept(Partial.parse(each.value).orElseThrow(), each.key, nowMs));
+    }
+    tickIfDue(nowMs);
+    context.schedule(WATCH, PunctuationType.WALL_CLOCK_TIME, this::tickIfDue);
+  }
+
+  private void tickIfDue(long nowMs) {
+    if (nowMs >= nextTickMs && merger.due(nowMs, true).isPresent()) {
+      nextTickMs = nowMs + TICK_FRESH_MS / 2;
+      ticker.tick(shard);
+    }
+  }
+
+  @Override
+  public void process(Record<byte[], byte[]> record) {
+    long nowMs = System.currentTimeMillis();
+    boolean isTick = Ticker.isTick(record.key());
+    if (!isTick) {
+      Partial.parse(record.value()).ifPresent(partial -> keep(partial, record.value(), nowMs));
+    }
+    merger.inputHas(ticker.inputPartitions());
+    boolean caughtUp = isTick && nowMs - record.timestamp() < TICK_FRESH_MS;
+    merger.due(nowMs, caughtUp).ifPresent(this::publish);
+  }
+
+  private void keep(Partial partial, byte[] bytes, long nowMs) {
+    long offset = context.recordMetadata().orElseThrow().offset();
+    merger.accept(partial, offset, nowMs);
+    store.put(offset, bytes);
+  }
+
+  private void publish(long windowMs) {
+    Merger.Draft draft = merger.draft(windowMs);
+    Decision decision = merger.decide(draft, System.currentTimeMillis());
+    ResultJson.records(layout.job(), charter.shards(), draft.result(), decision.late())
+        .forEach(result -> send(topics.results(), null, result));
+    send(topics.decisions(), Topics.resultKey(), decision.toBytes());
+    if (!announced) {
+      announced = true;
+      send(topics.ledger(), PUBLISHER_KEY.getBytes(UTF_8), node.getBytes(UTF_8));
+    }
+    // If the commit fails, Streams drops this task and starts it again from the store.
+    Ledger ledger = merger.ledgerWith(windowMs);
+    merger.settle(ledger, System.currentTimeMillis());
+    save(ledger);
+    send(topics.plan(), new byte[1], merger.plan().toBytes());
+    context.commit();
+  }
+
+  private void save(Ledger ledger) {
+    store.put(LEDGER, ledger.toBytes());
+    List<Long> spent = new ArrayList<>();
+    try (var partials = store.range(0L, Math.max(0, ledger.resumeOffset() - 1))) {
+      partials.forEachRemaining(each -> spent.add(each.key));
+    }
+    spent.stream().filter(offset -> offset < ledger.resumeOffset()).forEach(store::delete);
+  }
+
+  private void send(String topic, byte[] key, byte[] value) {
+    context.forward(
+        new Record<>(key, new Output(shard, Bytes.wrap(value)), context.currentSystemTimeMs()),
+        topic);
+  }
+}
