@@ -46,13 +46,15 @@ final class Heat implements AutoCloseable {
     FREEZE
   }
 
+  /** What all heats of a comparison share. */
+  record Venue(KafkaSettings kafka, boolean stock, double readerCpus, Path folder) {}
+
   /** A stretch with no fault. CPU is in cores. */
   record Calm(List<Long> delaysMs, double publisherCpu, double standbyCpu) {}
 
   private final Design design;
   private final Fault fault;
-  private final boolean stock;
-  private final KafkaSettings kafka;
+  private final Venue venue;
   private final Topics topics;
   private final Path folder;
   private final Path job;
@@ -62,23 +64,22 @@ final class Heat implements AutoCloseable {
   private final Worker watching;
   private int launches;
 
-  Heat(Design design, Fault fault, boolean stock, KafkaSettings kafka, Path parent)
-      throws IOException {
+  Heat(Design design, Fault fault, Venue venue) throws IOException {
     this.design = design;
     this.fault = fault;
-    this.stock = stock;
-    this.kafka = kafka;
+    this.venue = venue;
     topics = new Topics((design + "-" + fault).toLowerCase(Locale.ROOT));
-    folder = Files.createDirectories(parent.resolve(topics.namespace()));
+    folder = Files.createDirectories(venue.folder().resolve(topics.namespace()));
     String text = JobFile.defaultText().replace("'10' SECOND", "'" + WINDOW_MS / 1000 + "' SECOND");
     job = folder.resolve("job.yaml");
     Files.writeString(job, text + "\nshards: 1\nnamespace: " + topics.namespace() + "\n");
-    reader = launchNode("reader", List.of("run", "--roles=reader", "--http-port=0"));
+    String cpus = "--cpus=" + venue.readerCpus();
+    reader = launchNode("reader", List.of("run", "--roles=reader", "--http-port=0", cpus));
     mergers.add(launchMerger(0));
     mergers.add(launchMerger(1));
     awaitRunning(reader);
     mergers.forEach(this::awaitRunning);
-    witness = new Witness(kafka, topics);
+    witness = new Witness(venue.kafka(), topics);
     watching = new Worker("witness", witness, new CompletableFuture<>());
   }
 
@@ -159,7 +160,7 @@ final class Heat implements AutoCloseable {
   }
 
   private Child launchMerger(int index) {
-    return launchNode("merger-" + index, design.command(stock));
+    return launchNode("merger-" + index, design.command(venue.stock()));
   }
 
   private Child launchNode(String node, List<String> command) {
@@ -170,7 +171,7 @@ final class Heat implements AutoCloseable {
 
   private Child launch(String log, List<String> arguments) {
     List<String> command = Home.weir(arguments.toArray());
-    command.add("--bootstrap=" + kafka.bootstrap());
+    command.add("--bootstrap=" + venue.kafka().bootstrap());
     return Child.start(command, JVM, folder.resolve("%02d-%s.log".formatted(launches++, log)));
   }
 

@@ -65,6 +65,9 @@ public final class MergersCommand implements Callable<Integer> {
   @Option(names = "--campaigns", paramLabel = "N", description = "Each has eight groups.")
   private int campaigns = 41;
 
+  @Option(names = "--reader-cpus", paramLabel = "N", description = "Too few, and readers shed.")
+  private double readerCpus = 2;
+
   @Option(names = "--calm", paramLabel = "N", description = "Windows to measure with no fault.")
   private int calmWindows = 10;
 
@@ -107,14 +110,13 @@ public final class MergersCommand implements Callable<Integer> {
     ExecutorService threads = Executors.newCachedThreadPool();
     try (LocalKafka kafka = cluster.stock(stock).start()) {
       Child generator = generate(kafka, folder);
+      Heat.Venue venue = new Heat.Venue(kafka.settings(), stock, readerCpus, folder);
       // Starting and verifying are heavy, so nobody measures while another heat does either.
       CyclicBarrier together = new CyclicBarrier(designs.size() * Heat.Fault.values().length);
       List<Future<Outcome>> heats = new ArrayList<>();
       for (Design design : designs) {
         for (Heat.Fault fault : Heat.Fault.values()) {
-          heats.add(
-              threads.submit(
-                  () -> run(new Heat(design, fault, stock, kafka.settings(), folder), together)));
+          heats.add(threads.submit(() -> run(new Heat(design, fault, venue), together)));
         }
       }
       List<Outcome> outcomes = new ArrayList<>();
