@@ -4,6 +4,7 @@ import dev.weir.cli.Weir;
 import dev.weir.lab.bench.BenchCommand;
 import dev.weir.lab.faults.FaultsCommand;
 import dev.weir.lab.generate.GenerateCommand;
+import dev.weir.lab.sim.SimulateCommand;
 import dev.weir.lab.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     subcommands = {
       GenerateCommand.class,
-      VerifyCommand.class,
+      VerifyCommand.class, SimulateCommand.class,
       FaultsCommand.class,
       BenchCommand.class
     })

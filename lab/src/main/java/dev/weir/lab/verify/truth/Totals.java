@@ -28,12 +28,12 @@ public final class Totals {
     return denominator == 0 ? Double.NaN : measure.scale() * sums[2 * index] / denominator;
   }
 
-  void add(Query query, List<Object> fields) {
+  void add(Query query, List<Object> fields, long times) {
     for (int i = 0; i < query.measures().size(); i++) {
       Measure measure = query.measures().get(i);
-      add(2 * i, Sql.contribution(measure.numerator(), fields));
+      add(2 * i, times * Sql.contribution(measure.numerator(), fields));
       if (measure.denominator().isPresent()) {
-        add(2 * i + 1, Sql.contribution(measure.denominator().get(), fields));
+        add(2 * i + 1, times * Sql.contribution(measure.denominator().get(), fields));
       }
     }
   }

@@ -24,8 +24,13 @@ public final class WindowTruth {
   private long otherOffsets;
 
   public void add(Job job, ParsedEvent event) {
-    events++;
-    invalid += event.valid() ? 0 : 1;
+    add(job, event, 1);
+  }
+
+  /** Adds so many events that are all alike. */
+  public void add(Job job, ParsedEvent event, long times) {
+    events += times;
+    invalid += event.valid() ? 0 : times;
     List<Object> fields = event.fields();
     if (fields.isEmpty()) {
       return;
@@ -34,7 +39,7 @@ public final class WindowTruth {
       if (Sql.holds(query.where(), fields)) {
         table(query.name())
             .computeIfAbsent(groupOf(query, fields), group -> Totals.zero(query))
-            .add(query, fields);
+            .add(query, fields, times);
       }
     }
   }

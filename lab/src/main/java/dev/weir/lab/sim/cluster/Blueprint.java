@@ -1,0 +1,52 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.control.Controller;
+import dev.weir.core.control.Governor;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Schedule;
+import dev.weir.lab.sim.model.Producers;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Everything that decides a run.
+ *
+ * @param planDelayMs how long a plan takes to reach the readers, or {@link #NEVER}
+ * @param keepsLog whether to keep all input, which faults and the check of replay need
+ */
+public record Blueprint(
+    Job job,
+    Producers producers,
+    List<Machine> machines,
+    int shards,
+    Prices prices,
+    Supplier<Controller> controllers,
+    long planDelayMs,
+    boolean keepsLog,
+    long seed) {
+
+  public static final long NEVER = 1L << 40;
+
+  /** With the product's controller, prompt plans, and no memory of input once it is read. */
+  public static Blueprint of(
+      Job job, Producers producers, List<Machine> machines, int shards, Prices prices, long seed) {
+    Supplier<Controller> governors = () -> new Governor(new Schedule(job), false);
+    return new Blueprint(job, producers, machines, shards, prices, governors, 0, false, seed);
+  }
+
+  public Blueprint withControllers(Supplier<Controller> other) {
+    return new Blueprint(job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
+  }
+
+  public Blueprint withPlanDelayMs(long ms) {
+    return new Blueprint(job, producers, machines, shards, prices, controllers, ms, keepsLog, seed);
+  }
+
+  public Blueprint keepingLog() {
+    return new Blueprint(job, producers, machines, shards, prices, controllers, planDelayMs, true, seed);
+  }
+
+  int partitions() {
+    return producers.traffic().load().partitions();
+  }
+}

@@ -1,0 +1,233 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.control.Plan;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Reader;
+import dev.weir.core.sample.Scanner;
+import dev.weir.lab.sim.model.Jobs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The whole simulated system, which advances ten milliseconds at a step. In a step, nodes first
+ * work, each by itself, and then send, one after another; so a run is the same on any number of
+ * threads. Public times count from the start of the run.
+ */
+public final class Cluster {
+
+  public static final long STEP_MS = 10;
+
+  private static final int BROKERS = 3;
+  private static final double RATE_WORTH_MORE_THREADS = 2e6;
+
+  private final Blueprint blueprint;
+  private final Layout layout;
+  private final SplittableRandom random;
+  private final List<Broker> brokers = Stream.generate(Broker::new).limit(BROKERS).toList();
+  private final List<Partition> partitions;
+  private final List<Shard> shards;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Group group = new Group(this);
+  private final Invariants invariants = new Invariants(this);
+  private final Witness witness;
+  private final NavigableMap<Long, List<Runnable>> agenda = new TreeMap<>();
+  private long nowMs = Jobs.START_MS;
+  private int nodesStarted;
+
+  // How many of the next records faults will spoil.
+  int batchesToRepeat;
+  int partialsToRepeat;
+  int partialsToCorrupt;
+
+  public Cluster(Blueprint blueprint) {
+    this.blueprint = blueprint;
+    layout = new Layout(blueprint.job());
+    random = new SplittableRandom(blueprint.seed());
+    witness = new Witness(blueprint.job(), blueprint.shards());
+    partitions =
+        IntStream.range(0, blueprint.partitions()).mapToObj(p -> new Partition(broker(p))).toList();
+    shards = IntStream.range(0, blueprint.shards()).mapToObj(s -> new Shard(broker(s + 1))).toList();
+    blueprint.machines().forEach(this::start);
+  }
+
+  /** Throws if an invariant breaks, and names the seed. */
+  public void runUntil(long elapsedMs) {
+    try {
+      while (elapsedMs() < elapsedMs) {
+        step();
+      }
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(
+          "Seed %d failed after %d ms. %s".formatted(blueprint.seed(), elapsedMs(), e.getMessage()), e);
+    }
+  }
+
+  private void step() {
+    produce();
+    nowMs += STEP_MS;
+    while (!agenda.isEmpty() && agenda.firstKey() <= nowMs) {
+      agenda.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+    brokers.forEach(broker -> broker.advance(nowMs));
+    partitions.forEach(partition -> partition.step(nowMs, witness::appended));
+    boolean heavy = blueprint.producers().traffic().load().eventsPerSecond() > RATE_WORTH_MORE_THREADS;
+    (heavy ? nodes.parallelStream() : nodes.stream()).forEach(node -> node.work(nowMs));
+    nodes.forEach(node -> node.send(nowMs));
+    group.step();
+    nodes.forEach(node -> node.seats().forEach(seat -> invariants.held(seat.bytesHeld())));
+  }
+
+  private void produce() {
+    long[][] batches = blueprint.producers().batches(elapsedMs(), elapsedMs() + STEP_MS);
+    boolean aborted = blueprint.producers().traffic().isAborted(elapsedMs());
+    for (int p = 0; p < batches.length; p++) {
+      partitions.get(p).produce(batches[p], aborted);
+      if (batchesToRepeat > 0 && batches[p].length > 0) {
+        batchesToRepeat--;
+        partitions.get(p).produce(batches[p], aborted);
+        mark(Mark.BATCH_REPEATED);
+      }
+    }
+  }
+
+  public long elapsedMs() {
+    return nowMs - Jobs.START_MS;
+  }
+
+  /** Each reader that has partitions, as it sees itself. */
+  public List<Reader.Stats> readers() {
+    return reading().map(node -> node.lane().reader().stats()).toList();
+  }
+
+  /** The CPU that each of those readers has used so far. */
+  public long[] readerCpuNs() {
+    return reading().mapToLong(node -> node.lane().cpuNs()).toArray();
+  }
+
+  private Stream<Node> reading() {
+    return nodes.stream().filter(node -> !node.lane().reader().partitions().isEmpty());
+  }
+
+  /** What a client and the log have seen. */
+  public Witness witness() {
+    return witness;
+  }
+
+  void after(long delayMs, Runnable action) {
+    agenda.computeIfAbsent(nowMs + delayMs, ms -> new ArrayList<>()).add(action);
+  }
+
+  Node start(Machine machine) {
+    Node node = new Node(this, "node-" + (10_000 + nodesStarted++), machine, random.split());
+    nodes.add(node);
+    return node;
+  }
+
+  /** Says whether it was alive. */
+  boolean kill(Node node) {
+    return nodes.remove(node);
+  }
+
+  /** A lane's parcels go out in order, so any shard's broker can hold them up. */
+  boolean takesPartials() {
+    return shards.stream().allMatch(shard -> shard.leader().isUp(nowMs));
+  }
+
+  void save(Scanner.Output output, boolean byZombie) {
+    invariants.saved(output.trail());
+    for (int shard = 0; shard < shards.size(); shard++) {
+      byte[] bytes = output.partials().get(shard).toBytes();
+      witness.sent(output.partials().get(shard), bytes.length);
+      if (partialsToCorrupt > 0) {
+        partialsToCorrupt--;
+        bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        mark(Mark.PARTIAL_CORRUPT);
+      }
+      shards.get(shard).append(bytes);
+    }
+    if (byZombie) {
+      mark(Mark.PARTIAL_FROM_A_ZOMBIE);
+    }
+    if (partialsToRepeat > 0) {
+      partialsToRepeat--;
+      after(random.nextLong(3000), () -> save(output, false));
+    }
+  }
+
+  void reached(int partition, Checkpoint checkpoint) {
+    group.commit(partition, checkpoint);
+    if (!blueprint.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
+      partitions.get(partition).forgetBefore(checkpoint.offset());
+    }
+  }
+
+  /** What it takes to add up a draft's partials and write its rows. */
+  long costNs(Merger.Draft draft) {
+    long rows = draft.result().answers().stream().mapToLong(answer -> answer.rows().size()).sum();
+    return draft.sums().cells() * blueprint.prices().cellNs() + rows * blueprint.prices().rowNs();
+  }
+
+  void published(Merger.Draft draft, Decision decision, long appendedMs, long visibleMs) {
+    invariants.published(draft.result(), decision);
+    witness.received(draft.result(), decision, appendedMs, visibleMs);
+  }
+
+  void announce(int shard, Plan plan) {
+    byte[] bytes = plan.toBytes();
+    witness.planned(bytes.length);
+    shard(shard).announce(Plan.parse(bytes).orElseThrow(), nowMs + STEP_MS + blueprint.planDelayMs());
+  }
+
+  Scanner.Setup scanning(Decoder decoder) {
+    return new Scanner.Setup(layout, decoder, blueprint.seed(), shards.size(), (p, o, why) -> {});
+  }
+
+  void mark(Mark mark) {
+    witness.mark(mark);
+  }
+
+  long nowMs() {
+    return nowMs;
+  }
+
+  Blueprint blueprint() {
+    return blueprint;
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  Group group() {
+    return group;
+  }
+
+  List<Node> nodes() {
+    return nodes;
+  }
+
+  Broker broker(int number) {
+    return brokers.get(number % BROKERS);
+  }
+
+  Broker coordinator() {
+    return broker(0);
+  }
+
+  Partition partition(int number) {
+    return partitions.get(number);
+  }
+
+  Shard shard(int number) {
+    return shards.get(number);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.weir.lab.sim.cluster;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+
+/** What can be done to a cluster. Each fault heals by itself. */
+public enum Fault {
+  KILL(30_000),
+  PAUSE(30_000),
+  PAUSE_WHILE_PUBLISHING(5_000),
+  PAUSE_ONCE_ASSIGNED(15_000),
+  CUT_OFF(30_000),
+  CUT_OFF_ONE_WAY(10_000),
+  CUT_OFF_ONE_WAY_WHILE_PUBLISHING(5_000),
+  DELAY_AND_LOSS(20_000),
+  CPU_STOLEN(20_000),
+  /** A node's disk holds nothing, so the disk that can come back old is the coordinator's. */
+  OLD_CHECKPOINTS(5_000),
+  NO_CHECKPOINTS(5_000),
+  /** Killed, frozen or out of disk, until another takes its place. It may be the coordinator. */
+  BROKER_DOWN(6_000),
+  REPLICATION_STALLED(4_000),
+  BROKER_CLOCK_OFF(20_000),
+  BATCH_TWICE(1_000),
+  PARTIAL_TWICE(1_000),
+  PARTIAL_CORRUPT(1_000),
+  RETENTION(1_000),
+  ROLLING_RESTART(10_000),
+  SCALE_OUT_AND_IN(30_000),
+  ALL_DOWN(150_000);
+
+  private static final long SHORTEST_MS = 500;
+
+  /** A trap is sprung within a window, or not at all. */
+  private static final long TRAP_MS = 11_000;
+
+  private final long longestMs;
+
+  Fault(long longestMs) {
+    this.longestMs = longestMs;
+  }
+
+  /** Strikes now, and says how long it may be until the fault has healed. */
+  public long strike(Cluster cluster, SplittableRandom random) {
+    double spread = this == ALL_DOWN ? Math.sqrt(random.nextDouble()) : random.nextDouble();
+    long forMs = (long) (SHORTEST_MS * Math.pow((double) longestMs / SHORTEST_MS, spread));
+    return strike(cluster, random, forMs);
+  }
+
+  /** The same, for a given time. */
+  public long strike(Cluster cluster, SplittableRandom random, long forMs) {
+    List<Node> nodes = List.copyOf(cluster.nodes());
+    if (nodes.isEmpty()) {
+      return 0;
+    }
+    Node node = nodes.get(random.nextInt(nodes.size()));
+    Broker broker = cluster.broker(random.nextInt(Integer.MAX_VALUE));
+    long untilMs = cluster.nowMs() + forMs;
+    switch (this) {
+      case KILL -> restart(cluster, node, forMs);
+      case PAUSE -> node.pausedUntilMs = untilMs;
+      case CUT_OFF -> node.cutOffUntilMs = untilMs;
+      case CUT_OFF_ONE_WAY -> node.deafUntilMs = untilMs;
+      case PAUSE_WHILE_PUBLISHING, CUT_OFF_ONE_WAY_WHILE_PUBLISHING -> trapPublisher(cluster, forMs);
+      case PAUSE_ONCE_ASSIGNED -> {
+        Node joiner = visit(cluster, node.machine(), forMs + TRAP_MS);
+        joiner.trap(Node.Moment.ASSIGNED, () -> joiner.pausedUntilMs = cluster.nowMs() + forMs);
+      }
+      case DELAY_AND_LOSS -> {
+        node.delayMs = random.nextLong(20, 300);
+        cluster.after(forMs, () -> node.delayMs = 0);
+      }
+      case CPU_STOLEN -> {
+        node.cpuShare = random.nextDouble(0.1, 0.6);
+        cluster.after(forMs, () -> node.cpuShare = 1);
+      }
+      case OLD_CHECKPOINTS, NO_CHECKPOINTS -> {
+        cluster.group().rollBack(this == OLD_CHECKPOINTS ? random.nextInt(1, 8) : Integer.MAX_VALUE);
+        restart(cluster, node, forMs);
+      }
+      case BROKER_DOWN -> broker.downUntilMs = untilMs;
+      case REPLICATION_STALLED -> broker.stalledUntilMs = untilMs;
+      case BROKER_CLOCK_OFF -> {
+        broker.skewMs = random.nextLong(-3000, 3000);
+        cluster.after(forMs, () -> broker.skewMs = 0);
+      }
+      case BATCH_TWICE -> cluster.batchesToRepeat += 20;
+      case PARTIAL_TWICE -> cluster.partialsToRepeat += 10;
+      case PARTIAL_CORRUPT -> cluster.partialsToCorrupt++;
+      case RETENTION -> cluster.partition(random.nextInt(cluster.blueprint().partitions())).expireAll();
+      case ROLLING_RESTART -> rollingRestart(cluster, nodes, forMs / nodes.size());
+      case SCALE_OUT_AND_IN -> visit(cluster, node.machine(), forMs);
+      case ALL_DOWN -> nodes.forEach(each -> restart(cluster, each, forMs));
+    }
+    return forMs + TRAP_MS;
+  }
+
+  private void trapPublisher(Cluster cluster, long forMs) {
+    for (Node node : cluster.nodes()) {
+      node.trap(
+          Node.Moment.PUBLISHING,
+          () -> {
+            cluster.nodes().forEach(Node::clearTraps);
+            if (this == PAUSE_WHILE_PUBLISHING) {
+              node.pausedUntilMs = cluster.nowMs() + forMs;
+            } else {
+              node.deafUntilMs = cluster.nowMs() + forMs;
+            }
+          });
+    }
+    cluster.after(TRAP_MS, () -> cluster.nodes().forEach(Node::clearTraps));
+  }
+
+  private static void restart(Cluster cluster, Node node, long afterMs) {
+    if (cluster.kill(node)) {
+      cluster.after(afterMs, () -> cluster.start(node.machine()));
+    }
+  }
+
+  private static void rollingRestart(Cluster cluster, List<Node> nodes, long eachMs) {
+    for (int i = 0; i < nodes.size(); i++) {
+      Node node = nodes.get(i);
+      cluster.after(
+          i * eachMs,
+          () -> {
+            restart(cluster, node, eachMs / 2);
+            cluster.group().leave(node);
+          });
+    }
+  }
+
+  /** Adds a node for a while. */
+  private static Node visit(Cluster cluster, Machine machine, long forMs) {
+    Node visitor = cluster.start(machine);
+    cluster.after(
+        forMs,
+        () -> {
+          cluster.kill(visitor);
+          cluster.group().leave(visitor);
+        });
+    return visitor;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

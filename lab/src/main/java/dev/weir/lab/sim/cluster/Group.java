@@ -1,0 +1,108 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.control.Plan;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.group.Placement;
+import dev.weir.lab.sim.model.Jobs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The consumer group: sessions, rebalances by the real {@link Placement}, and checkpoints. */
+final class Group {
+
+  private static final long SESSION_MS = 1500;
+
+  /** A heartbeat to learn of it, then a join and a sync. */
+  private static final long REBALANCE_MS = 300;
+
+  private static final long CALM = Long.MAX_VALUE;
+
+  private final Cluster cluster;
+  private final Map<Node, Long> heardMs = new LinkedHashMap<>();
+  private final Map<Integer, List<Checkpoint>> checkpoints = new HashMap<>();
+  private Map<String, Placement.Share> shares = Map.of();
+  private int generation;
+  private long unsettledMs = CALM;
+  private boolean evenedOut;
+
+  Group(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void heartbeat(Node node) {
+    if (heardMs.put(node, cluster.nowMs()) == null) {
+      unsettle();
+    }
+  }
+
+  void leave(Node node) {
+    heardMs.remove(node);
+    unsettle();
+  }
+
+  void step() {
+    long nowMs = cluster.nowMs();
+    if (!cluster.coordinator().isUp(nowMs)) {
+      heardMs.replaceAll((node, ms) -> Math.max(ms, nowMs - SESSION_MS / 2));
+      return;
+    }
+    if (heardMs.values().removeIf(ms -> nowMs - ms > SESSION_MS)) {
+      unsettle();
+    }
+    if (!evenedOut && partitionEvents().length > 0) {
+      evenedOut = true;
+      if (placement().isWorthARebalance()) {
+        unsettle();
+      }
+    }
+    // A rebalance waits for every member, so one that is frozen holds it up for a whole session.
+    if (nowMs - REBALANCE_MS >= unsettledMs && heardMs.values().stream().allMatch(ms -> ms == nowMs)) {
+      shares = placement().shares();
+      generation++;
+      unsettledMs = CALM;
+      cluster.mark(Mark.REBALANCE);
+    }
+  }
+
+  private void unsettle() {
+    unsettledMs = Math.min(unsettledMs, cluster.nowMs());
+  }
+
+  private Placement placement() {
+    return new Placement(
+        heardMs.keySet().stream().map(Node::asMember).toList(),
+        cluster.blueprint().partitions(),
+        cluster.blueprint().shards(),
+        partitionEvents());
+  }
+
+  private long[] partitionEvents() {
+    return cluster.shard(0).planAt(cluster.nowMs()).map(Plan::partitionEvents).orElse(new long[0]);
+  }
+
+  int generation() {
+    return generation;
+  }
+
+  Optional<Placement.Share> shareOf(Node node) {
+    return Optional.ofNullable(shares.get(node.name()));
+  }
+
+  void commit(int partition, Checkpoint checkpoint) {
+    checkpoints.computeIfAbsent(partition, p -> new ArrayList<>()).add(checkpoint);
+  }
+
+  Checkpoint checkpoint(int partition) {
+    List<Checkpoint> all = checkpoints.getOrDefault(partition, List.of());
+    return all.isEmpty() ? Checkpoint.startOf(Jobs.START_MS) : all.get(all.size() - 1);
+  }
+
+  /** Loses each partition's latest checkpoints. */
+  void rollBack(int count) {
+    checkpoints.values().forEach(all -> all.subList(Math.max(0, all.size() - count), all.size()).clear());
+  }
+}

@@ -1,0 +1,126 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Tiling;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Span;
+import dev.weir.core.sample.Trail;
+import dev.weir.lab.sim.model.EventBlock;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.PackedDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The design's invariants, checked against the log at the moment that a result is committed. */
+final class Invariants {
+
+  private final Cluster cluster;
+  private final Map<Long, Span> spans = new HashMap<>();
+  private final Map<Long, byte[]> trails = new HashMap<>();
+  private final Map<List<Long>, Long> reportedTo = new HashMap<>();
+  private final Set<List<Long>> published = new HashSet<>();
+
+  Invariants(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void saved(Trail trail) {
+    Span span = trail.span();
+    if (spans.put(span.id(), span) != null) {
+      cluster.mark(Mark.PARTIAL_REPEATED);
+      return;
+    }
+    if (cluster.blueprint().keepsLog()) {
+      trails.put(span.id(), trail.toBytes());
+    }
+    List<Long> where = List.of(span.windowMs(), (long) span.partition());
+    if (span.from() < reportedTo.getOrDefault(where, 0L)) {
+      cluster.mark(Mark.PARTIALS_OVERLAPPED);
+    }
+    reportedTo.merge(where, span.to(), Math::max);
+  }
+
+  void published(Result result, Decision decision) {
+    require(
+        published.add(List.of(result.windowMs(), (long) result.shard())),
+        "a shard of a window has one result");
+    long unreported = 0;
+    for (int partition = 0; partition < decision.used().size(); partition++) {
+      unreported += checkTiling(result.windowMs(), partition, decision.used().get(partition));
+    }
+    require(
+        result.eventsMissing().orElse(unreported) == unreported,
+        "every offset is read, shed or counted as missing");
+    if (cluster.blueprint().keepsLog()) {
+      require(replay(decision).equals(result), "the recorded decisions reproduce the result");
+      cluster.mark(Mark.RESULT_REPLAYED);
+    }
+  }
+
+  void held(long mergerBytes) {
+    require(mergerBytes <= 2 * Seat.MOST_BYTES, "a merger's memory is bounded");
+  }
+
+  /** Gives the window's offsets that are in none of the spans. */
+  private long checkTiling(long windowMs, int partition, Decision.Used used) {
+    Partition log = cluster.partition(partition);
+    long endMs = windowMs + Jobs.WINDOW_MS;
+    long first = log.firstOffsetOf(windowMs);
+    long end = log.firstOffsetOf(endMs);
+    long reached = 0;
+    long unreported = end - first;
+    for (long id : used.spans()) {
+      Span span = spans.get(id);
+      require(span.from() >= reached, "no offset is counted twice");
+      reached = span.to();
+      unreported -= span.to() - span.from();
+      if (!used.lossy()) {
+        require(span.from() >= first && span.to() <= end, "an offset is in its own window");
+        require(
+            !span.closes() || (span.to() == end && log.leader().clockMs() >= endMs),
+            "a window closes on proof");
+      }
+    }
+    return unreported;
+  }
+
+  private Result replay(Decision recorded) {
+    Decision decision = Decision.parse(recorded.toBytes()).orElseThrow();
+    List<Tiling> tilings = new ArrayList<>();
+    for (Decision.Used used : decision.used()) {
+      List<Partial> chain = used.spans().stream().map(id -> rescan(id).get(decision.shard())).toList();
+      tilings.add(Tiling.chosen(chain, used.lossy()));
+    }
+    WindowSums sums = new WindowSums(cluster.layout(), tilings, decision.room());
+    return Answering.result(
+        cluster.layout(), decision.windowMs(), decision.shard(), sums, decision.doubts());
+  }
+
+  private List<Partial> rescan(long spanId) {
+    Trail trail = Trail.parse(trails.get(spanId)).orElseThrow();
+    int partition = trail.span().partition();
+    Scanner scanner =
+        new Scanner(cluster.scanning(new PackedDecoder(cluster.blueprint().job())), partition);
+    scanner.begin(trail);
+    for (EventBlock block : cluster.partition(partition).between(trail.readFrom(), trail.span().to())) {
+      if (block.events() > 0) {
+        scanner.offer(block, trail.budgetAt(block.baseOffset()));
+      }
+    }
+    return scanner.finish(trail.span()).partials();
+  }
+
+  private static void require(boolean holds, String invariant) {
+    if (!holds) {
+      throw new IllegalStateException("Broken invariant: " + invariant);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.control.Plan;
+import dev.weir.core.control.Plans;
+import dev.weir.engine.group.Placement;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** One process, from its start to its death, and what can go wrong with it. */
+final class Node {
+
+  /** Moments too brief for a fault to hit by chance. */
+  enum Moment {
+    ASSIGNED,
+    PUBLISHING
+  }
+
+  private final Cluster cluster;
+  private final String name;
+  private final Machine machine;
+  private final Lane lane;
+  private final Map<Integer, Seat> seats = new TreeMap<>();
+  private final Map<Moment, Runnable> traps = new EnumMap<>(Moment.class);
+  private final Plan[] planOfShard;
+  private Plans plans;
+  private int generation;
+
+  long pausedUntilMs;
+  long cutOffUntilMs;
+
+  /** Until then what it sends arrives, but no answer comes back. */
+  long deafUntilMs;
+
+  /** The delay on its link. Under TCP, loss is more delay. */
+  long delayMs;
+
+  /** The share of its CPU that a neighbour leaves it. */
+  double cpuShare = 1;
+
+  Node(Cluster cluster, String name, Machine machine, SplittableRandom random) {
+    this.cluster = cluster;
+    this.name = name;
+    this.machine = machine;
+    planOfShard = new Plan[cluster.blueprint().shards()];
+    plans = new Plans(cluster.layout(), planOfShard.length);
+    lane = new Lane(cluster, this, random);
+  }
+
+  /** The part of a step that is safe to run beside other nodes. */
+  void work(long nowMs) {
+    if (nowMs < pausedUntilMs) {
+      return;
+    }
+    if (hears() && generation < cluster.group().generation()) {
+      cluster.group().shareOf(this).ifPresent(this::take);
+    }
+    seats.values().forEach(seat -> seat.work(nowMs));
+    if (!lane.reader().partitions().isEmpty()) {
+      boolean merging = seats.values().stream().anyMatch(seat -> seat.isBusy(nowMs));
+      lane.work(nowMs, merging ? cores() / 2 : cores());
+    }
+  }
+
+  /** The part of a step that others can see. */
+  void send(long nowMs) {
+    if (nowMs < pausedUntilMs || nowMs < cutOffUntilMs) {
+      return;
+    }
+    if (hears() && cluster.coordinator().isUp(nowMs)) {
+      cluster.group().heartbeat(this);
+    }
+    lane.send(nowMs);
+    seats.values().forEach(seat -> seat.send(nowMs));
+  }
+
+  private void take(Placement.Share share) {
+    generation = cluster.group().generation();
+    lane.take(share.partitions());
+    seats.keySet().retainAll(share.seats().keySet());
+    share.seats().forEach(
+        (shard, nodes) -> seats.computeIfAbsent(shard, s -> new Seat(cluster, this, s)).seated(nodes));
+    reached(Moment.ASSIGNED);
+  }
+
+  Placement.Member asMember() {
+    return new Placement.Member(
+        name,
+        machine.cores(),
+        machine.reads(),
+        machine.merges(),
+        generation,
+        List.copyOf(lane.reader().partitions()),
+        List.copyOf(seats.keySet()));
+  }
+
+  /** The latest plans that have reached it. */
+  Plans plans() {
+    for (int shard = 0; shard < planOfShard.length && hears(); shard++) {
+      Plan latest = cluster.shard(shard).planAt(cluster.nowMs()).orElse(null);
+      if (latest != null && !latest.equals(planOfShard[shard])) {
+        planOfShard[shard] = latest;
+        plans = plans.with(shard, latest);
+      }
+    }
+    return plans;
+  }
+
+  void trap(Moment moment, Runnable fault) {
+    traps.put(moment, fault);
+  }
+
+  void clearTraps() {
+    traps.clear();
+  }
+
+  void reached(Moment moment) {
+    Runnable fault = traps.remove(moment);
+    if (fault != null) {
+      fault.run();
+    }
+  }
+
+  boolean hears() {
+    return cluster.nowMs() >= Math.max(cutOffUntilMs, deafUntilMs);
+  }
+
+  /** Whether it has the group's latest assignment. If not, the group refuses its checkpoints. */
+  boolean isCurrent() {
+    return generation == cluster.group().generation();
+  }
+
+  double cores() {
+    return machine.cores() * cpuShare;
+  }
+
+  /** A seat is one thread, and shares the CPU with the others and with the lane. */
+  double coresForASeat() {
+    int threads = seats.size() + (lane.reader().partitions().isEmpty() ? 0 : 1);
+    return Math.min(1, cores() / threads);
+  }
+
+  long delayMs() {
+    return delayMs;
+  }
+
+  String name() {
+    return name;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  Collection<Seat> seats() {
+    return seats.values();
+  }
+}

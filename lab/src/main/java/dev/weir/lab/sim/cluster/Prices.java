@@ -1,0 +1,24 @@
+package dev.weir.lab.sim.cluster;
+
+/**
+ * What work costs, in CPU nanoseconds.
+ *
+ * @param fetchNs for each event, opened or not
+ * @param scanNs more for each event of an opened block
+ * @param decodeNs more for each event that is decoded
+ * @param cellNs for each stratum in a partial, to write it and again to merge it
+ * @param rowNs for each row of a result, to bound it and to write it
+ */
+public record Prices(long fetchNs, long scanNs, long decodeNs, long cellNs, long rowNs) {
+
+  /** About what the engine takes on 450-byte JSON events. */
+  public static final Prices MEASURED = new Prices(35, 200, 400, 400, 10_000);
+
+  public Prices withDecodeNs(long ns) {
+    return new Prices(fetchNs, scanNs, ns, cellNs, rowNs);
+  }
+
+  public long exactNs() {
+    return fetchNs + scanNs + decodeNs;
+  }
+}

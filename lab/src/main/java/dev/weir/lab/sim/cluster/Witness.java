@@ -1,0 +1,107 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.lab.sim.model.EventBlock;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Truth;
+import dev.weir.lab.verify.audit.Audit;
+import dev.weir.lab.verify.audit.Delivery;
+import dev.weir.lab.verify.audit.Report;
+import dev.weir.lab.verify.audit.ResultParser;
+import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+
+/** Records a run, and has it judged by the same audit as {@code weir verify} uses. */
+public final class Witness {
+
+  /** The partials of one window, in all shards together. */
+  public record Shuffle(long partials, long cells, long bytes) {
+    private Shuffle plus(Shuffle other) {
+      return new Shuffle(partials + other.partials, cells + other.cells, bytes + other.bytes);
+    }
+  }
+
+  private final Job job;
+  private final int shards;
+  private final Audit audit;
+  private final ResultParser parser;
+  private final Map<Long, Truth> truths = new HashMap<>();
+  private final Map<Long, Shuffle> shuffles = new HashMap<>();
+  private final Map<Integer, Long> latestOfShard = new HashMap<>();
+  private final Map<Mark, Long> marks = new EnumMap<>(Mark.class);
+  private long transactions;
+  private int largestPlanBytes;
+
+  Witness(Job job, int shards) {
+    this.job = job;
+    this.shards = shards;
+    audit = new Audit(job, OptionalInt.of(shards), Audit.Scope.EVERYTHING);
+    parser = new ResultParser(job);
+  }
+
+  void appended(EventBlock block) {
+    truths.computeIfAbsent(Jobs.windowOf(block.timestampMs()), w -> new Truth()).add(block);
+  }
+
+  void sent(Partial partial, int bytes) {
+    shuffles.merge(partial.span().windowMs(), new Shuffle(1, partial.strata(), bytes), Shuffle::plus);
+  }
+
+  void planned(int bytes) {
+    largestPlanBytes = Math.max(largestPlanBytes, bytes);
+  }
+
+  void received(Result result, Decision decision, long appendedMs, long visibleMs) {
+    transactions++;
+    for (byte[] json : ResultJson.records(job, shards, result, decision.late())) {
+      audit.add(new Delivery(parser.parse(json), transactions, appendedMs, visibleMs));
+    }
+    long latestMs = latestOfShard.merge(result.shard(), result.windowMs(), Math::max);
+    markIf(latestMs > result.windowMs(), Mark.RESULT_OUT_OF_ORDER);
+    markIf(decision.late().contains(true), Mark.RESULT_LATE);
+    markIf(result.eventsMissing().orElse(0) > 0, Mark.RESULT_WITH_A_KNOWN_GAP);
+    markIf(result.eventsMissing().isEmpty(), Mark.RESULT_WITH_AN_OPEN_BOUND);
+    markIf(result.eventsUnopened() > 0, Mark.RESULT_WITH_BLOCKS_SHED);
+  }
+
+  private void markIf(boolean happened, Mark mark) {
+    if (happened) {
+      mark(mark);
+    }
+  }
+
+  synchronized void mark(Mark mark) {
+    marks.merge(mark, 1L, Long::sum);
+  }
+
+  public synchronized Map<Mark, Long> marks() {
+    return new EnumMap<>(marks);
+  }
+
+  /** Judges the run's first so many windows, all of which must have their results. */
+  public Report report(int windows) {
+    Span owed = new Span(Jobs.START_MS, Jobs.START_MS + windows * Jobs.WINDOW_MS);
+    NavigableMap<Long, WindowTruth> answers = new TreeMap<>();
+    truths.forEach((windowMs, truth) -> answers.put(windowMs, truth.answers(job)));
+    return audit.report(Census.of(owed, answers), owed);
+  }
+
+  public Shuffle shuffle(int window) {
+    return shuffles.get(Jobs.START_MS + window * Jobs.WINDOW_MS);
+  }
+
+  public int largestPlanBytes() {
+    return largestPlanBytes;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.weir.lab.sim.model;
+
+import dev.weir.core.job.Job;
+import dev.weir.query.JobFile;
+import java.util.List;
+
+/** The jobs that are simulated. All have the same fields, so one {@link Truth} serves them all. */
+public final class Jobs {
+
+  /** When simulated traffic starts. It is the start of a window. */
+  public static final long START_MS = 1_800_000_000_000L;
+
+  public static final long WINDOW_MS = 10_000;
+
+  static final int CAMPAIGN = 0;
+  static final int REGION = 1;
+  static final int TYPE = 2;
+  static final int COST = 3;
+  static final int DEVICE = 4;
+
+  static final List<String> TYPES = List.of("impression", "click");
+
+  private static final String SCHEMA =
+      """
+      topic: impressions
+      key: campaign_id|region|type
+      fields:
+        campaign_id: {type: text}
+        region: {type: text}
+        type: {type: text, values: [impression, click]}
+        cost_micros: {type: integer, min: 0, max: 1000000}
+        device: {type: text, optional: true}
+      queries:
+      """;
+
+  private static final String QUERY =
+      """
+        %s:
+          target: %d%%
+          confidence: %d%%
+          sql: >
+            SELECT %s, %s FROM impressions
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), %4$s
+      """;
+
+  private static final String GROUP = "campaign_id, region";
+  private static final String SPEND = "SUM(cost_micros) AS spend";
+  private static final String IMPRESSIONS = "COUNT(*) FILTER (WHERE type = 'impression')";
+  private static final String CLICKS = "COUNT(*) FILTER (WHERE type = 'click')";
+  private static final String PHONE = " FILTER (WHERE device = 'phone')";
+
+  private Jobs() {}
+
+  /** The contract's job. Confidences here are in percent. */
+  public static Job pacing(int confidence) {
+    return JobFile.parse(SCHEMA + pacingQuery(confidence));
+  }
+
+  /** The contract's job, with every event's size taken to be the cap. */
+  public static Job pacingWithoutPeek(int confidence) {
+    return JobFile.parse(SCHEMA + pacingQuery(confidence) + "peek: false\n");
+  }
+
+  /** Only a decode shows which events count, so sizes predict values badly. */
+  public static Job filtered(int confidence) {
+    return JobFile.parse(SCHEMA + filteredQuery(confidence));
+  }
+
+  /** The contract's job and, as its last query, a breakdown by device. */
+  public static Job breakdown(int confidence) {
+    return JobFile.parse(SCHEMA + pacingQuery(confidence) + breakdownQuery(confidence));
+  }
+
+  /** Has a query of each name that the others use. */
+  public static Job all() {
+    return JobFile.parse(SCHEMA + pacingQuery(95) + filteredQuery(95) + breakdownQuery(95));
+  }
+
+  private static String pacingQuery(int confidence) {
+    String measures =
+        "%s, %s AS impressions, %s AS clicks, %3$s / %2$s AS ctr"
+            .formatted(SPEND, IMPRESSIONS, CLICKS);
+    return QUERY.formatted("pacing", 1, confidence, GROUP, measures);
+  }
+
+  private static String filteredQuery(int confidence) {
+    String measures =
+        "SUM(cost_micros)%s AS spend, AVG(cost_micros)%1$s AS price".formatted(PHONE);
+    return QUERY.formatted("phones", 10, confidence, GROUP, measures);
+  }
+
+  /** The target puts a device with a quarter of the rows just out of reach, but for luck. */
+  private static String breakdownQuery(int confidence) {
+    String measures = SPEND + ", " + IMPRESSIONS + " AS impressions";
+    return QUERY.formatted("by_device", 29, confidence, GROUP + ", device", measures);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.weir.lab.sim.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import dev.weir.lab.traffic.AdEvent;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Reads {@link Packed} events for one of the {@link Jobs}. It counts its decodes. */
+public final class PackedDecoder implements Decoder {
+
+  private static final byte[][] CAMPAIGNS =
+      spell(IntStream.range(0, 1 << 14).mapToObj(AdEvent::campaignId).toList());
+  private static final byte[][] REGIONS = spell(AdEvent.REGIONS);
+  private static final byte[][] TYPES = spell(Jobs.TYPES);
+  private static final byte[][] DEVICES = spell(AdEvent.DEVICES);
+
+  private final boolean peeksSizes;
+  private long decodes;
+
+  public PackedDecoder(Job job) {
+    peeksSizes = job.peek();
+  }
+
+  public long decodes() {
+    return decodes;
+  }
+
+  @Override
+  public boolean readKey(byte[] buffer, int start, int length, Event into) {
+    setStratum(word(buffer, start), into);
+    return true;
+  }
+
+  @Override
+  public void peekSizes(byte[] buffer, int start, int length, Event into) {
+    long event = word(buffer, start);
+    boolean known = peeksSizes && !Packed.is(event, Packed.VAGUE);
+    into.setNumber(Jobs.COST, known ? Packed.cost(event) : AdEvent.COST_CAP_MICROS);
+  }
+
+  @Override
+  public boolean peek(byte[] buffer, int start, int length, Event into) {
+    long event = word(buffer, start);
+    peekSizes(buffer, start, length, into);
+    setStratum(event, into);
+    return !Packed.is(event, Packed.OPAQUE);
+  }
+
+  @Override
+  public String decode(byte[] buffer, int start, int length, Event into) {
+    decodes++;
+    long event = word(buffer, start);
+    setStratum(event, into);
+    into.setNumber(Jobs.COST, Packed.cost(event));
+    setText(into, Jobs.DEVICE, DEVICES[Packed.device(event)]);
+    return Packed.is(event, Packed.INVALID) ? "invalid" : null;
+  }
+
+  private static void setStratum(long event, Event into) {
+    int campaign = Packed.campaign(event);
+    setText(
+        into,
+        Jobs.CAMPAIGN,
+        campaign < CAMPAIGNS.length
+            ? CAMPAIGNS[campaign]
+            : AdEvent.campaignId(campaign).getBytes(UTF_8));
+    setText(into, Jobs.REGION, REGIONS[Packed.region(event)]);
+    setText(into, Jobs.TYPE, TYPES[Packed.type(event)]);
+  }
+
+  private static void setText(Event into, int field, byte[] text) {
+    into.setText(field, text, 0, text.length);
+  }
+
+  private static long word(byte[] buffer, int start) {
+    return (long) EventBlock.WORD.get(buffer, start);
+  }
+
+  private static byte[][] spell(List<String> names) {
+    return names.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+  }
+}

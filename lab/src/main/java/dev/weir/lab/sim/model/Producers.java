@@ -1,0 +1,101 @@
+package dev.weir.lab.sim.model;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import dev.weir.lab.traffic.AdEvent;
+import dev.weir.lab.traffic.Disguise;
+import dev.weir.lab.traffic.EventWriter;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.query.JsonDecoder;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** Turns the generator's traffic into batches of {@link Packed} events. */
+public final class Producers {
+
+  /** A change to the traffic that a study needs and no scenario makes. It must be pure. */
+  public interface Tweak {
+    Tweak NONE = (event, number, timeMs) -> event;
+
+    long apply(long event, long number, long timeMs);
+  }
+
+  private static final int WORTH_MORE_THREADS = 50_000;
+
+  private final Traffic traffic;
+  private final Tweak tweak;
+  private final Job job = Jobs.pacing(95);
+  private final Decoder json = new JsonDecoder(job);
+  private final Event peeked = new Event(job.fields().size());
+  private EventWriter writer;
+
+  public Producers(Traffic traffic) {
+    this(traffic, Tweak.NONE);
+  }
+
+  public Producers(Traffic traffic, Tweak tweak) {
+    this.traffic = traffic;
+    this.tweak = tweak;
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  /** Each partition's events from a stretch of time, counted from the start of the traffic. */
+  public long[][] batches(long fromMs, long toMs) {
+    long first = traffic.eventsBefore(fromMs);
+    long[] events = new long[(int) (traffic.eventsBefore(toMs) - first)];
+    int[] partitions = new int[events.length];
+    LongStream times = LongStream.range(fromMs, toMs);
+    (events.length > WORTH_MORE_THREADS ? times.parallel() : times)
+        .forEach(
+            timeMs -> {
+              AdEvent event = new AdEvent();
+              long end = traffic.eventsBefore(timeMs + 1);
+              for (long number = traffic.eventsBefore(timeMs); number < end; number++) {
+                traffic.describe(number, timeMs, event);
+                events[(int) (number - first)] = tweak.apply(pack(event), number, timeMs);
+                partitions[(int) (number - first)] = event.partition();
+              }
+            });
+    return byPartition(events, partitions);
+  }
+
+  private long[][] byPartition(long[] events, int[] partitions) {
+    int[] counts = new int[traffic.load().partitions()];
+    for (int partition : partitions) {
+      counts[partition]++;
+    }
+    long[][] batches = new long[counts.length][];
+    Arrays.setAll(batches, partition -> new long[counts[partition]]);
+    for (int i = events.length - 1; i >= 0; i--) {
+      batches[partitions[i]][--counts[partitions[i]]] = events[i];
+    }
+    return batches;
+  }
+
+  private long pack(AdEvent event) {
+    boolean plain = event.valid() && event.disguise() == Disguise.NONE;
+    return plain ? Packed.of(event) : packAsPeeked(event);
+  }
+
+  /** What a peek makes of an odd event is not modelled: the real decoder is shown its JSON. */
+  private synchronized long packAsPeeked(AdEvent event) {
+    writer = writer == null ? new EventWriter(traffic) : writer;
+    byte[] value = writer.value(event);
+    int length = value == null ? 0 : value.length;
+    byte[] padded = Arrays.copyOf(length == 0 ? new byte[0] : value, length + Decoder.PADDING);
+    long packed = Packed.of(event) | (json.peek(padded, 0, length, peeked) ? 0 : Packed.OPAQUE);
+    json.peekSizes(padded, 0, length, peeked);
+    long size = peeked.number(Jobs.COST);
+    if (!event.valid()) {
+      return Packed.withCost(packed, size);
+    }
+    if (size < event.costMicros()) {
+      throw new IllegalStateException("A peek found less than the cost: " + event.disguise());
+    }
+    return size > event.costMicros() ? packed | Packed.VAGUE : packed;
+  }
+}

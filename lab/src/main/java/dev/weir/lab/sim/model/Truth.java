@@ -1,0 +1,61 @@
+package dev.weir.lab.sim.model;
+
+import dev.weir.core.job.Job;
+import dev.weir.lab.traffic.AdEvent;
+import dev.weir.lab.verify.truth.ParsedEvent;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What one window really holds. Events that differ only in cost are added up first, and then the
+ * verifier works out the answers, by logic that it does not share with the engine.
+ */
+public final class Truth {
+
+  private static final class Alike {
+    long events;
+    long cost;
+  }
+
+  private final Map<Long, Alike> kinds = new HashMap<>();
+  private long abortedOffsets;
+
+  public void add(EventBlock block) {
+    abortedOffsets += block.nextOffset() - block.baseOffset() - block.events();
+    for (int i = 0; i < block.events(); i++) {
+      long event = block.event(i);
+      Alike alike = kinds.computeIfAbsent(Packed.withCost(event, 0), kind -> new Alike());
+      alike.events++;
+      alike.cost += Packed.cost(event);
+    }
+  }
+
+  /** No query of the job may filter or group by cost. */
+  public WindowTruth answers(Job job) {
+    WindowTruth truth = new WindowTruth();
+    truth.addOtherOffsets(abortedOffsets);
+    kinds.forEach(
+        (kind, alike) -> {
+          truth.add(job, parsed(kind, alike.cost), 1);
+          truth.add(job, parsed(kind, 0), alike.events - 1);
+        });
+    return truth;
+  }
+
+  private static ParsedEvent parsed(long kind, long cost) {
+    boolean valid = !Packed.is(kind, Packed.INVALID);
+    if (!valid && Packed.is(kind, Packed.UNKEYED)) {
+      return ParsedEvent.NOTHING;
+    }
+    return new ParsedEvent(
+        Arrays.asList(
+            AdEvent.campaignId(Packed.campaign(kind)),
+            AdEvent.REGIONS.get(Packed.region(kind)),
+            Jobs.TYPES.get(Packed.type(kind)),
+            valid ? cost : null,
+            valid ? AdEvent.DEVICES.get(Packed.device(kind)) : null),
+        valid);
+  }
+}

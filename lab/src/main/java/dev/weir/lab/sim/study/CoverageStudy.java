@@ -1,0 +1,183 @@
+package dev.weir.lab.sim.study;
+
+import static dev.weir.lab.traffic.Scenario.BROKEN;
+import static dev.weir.lab.traffic.Scenario.BROKEN_DEAR;
+import static dev.weir.lab.traffic.Scenario.CHURN;
+import static dev.weir.lab.traffic.Scenario.CLUMPED;
+import static dev.weir.lab.traffic.Scenario.HEAVY_TAIL;
+import static dev.weir.lab.traffic.Scenario.NO_KEYS;
+import static dev.weir.lab.traffic.Scenario.RARE_DEAR;
+import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
+
+import dev.weir.lab.plot.Axis;
+import dev.weir.lab.plot.Chart;
+import dev.weir.lab.plot.Figure;
+import dev.weir.lab.plot.Series;
+import dev.weir.lab.plot.Series.Point;
+import dev.weir.lab.sim.study.Slices.Cut;
+import dev.weir.lab.sim.study.Slices.Flag;
+import dev.weir.lab.sim.study.Slices.Slice;
+import dev.weir.lab.traffic.Scenario;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Whether the truth is inside the bound as often as stated, however the answers are sliced. */
+@Command(name = "coverage", description = "Check that bounds hold at their stated confidence.")
+public final class CoverageStudy extends Study {
+
+  private static final List<Set<Scenario>> COMBINED =
+      List.of(
+          Set.of(BROKEN, NO_KEYS, RARE_DEAR),
+          Set.of(BROKEN_DEAR, HEAVY_TAIL, SPREAD_KEYS),
+          Set.of(CLUMPED, CHURN, SPREAD_KEYS));
+
+  @Option(names = "--windows", description = "Windows of each scenario. Default: ${DEFAULT-VALUE}.")
+  private int windows = 24;
+
+  @Option(names = "--scenario", split = ",", description = "Default: all, and some combinations.")
+  private List<Scenario> scenarios;
+
+  @Option(names = "--stages", split = ",", description = "Default: ${COMPLETION-CANDIDATES}.")
+  private List<Shedding> sheddings = List.of(Shedding.values());
+
+  @Option(names = "--confidence", split = ",", description = "Default: 90, 95 and 99.")
+  private List<Integer> confidences = List.of(90, 95, 99);
+
+  @Override
+  void run() {
+    List<CoverageTrial> trials =
+        inParallel(
+            traffic(), each -> new CoverageTrial(each, sheddings, confidences, seed()).run(windows));
+    Slices slices = new Slices();
+    trials.forEach(trial -> slices.add(trial.slices()));
+
+    for (Cut cut : Cut.values()) {
+      if (cut != Cut.SCENARIO_AND_STAGES && cut != Cut.ALIKE) {
+        printCut(slices, cut);
+      }
+    }
+    printLowest(slices);
+    printDrift(trials);
+    for (Slice slice : slices.all()) {
+      demand(slice.holds(), "coverage is %s in %s".formatted(cell(slice), slice.key()));
+      demand(slice.key().cut() != Cut.UNLISTED || slice.misses() == 0, "unlisted was exceeded");
+    }
+    trials.forEach(
+        trial -> demand(trial.wrongExact() == 0, "an exact answer is wrong in " + trial.name()));
+    plot("coverage.svg", () -> figure(slices));
+  }
+
+  private List<Set<Scenario>> traffic() {
+    return scenarios != null
+        ? scenarios.stream().map(Set::of).toList()
+        : Stream.concat(COMBINED.stream(), Arrays.stream(Scenario.values()).map(Set::of)).toList();
+  }
+
+  private void printCut(Slices slices, Cut cut) {
+    List<String> header = new ArrayList<>(List.of(words(cut)));
+    confidences.forEach(
+        stated -> Stream.of(Flag.values()).forEach(f -> header.add(stated + "% " + words(f))));
+    Table table = new Table(header);
+    for (String name :
+        slices.all().stream()
+            .filter(slice -> slice.key().cut() == cut)
+            .map(slice -> slice.key().name())
+            .distinct()
+            .toList()) {
+      List<String> row = new ArrayList<>(List.of(name));
+      for (int stated : confidences) {
+        for (Flag flag : Flag.values()) {
+          row.add(cell(slices.get(new Slices.Key(cut, name, stated, flag))));
+        }
+      }
+      table.add(row.toArray());
+    }
+    print(table);
+  }
+
+  private void printLowest(Slices slices) {
+    Table table = new Table(List.of("stated", "answers", "full slices", "lowest", "where"));
+    for (int stated : confidences) {
+      for (Flag flag : Flag.values()) {
+        List<Slice> full = full(slices, stated, flag);
+        full.stream()
+            .min(Comparator.comparingDouble(Slice::covered))
+            .ifPresent(
+                low -> table.add(stated + "%", words(flag), full.size(), cell(low), low.key().name()));
+      }
+    }
+    print(table);
+  }
+
+  private void printDrift(List<CoverageTrial> trials) {
+    Table table =
+        new Table(List.of("stages", "largest bias in total spend", "standard errors", "where"));
+    for (Shedding shedding : sheddings) {
+      for (CoverageTrial trial : trials) {
+        Drift drift = trial.drifts().get(shedding);
+        demand(
+            drift.isNoise(),
+            "spend is biased by %s (%.1f standard errors) in %s, %s"
+                .formatted(percent(drift.bias(), 4), drift.sigmas(), trial.name(), shedding));
+      }
+      CoverageTrial worst =
+          trials.stream()
+              .max(Comparator.comparingDouble(t -> Math.abs(t.drifts().get(shedding).sigmas())))
+              .orElseThrow();
+      Drift drift = worst.drifts().get(shedding);
+      table.add(shedding, percent(drift.bias(), 4), "%.1f".formatted(drift.sigmas()), worst.name());
+    }
+    print(table);
+  }
+
+  private static List<Slice> full(Slices slices, int stated, Flag flag) {
+    return slices.all().stream()
+        .filter(slice -> slice.key().confidence() == stated && slice.key().flag() == flag)
+        .filter(slice -> slice.answers() >= Slices.FULL)
+        .toList();
+  }
+
+  private Figure figure(Slices slices) {
+    List<Chart> charts = new ArrayList<>();
+    for (int stated : confidences) {
+      List<Series> series = new ArrayList<>();
+      for (Flag flag : List.of(Flag.UNFLAGGED, Flag.FLAGGED)) {
+        series.add(
+            Series.dots(
+                words(flag) + " answers",
+                full(slices, stated, flag).stream()
+                    .map(slice -> new Point(slice.answers() / 1e3, 100 * slice.covered()))
+                    .toList()));
+      }
+      series.add(Series.guide("promised", new Point(10, stated), new Point(1e4, stated)));
+      charts.add(
+          new Chart(
+              "Stated at " + stated + "%",
+              Axis.log("thousands of answers in the slice", "", 10, 1e4),
+              Axis.linear("truth inside the bound", "%", 100 - 1.4 * (100 - stated), 100),
+              series));
+    }
+    String caption =
+        "A dot is a slice of sampled answers: by scenario, measure, group size, the stages that"
+            + " shed, or scenario and stages together.\n./weir simulate coverage --windows "
+            + windows;
+    return new Figure(caption, charts.size(), charts);
+  }
+
+  private static String cell(Slice slice) {
+    return slice.answers() == 0
+        ? "-"
+        : "%.2f (%,d)".formatted(100 * slice.covered(), slice.answers());
+  }
+
+  private static String words(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

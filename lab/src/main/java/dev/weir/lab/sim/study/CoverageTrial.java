@@ -1,0 +1,169 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.study.Slices.Cut;
+import dev.weir.lab.sim.study.Slices.Flag;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.truth.Totals;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/** One kind of traffic, sampled window after window in every way and at every confidence. */
+final class CoverageTrial {
+
+  /**
+   * A tenth of the reference events for each group, since small samples are the hard case: groups
+   * have from about 150 to 300,000 events in a window.
+   */
+  private static final Load LOAD = Load.reference(0.05).withRate(40_000).withPartitions(8);
+
+  private static final Job EVERY_QUERY = Jobs.all();
+
+  /** Allows for the rounding of a ratio. */
+  private static final double TOLERANCE = 1e-12;
+
+  private record Way(
+      Shedding shedding, int confidence, Pipeline pipeline, long budgetSeed) {}
+
+  private final String name;
+  private final Producers producers;
+  private final List<Way> ways = new ArrayList<>();
+  private final Slices slices = new Slices();
+  private final Map<Shedding, Drift> drifts = new EnumMap<>(Shedding.class);
+  /** Events that overflow a table widen bounds and are in no estimate, so totals are low. */
+  private final boolean overflows;
+
+  private long wrongExact;
+
+  CoverageTrial(
+      Set<Scenario> scenarios, List<Shedding> sheddings, List<Integer> confidences, long seed) {
+    name = scenarios.stream().sorted().map(Scenario::toString).collect(Collectors.joining("+"));
+    overflows = scenarios.contains(Scenario.FLOOD);
+ SplittableRandom random = new SplittableRandom(seed + name.hashCode());
+    producers = new Producers(new Traffic(LOAD, bursts(scenarios), scenarios, random.nextLong()));
+    for (Shedding shedding : sheddings) {
+      drifts.put(shedding, new Drift());
+      for (int confidence : confidences) {
+        var pipeline = new Pipeline(shedding.job(confidence), LOAD.partitions(), random.nextLong());
+        ways.add(new Way(shedding, confidence, pipeline, random.nextLong()));
+      }
+    }
+  }
+
+  /** The scenario's own burst, over and over, starting and ending in the middle of a window. */
+  private static Bursts bursts(Set<Scenario> scenarios) {
+    Bursts own = Bursts.of(scenarios, 60_000);
+    long lengthMs = own.factor() > 5 ? 5_000 : 23_000;
+    return own.everyMs() == Bursts.ONCE
+        ? new Bursts(13_000, lengthMs, 71_000, own.factor(), own.rampShare())
+        : own;
+  }
+
+  CoverageTrial run(int windows) {
+    for (int index = 0; index < windows; index++) {
+      Population window = Population.of(producers, index, EVERY_QUERY);
+      for (Way way : ways) {
+        if (way.shedding().samples(index)) {
+        Pipeline.Budgets budgets = way.shedding().budgets(way.budgetSeed());
+        List<Result.Answer> answers = way.pipeline().run(window, budgets).result().answers();
+        judge(way, answers.get(answers.size() - 1), window);
+        }
+      }
+    }
+    ways.clear();
+    return this;
+  }
+
+  private void judge(Way way, Result.Answer answer, Population window) {
+ WindowTruth truth = window.truth();
+    Query query = answer.query();
+    Map<List<String>, Totals> unlisted = new HashMap<>(truth.groups(query));
+    if (!overflows) { drifts.get(way.shedding()).add(
+            answer.rows().stream().mapToDouble(row -> row.measures().get(0).estimate()).sum(),
+            unlisted.values().stream().mapToDouble(totals -> totals.value(query, 0)).sum()); }
+    double effort = way.shedding().effort(way.budgetSeed(), window.windowMs());
+    for (Result.Row row : answer.rows()) {
+      Totals totals = unlisted.remove(row.group());
+      String alike = row.group().size() == 2 ? "effort " + effort : row.group().get(2);
+      Map<Cut, String> names = Map.of(
+          Cut.STAGES, way.shedding().toString(),
+          Cut.GROUP_SIZE, size(row, truth),
+          Cut.SCENARIO, name,
+          Cut.SCENARIO_AND_STAGES, name + ", " + way.shedding(),
+          Cut.ALIKE, way.shedding() + ", " + alike);
+      judge(way, query, row, totals == null ? Totals.zero(query) : totals, names);
+    }
+    for (int m = 0; m < query.measures().size(); m++) {
+      int measure = m;
+      Double most = answer.unlisted().get(query.measures().get(m).name());
+      if (most != null && !unlisted.isEmpty()) {
+        double sum = unlisted.values().stream().mapToDouble(t -> t.value(query, measure)).sum();
+        count(way, Cut.UNLISTED, way.shedding().toString(), Flag.ALL, sum <= most);
+      }
+    }
+  }
+
+  private void judge(Way way, Query query, Result.Row row, Totals totals, Map<Cut, String> names) {
+    for (int m = 0; m < row.measures().size(); m++) {
+      Bound bound = row.measures().get(m);
+      double exact = totals.value(query, m);
+      boolean held =
+          exact >= bound.low() * (1 - TOLERANCE) && exact <= bound.high() * (1 + TOLERANCE);
+      if (bound.isExact()) {
+        wrongExact += held || (Double.isNaN(exact) && Double.isNaN(bound.estimate())) ? 0 : 1;
+      } else if (Double.isFinite(bound.high()) && !Double.isNaN(exact)) {
+        String measure = query.name() + " " + query.measures().get(m).name();
+        for (Flag flag : List.of(Flag.ALL, row.reasons().isEmpty() ? Flag.UNFLAGGED : Flag.FLAGGED)) {
+          count(way, Cut.MEASURE, measure, flag, held);
+          names.forEach((cut, slice) -> count(way, cut, slice, flag, held));
+        }
+      }
+    }
+  }
+
+  private void count(Way way, Cut cut, String slice, Flag flag, boolean held) {
+    slices.add(new Slices.Key(cut, slice, way.confidence(), flag), held);
+  }
+
+  /** By the impressions that the row's group really had. */
+  private static String size(Result.Row row, WindowTruth truth) {
+    Query query = EVERY_QUERY.queries().get(row.group().size() == 2 ? 0 : 2);
+    double events = truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1);
+    if (events < 1_000) {
+      return events < 100 ? "0 to 99" : "100 to 999";
+    }
+    return events < 10_000 ? "1,000 to 9,999" : "10,000 or more";
+  }
+
+  String name() {
+    return name;
+  }
+
+  Slices slices() {
+    return slices;
+  }
+
+  Map<Shedding, Drift> drifts() {
+    return drifts;
+  }
+
+  /** Answers that claimed to be exact and were not. */
+  long wrongExact() {
+    return wrongExact;
+  }
+}

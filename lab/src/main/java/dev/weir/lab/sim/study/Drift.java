@@ -1,0 +1,31 @@
+package dev.weir.lab.sim.study;
+
+/** The error in total spend, added over windows as a pacing bot would add it. */
+final class Drift {
+
+  /** Unbiased errors pass this with a chance of at most one in 10,000, and usually far less. */
+  private static final double MOST_SIGMAS = 4.5;
+
+  private double truth;
+  private double error;
+  private double squares;
+
+  void add(double estimate, double exact) {
+    truth += exact;
+    error += estimate - exact;
+    squares += (estimate - exact) * (estimate - exact);
+  }
+
+  double bias() {
+    return error == 0 ? 0 : error / truth;
+  }
+
+  /** The bias, in standard errors as the windows' own scatter gives them. */
+  double sigmas() {
+    return Math.abs(error) < 1 ? 0 : error / Math.sqrt(squares);
+  }
+
+  boolean isNoise() {
+    return Math.abs(sigmas()) < MOST_SIGMAS;
+  }
+}

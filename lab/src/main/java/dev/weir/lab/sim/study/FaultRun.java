@@ -1,0 +1,111 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.sim.cluster.Blueprint;
+import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.Fault;
+import dev.weir.lab.sim.cluster.Machine;
+import dev.weir.lab.sim.cluster.Mark;
+import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.audit.Report;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * One seed's run: a small cluster under bursts and overlapping faults, which is then left to heal.
+ *
+ * @param story what the seed chose, to read when it fails
+ * @param failures empty if every invariant and promise held, and the cluster recovered
+ */
+record FaultRun(
+    long seed,
+    List<String> story,
+    List<Fault> faults,
+    Map<Mark, Long> marks,
+    List<Report.Window> windows,
+    List<String> failures) {
+
+  private static final Load LOAD = Load.reference(0.005).withRate(6_000).withPartitions(6);
+  private static final int FAULTS = 10;
+  private static final int MEAN_GAP_MS = 9_000;
+  private static final long BURST_EVERY_MS = 47_000;
+
+  /** Late windows wait this long for input that will never come, one after another at worst. */
+  private static final int WINDOWS_TO_HEAL = 5;
+
+  static FaultRun of(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<String> story = new ArrayList<>();
+    Cluster cluster = new Cluster(blueprint(seed, random, story));
+    List<Fault> faults = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
+    List<Report.Window> windows = List.of();
+    try {
+      int owed = (int) (strike(cluster, random, faults, story) / Jobs.WINDOW_MS) + WINDOWS_TO_HEAL;
+      cluster.runUntil(owed * Jobs.WINDOW_MS + 3_000);
+      Report report = cluster.witness().report(owed);
+      windows = report.windows().stream().filter(w -> w.query().equals("pacing")).toList();
+      report.violations().forEach(v -> failures.add(v.breach().meaning() + " " + v.examples()));
+      Report.Window last = windows.get(windows.size() - 1);
+      if (last.timing() != Report.Timing.ON_TIME || last.reasons().contains("missing_input")) {
+        failures.add("The cluster did not recover: " + last);
+      }
+    } catch (IllegalStateException e) {
+      failures.add(e.getMessage());
+    }
+    return new FaultRun(seed, story, faults, cluster.witness().marks(), windows, failures);
+  }
+
+  private static Blueprint blueprint(long seed, SplittableRandom random, List<String> story) {
+    Scenario scenario = Scenario.values()[random.nextInt(Scenario.values().length)];
+    Set<Scenario> scenarios = Set.of(scenario);
+    Bursts bursts =
+        new Bursts(7_000, 25_000, BURST_EVERY_MS, Math.min(8, Bursts.of(scenarios, 0).factor()), 0);
+    int nodes = random.nextInt(2, 7);
+    int shards = random.nextInt(1, 4);
+    boolean breakdown = random.nextInt(8) == 0;
+    double busy = random.nextDouble(0.2, 0.7);
+    story.add(
+        "%s, %d nodes %.0f%% busy between bursts, %d shards%s"
+            .formatted(scenario, nodes, 100 * busy, shards, breakdown ? ", a breakdown" : ""));
+    double cores = LOAD.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9 / busy / nodes;
+    return Blueprint.of(
+            breakdown ? Jobs.breakdown(95) : Jobs.pacing(95),
+            new Producers(new Traffic(LOAD, bursts, scenarios, seed)),
+            Collections.nCopies(nodes, new Machine(cores, true, true)),
+            shards,
+            Prices.MEASURED.withFreeMerging(),
+            seed)
+        .keepingLog();
+  }
+
+  /** Gives the time by which every fault has healed. */
+  private static long strike(
+      Cluster cluster, SplittableRandom random, List<Fault> faults, List<String> story) {
+    long healedMs = 0;
+    while (faults.size() < FAULTS) {
+      long atMs = cluster.elapsedMs() + random.nextInt(2 * MEAN_GAP_MS);
+      if (random.nextBoolean()) { // Half strike within a second of a close.
+        atMs = (atMs / Jobs.WINDOW_MS + 1) * Jobs.WINDOW_MS + random.nextInt(-1000, 1000);
+      }
+      cluster.runUntil(atMs);
+      Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+      long lastsMs = fault.strike(cluster, random);
+      if (lastsMs > 0) {
+        faults.add(fault);
+        story.add(fault + " at " + cluster.elapsedMs() + " ms");
+      }
+      healedMs = Math.max(healedMs, cluster.elapsedMs() + lastsMs);
+    }
+    return healedMs;
+  }
+}

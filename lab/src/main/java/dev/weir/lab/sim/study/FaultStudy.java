@@ -1,0 +1,56 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.sim.cluster.Fault;
+import dev.weir.lab.sim.cluster.Mark;
+import dev.weir.lab.verify.audit.Report;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Whether every invariant and promise holds under seeded faults. */
+@Command(name = "faults", description = "Check every promise under seeded, overlapping faults.")
+public final class FaultStudy extends Study {
+
+  @Option(names = "--runs", description = "How many seeds, from --seed on. Default: ${DEFAULT-VALUE}.")
+  private int count = 100;
+
+  @Option(names = "--prove-fired", description = "Fail unless every fault and effect was seen.")
+  private boolean provesFired;
+
+  @Override
+  void run() {
+    List<FaultRun> runs =
+        inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), FaultRun::of);
+    Table table = new Table(List.of("fault or effect", "times"));
+    for (Fault fault : Fault.values()) {
+      long times = runs.stream().flatMap(run -> run.faults().stream()).filter(fault::equals).count();
+      table.add(fault, times);
+      demand(times > 0 || !provesFired, "no run had the fault " + fault);
+    }
+    for (Mark mark : Mark.values()) {
+      long times = runs.stream().mapToLong(run -> run.marks().getOrDefault(mark, 0L)).sum();
+      table.add("effect: " + mark.name().toLowerCase(Locale.ROOT).replace('_', ' '), times);
+      demand(times > 0 || !provesFired, "no run had the effect " + mark);
+    }
+    print(table);
+
+    List<Report.Window> windows = runs.stream().flatMap(run -> run.windows().stream()).toList();
+    Report.Summary all = Report.Summary.of("pacing", windows);
+    print(
+        "%,d faults over %,d windows: %,d marked late, %,d late inside the commit, %,d missing input."
+            .formatted(
+                runs.stream().mapToInt(run -> run.faults().size()).sum(),
+                windows.size(),
+                all.late(),
+                all.lateUnmarked(),
+                windows.stream().filter(w -> w.reasons().contains("missing_input")).count()));
+    for (FaultRun run : runs) {
+      demand(
+          run.failures().isEmpty(),
+          "./weir simulate faults --runs 1 --seed %d%n  %s%n  %s"
+              .formatted(run.seed(), String.join("; ", run.story()), run.failures()));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.core.job.Job;
+import dev.weir.lab.sim.model.EventBlock;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.Truth;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One window of the log, held whole so that many pipelines can sample the same events. */
+record Population(long windowMs, List<List<EventBlock>> partitions, WindowTruth truth) {
+
+  private static final long LINGER_MS = 50;
+
+  /** Leaves each window offsets of its own, so that windows can be made in any order. */
+  private static final long OFFSETS_PER_WINDOW = 1L << 32;
+
+  /** The traffic's window with a given index, and the true answers to a job's queries. */
+  static Population of(Producers producers, int index, Job job) {
+    int width = producers.traffic().load().partitions();
+    List<List<EventBlock>> partitions = new ArrayList<>();
+    long[] written = new long[width];
+    for (int partition = 0; partition < width; partition++) {
+      partitions.add(new ArrayList<>());
+    }
+    Truth truth = new Truth();
+    long startMs = index * Jobs.WINDOW_MS;
+    for (long atMs = startMs; atMs < startMs + Jobs.WINDOW_MS; atMs += LINGER_MS) {
+      long[][] batches = producers.batches(atMs, atMs + LINGER_MS);
+      boolean aborted = producers.traffic().isAborted(atMs);
+      for (int partition = 0; partition < width; partition++) {
+        long offset = index * OFFSETS_PER_WINDOW + written[partition];
+        EventBlock block = new EventBlock(offset, Jobs.START_MS + atMs, batches[partition], aborted);
+        written[partition] += batches[partition].length;
+        partitions.get(partition).add(block);
+        truth.add(block);
+      }
+    }
+    return new Population(Jobs.START_MS + startMs, partitions, truth.answers(job));
+  }
+}

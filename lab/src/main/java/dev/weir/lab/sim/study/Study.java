@@ -1,0 +1,81 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.plot.Figure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** What all studies share: a seed, tables, a plot, and demands that decide the exit code. */
+abstract class Study implements Callable<Integer> {
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--seed", description = "Decides everything. Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
+  @Option(names = "--plots", paramLabel = "DIR", description = "Where to draw, as docs/images.")
+  private Path plots;
+
+  private final Set<String> failures = new LinkedHashSet<>();
+
+  abstract void run();
+
+  @Override
+  public final Integer call() {
+    run();
+    failures.forEach(failure -> print("FAILED: " + failure));
+    print(failures.isEmpty() ? "Passed." : "The study's seed was " + seed + ".");
+    return failures.isEmpty() ? 0 : 1;
+  }
+
+  final long seed() {
+    return seed;
+  }
+
+  final void demand(boolean met, String failure) {
+    if (!met) {
+      failures.add(failure);
+    }
+  }
+
+  final void print(Object text) {
+    spec.commandLine().getOut().println(text);
+  }
+
+  final void plot(String file, Supplier<Figure> figure) {
+    try {
+      if (plots != null) {
+        figure.get().write(plots.resolve(file));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Each trial must be independent of the others. The results are in order. */
+  static <T, R> List<R> inParallel(List<T> trials, Function<T, R> trial) {
+    ForkJoinPool pool = new ForkJoinPool();
+    try {
+      List<ForkJoinTask<R>> tasks =
+          trials.stream().map(each -> pool.submit(() -> trial.apply(each))).toList();
+      return tasks.stream().map(ForkJoinTask::join).toList();
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  static String percent(double share, int decimals) {
+    return ("%." + decimals + "f%%").formatted(100 * share);
+  }
+}
