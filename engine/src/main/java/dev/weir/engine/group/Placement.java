@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * <p>Partitions are balanced by events for each CPU, not by number. Hashed keys make a few of them
  * hot, and one overloaded reader costs every group its accuracy.
  */
-final class Placement {
+public final class Placement {
 
   static final int SEATS_PER_SHARD = 2;
 
@@ -27,7 +27,7 @@ final class Placement {
    *
    * @param generation when it was given what it holds; the later of two claims is the true one
    */
-  record Member(
+  public record Member(
       String node,
       double cpus,
       boolean reads,
@@ -41,7 +41,7 @@ final class Placement {
    *
    * @param seats for each of its shards, the nodes that sit in it
    */
-  record Share(List<Integer> partitions, Map<Integer, List<String>> seats) {}
+  public record Share(List<Integer> partitions, Map<Integer, List<String>> seats) {}
 
   private static final class Holder {
     final Member member;
@@ -74,7 +74,7 @@ final class Placement {
    *
    * @param events a recent window's events by partition; may be short or empty
    */
-  Placement(List<Member> members, int partitions, int shards, long[] events) {
+  public Placement(List<Member> members, int partitions, int shards, long[] events) {
     double floor = 1 + 0.02 * Arrays.stream(events).average().orElse(0);
     loads =
         IntStream.range(0, partitions)
@@ -225,12 +225,12 @@ final class Placement {
   }
 
   /** The busiest reader's load for each CPU, as a share of what it would be if nothing moved. */
-  double relief() {
+  public double relief() {
     return peak() / peakBefore;
   }
 
   /** By node. */
-  Map<String, Share> shares() {
+  public Map<String, Share> shares() {
     Map<String, Share> shares = new TreeMap<>();
     for (Holder holder : holders) {
       Map<Integer, List<String>> own = new TreeMap<>();

@@ -1,5 +1,7 @@
 package dev.weir.lab.sim;
 
+import dev.weir.lab.sim.study.FaultStudy;
+
 import dev.weir.lab.sim.study.CoverageStudy;
 import picocli.CommandLine.Command;
 
@@ -7,5 +9,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "simulate",
     description = "Run the real readers, controller and mergers on a virtual clock.",
-    subcommands = {CoverageStudy.class})
+    subcommands = {FaultStudy.class, CoverageStudy.class})
 public final class SimulateCommand {}

@@ -170,12 +170,6 @@ public final class Cluster {
     }
   }
 
-  /** What it takes to add up a draft's partials and write its rows. */
-  long costNs(Merger.Draft draft) {
-    long rows = draft.result().answers().stream().mapToLong(answer -> answer.rows().size()).sum();
-    return draft.sums().cells() * blueprint.prices().cellNs() + rows * blueprint.prices().rowNs();
-  }
-
   void published(Merger.Draft draft, Decision decision, long appendedMs, long visibleMs) {
     invariants.published(draft.result(), decision);
     witness.received(draft.result(), decision, appendedMs, visibleMs);

@@ -19,7 +19,8 @@ final class Group {
   /** A heartbeat to learn of it, then a join and a sync. */
   private static final long REBALANCE_MS = 300;
 
-  private static final long CALM = Long.MAX_VALUE;
+  private static final double RELIEF_WORTH_A_REBALANCE = 0.9;
+private static final long CALM = Long.MAX_VALUE;
 
   private final Cluster cluster;
   private final Map<Node, Long> heardMs = new LinkedHashMap<>();
@@ -55,7 +56,7 @@ final class Group {
     }
     if (!evenedOut && partitionEvents().length > 0) {
       evenedOut = true;
-      if (placement().isWorthARebalance()) {
+      if (placement().relief() < RELIEF_WORTH_A_REBALANCE) {
         unsettle();
       }
     }

@@ -28,7 +28,7 @@ final class Lane {
   /** As under a cgroup's quota, unused CPU can be saved up only for a moment. */
   private static final long SAVED_UP_MS = 20;
 
-  private static final int ROOM = 1 << 16;
+  
 
   /** A finished span on its way to Kafka. */
   private static final class Parcel {
@@ -70,7 +70,7 @@ final class Lane {
                 this::post,
                 spanIds::nextLong,
                 this::cpuNs));
-    reader.room(ROOM);
+    reader.room(node.machine().room());
   }
 
   Reader reader() {

@@ -1,4 +1,17 @@
 package dev.weir.lab.sim.cluster;
 
-/** What a node is started with. A fraction of a core goes with a load that is scaled down. */
-public record Machine(double cores, boolean reads, boolean merges) {}
+/**
+ * What a node is started with. A fraction of a core goes with a load that is scaled down.
+ *
+ * @param room how many strata its memory holds, in a partial or in a window
+ */
+public record Machine(double cores, int room, boolean reads, boolean merges) {
+
+  private static final int AMPLE_ROOM = 1 << 16;
+
+  public static Machine of(double cores) { return new Machine(cores, AMPLE_ROOM, true, true); }
+
+  public static Machine reader(double cores) { return new Machine(cores, AMPLE_ROOM, true, false); }
+
+  public static Machine merger(double cores) { return new Machine(cores, AMPLE_ROOM, false, true); }
+}

@@ -1,5 +1,11 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.core.sample.Partial;
+
+import java.util.HashMap;
+
+import java.util.Map;
+
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
@@ -14,7 +20,7 @@ final class Seat {
 
   static final long MOST_BYTES = 256L << 20;
 
-  private static final int ROOM = 1 << 16;
+  
   private static final long TRUCE_MS = 1000;
   private static final long STALL_MS = 1500;
   private static final long RESUME_MS = 200;
@@ -30,7 +36,8 @@ final class Seat {
   private final int number;
   private final Shard shard;
   private final Merger merger;
-  private List<String> seated = List.of();
+  private final Map<Long, Long> cellsOfWindow = new HashMap<>();
+private List<String> seated = List.of();
   private long nextOffset;
   private int epoch = NO_CLAIM;
   private int epochSeen;
@@ -47,7 +54,7 @@ final class Seat {
     this.node = node;
     this.number = number;
     shard = cluster.shard(number);
-    var settings = new Merger.Settings(number, false, ROOM, MOST_BYTES);
+    var settings = new Merger.Settings(number, false, node.machine().room(), MOST_BYTES);
     int partitions = cluster.blueprint().partitions();
     merger = new Merger(cluster.layout(), settings, shard.ledger(), partitions, cluster.nowMs());
     nextOffset = shard.ledger().resumeOffset();
@@ -80,17 +87,29 @@ final class Seat {
     }
     followLedger(nowMs);
     for (; nextOffset < shard.end(); nextOffset++) {
-      shard.partialAt(nextOffset).ifPresent(partial -> merger.accept(partial, nextOffset, nowMs));
+      shard.partialAt(nextOffset).ifPresent(partial -> accept(partial, nowMs));
     }
     Optional<Long> due = merger.due(nowMs, nowMs - resumedMs > RESUME_MS);
     draftIsDue = due.isPresent();
     if (draftIsDue && merger.draft(due.get()) != draft) {
       draft = merger.draft(due.get());
-      busyUntilMs = nowMs + (long) (cluster.costNs(draft) / node.coresForASeat() / 1e6);
+      busyUntilMs = nowMs + (long) (draftNs() / node.coresForASeat() / 1e6);
     }
   }
 
-  private void followLedger(long nowMs) {
+  private void accept(Partial partial, long nowMs) {
+ merger.accept(partial, nextOffset, nowMs);
+ cellsOfWindow.merge(partial.span().windowMs(), (long) partial.strata(), Long::sum);
+}
+
+/** What it takes to add up the draft's partials and write its rows. */
+private long draftNs() {
+ Prices prices = cluster.blueprint().prices();
+ long rows = draft.result().answers().stream().mapToLong(answer -> answer.rows().size()).sum();
+ return cellsOfWindow.getOrDefault(draft.result().windowMs(), 0L) * prices.cellNs() + rows * prices.rowNs();
+}
+
+private void followLedger(long nowMs) {
     if (shard.epoch() > epochSeen && shard.epoch() != epoch) {
       epoch = NO_CLAIM;
       truceUntilMs = nowMs + TRUCE_MS;

@@ -91,13 +91,18 @@ public final class Witness {
 
   /** Judges the run's first so many windows, all of which must have their results. */
   public Report report(int windows) {
-    Span owed = new Span(Jobs.START_MS, Jobs.START_MS + windows * Jobs.WINDOW_MS);
+    Span owed = first(windows);
     NavigableMap<Long, WindowTruth> answers = new TreeMap<>();
     truths.forEach((windowMs, truth) -> answers.put(windowMs, truth.answers(job)));
     return audit.report(Census.of(owed, answers), owed);
   }
 
-  public Shuffle shuffle(int window) {
+  /** Whether the run's first so many windows have their results. */
+public boolean hasAll(int windows) { return audit.isComplete(first(windows)); }
+
+private static Span first(int windows) { return new Span(Jobs.START_MS, Jobs.START_MS + windows * Jobs.WINDOW_MS); }
+
+public Shuffle shuffle(int window) {
     return shuffles.get(Jobs.START_MS + window * Jobs.WINDOW_MS);
   }
 

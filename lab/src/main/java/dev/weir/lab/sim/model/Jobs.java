@@ -51,6 +51,8 @@ public final class Jobs {
 
   private Jobs() {}
 
+public static long windowOf(long timeMs) { return timeMs / WINDOW_MS * WINDOW_MS; }
+
   /** The contract's job. Confidences here are in percent. */
   public static Job pacing(int confidence) {
     return JobFile.parse(SCHEMA + pacingQuery(confidence));

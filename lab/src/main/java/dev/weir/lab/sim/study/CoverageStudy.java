@@ -1,5 +1,7 @@
 package dev.weir.lab.sim.study;
 
+import java.util.Collections;
+
 import static dev.weir.lab.traffic.Scenario.BROKEN;
 import static dev.weir.lab.traffic.Scenario.BROKEN_DEAR;
 import static dev.weir.lab.traffic.Scenario.CHURN;
@@ -38,7 +40,9 @@ public final class CoverageStudy extends Study {
           Set.of(BROKEN_DEAR, HEAVY_TAIL, SPREAD_KEYS),
           Set.of(CLUMPED, CHURN, SPREAD_KEYS));
 
-  @Option(names = "--windows", description = "Windows of each scenario. Default: ${DEFAULT-VALUE}.")
+  private static final Comparator<Slice> BY_COVERAGE = Comparator.comparingDouble(Slice::covered);
+
+@Option(names = "--windows", description = "Windows of each scenario. Default: ${DEFAULT-VALUE}.")
   private int windows = 24;
 
   @Option(names = "--scenario", split = ",", description = "Default: all, and some combinations.")
@@ -103,14 +107,15 @@ public final class CoverageStudy extends Study {
   }
 
   private void printLowest(Slices slices) {
-    Table table = new Table(List.of("stated", "answers", "full slices", "lowest", "where"));
+    Table table = new Table(List.of("stated", "answers", "full slices", "lowest", "where", "lowest from 100 answers", "where"));
     for (int stated : confidences) {
       for (Flag flag : Flag.values()) {
-        List<Slice> full = full(slices, stated, flag);
-        full.stream()
-            .min(Comparator.comparingDouble(Slice::covered))
-            .ifPresent(
-                low -> table.add(stated + "%", words(flag), full.size(), cell(low), low.key().name()));
+        List<Slice> full = having(Slices.FULL, slices, stated, flag);
+ if (!full.isEmpty()) {
+   Slice low = Collections.min(full, BY_COVERAGE);
+   Slice small = Collections.min(having(100, slices, stated, flag), BY_COVERAGE);
+   table.add(stated + "%", words(flag), full.size(), cell(low), low.key().name(), cell(small), small.key().name());
+ }
       }
     }
     print(table);
@@ -137,10 +142,10 @@ public final class CoverageStudy extends Study {
     print(table);
   }
 
-  private static List<Slice> full(Slices slices, int stated, Flag flag) {
+  private static List<Slice> having(long answers, Slices slices, int stated, Flag flag) {
     return slices.all().stream()
         .filter(slice -> slice.key().confidence() == stated && slice.key().flag() == flag)
-        .filter(slice -> slice.answers() >= Slices.FULL)
+        .filter(slice -> slice.answers() >= answers)
         .toList();
   }
 
@@ -152,7 +157,7 @@ public final class CoverageStudy extends Study {
         series.add(
             Series.dots(
                 words(flag) + " answers",
-                full(slices, stated, flag).stream()
+                having(Slices.FULL, slices, stated, flag).stream()
                     .map(slice -> new Point(slice.answers() / 1e3, 100 * slice.covered()))
                     .toList()));
       }

@@ -99,7 +99,7 @@ final class CoverageTrial {
     double effort = way.shedding().effort(way.budgetSeed(), window.windowMs());
     for (Result.Row row : answer.rows()) {
       Totals totals = unlisted.remove(row.group());
-      String alike = row.group().size() == 2 ? "effort " + effort : row.group().get(2);
+      String alike = row.group().size() == 2 ? "effort " + effort : row.group().get(2) + " of " + size(row, truth);
       Map<Cut, String> names = Map.of(
           Cut.STAGES, way.shedding().toString(),
           Cut.GROUP_SIZE, size(row, truth),

@@ -34,13 +34,19 @@ record FaultRun(
     List<Report.Window> windows,
     List<String> failures) {
 
-  private static final Load LOAD = Load.reference(0.005).withRate(6_000).withPartitions(6);
+  private static final Load REFERENCE = Load.reference(0.005);
+private static final Load LOAD = REFERENCE.withRate(6_000).withPartitions(6);
   private static final int FAULTS = 10;
   private static final int MEAN_GAP_MS = 9_000;
   private static final long BURST_EVERY_MS = 47_000;
 
-  /** Late windows wait this long for input that will never come, one after another at worst. */
-  private static final int WINDOWS_TO_HEAL = 5;
+  /** Twice the strata that the load has, so that a flood overflows. */
+  private static final int ROOM = 160;
+
+  private static final int LEAST_WINDOWS_TO_HEAL = 3;
+
+  /** Twice the longest outage. The bursts go on meanwhile. */
+  private static final int MOST_WINDOWS_TO_HEAL = 30;
 
   static FaultRun of(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -50,9 +56,7 @@ record FaultRun(
     List<String> failures = new ArrayList<>();
     List<Report.Window> windows = List.of();
     try {
-      int owed = (int) (strike(cluster, random, faults, story) / Jobs.WINDOW_MS) + WINDOWS_TO_HEAL;
-      cluster.runUntil(owed * Jobs.WINDOW_MS + 3_000);
-      Report report = cluster.witness().report(owed);
+      Report report = heal(cluster, strike(cluster, random, faults, story));
       windows = report.windows().stream().filter(w -> w.query().equals("pacing")).toList();
       report.violations().forEach(v -> failures.add(v.breach().meaning() + " " + v.examples()));
       Report.Window last = windows.get(windows.size() - 1);
@@ -65,7 +69,16 @@ record FaultRun(
     return new FaultRun(seed, story, faults, cluster.witness().marks(), windows, failures);
   }
 
-  private static Blueprint blueprint(long seed, SplittableRandom random, List<String> story) {
+  private static Report heal(Cluster cluster, long healedMs) {
+ int healed = (int) (healedMs / Jobs.WINDOW_MS);
+ int owed = healed + LEAST_WINDOWS_TO_HEAL - 1;
+ do {
+   cluster.runUntil(++owed * Jobs.WINDOW_MS + 3_000);
+ } while (!cluster.witness().hasAll(owed) && owed < healed + MOST_WINDOWS_TO_HEAL);
+ return cluster.witness().report(owed);
+}
+
+private static Blueprint blueprint(long seed, SplittableRandom random, List<String> story) {
     Scenario scenario = Scenario.values()[random.nextInt(Scenario.values().length)];
     Set<Scenario> scenarios = Set.of(scenario);
     Bursts bursts =
@@ -81,9 +94,9 @@ record FaultRun(
     return Blueprint.of(
             breakdown ? Jobs.breakdown(95) : Jobs.pacing(95),
             new Producers(new Traffic(LOAD, bursts, scenarios, seed)),
-            Collections.nCopies(nodes, new Machine(cores, true, true)),
+            Collections.nCopies(nodes, new Machine(cores, ROOM, true, true)),
             shards,
-            Prices.MEASURED.withFreeMerging(),
+            Prices.MEASURED.withGroupsScaled(LOAD.eventsPerSecond() / REFERENCE.eventsPerSecond()),
             seed)
         .keepingLog();
   }

@@ -1,0 +1,74 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.control.Plans;
+import dev.weir.core.estimate.Confidence;
+import dev.weir.core.job.Layout;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The share of its group that each part of a breakdown had in earlier windows.
+ *
+ * <p>A part that draws more rows than its due gets both an estimate that is too high and a bound
+ * that is tighter for its size. So among parts that are just too small for the target, those that
+ * meet it are the ones that are wrong. Earlier windows had other luck, and can tell them apart.
+ */
+final class PastShares {
+
+  private static final double WEIGHT_OF_NEW = 0.25;
+
+  private final Layout.Output output;
+  private final Confidence confidence;
+
+  /** By source. Holds the last window's parts only. */
+  private Map<List<String>, double[]> shares = Map.of();
+
+  PastShares(Layout.Output output) {
+    this.output = output;
+    confidence = Confidence.stated(output.query().confidence());
+  }
+
+  /** The parts that could meet the target only by luck. */
+  BitSet tooSmall(Breakdown breakdown) {
+    BitSet flagged = new BitSet();
+    double target = output.query().target();
+    int[] sources = measuredSources();
+    for (int i = 0; i < breakdown.parts().size(); i++) {
+      Breakdown.Part part = breakdown.parts().get(i);
+      double[] past = shares.get(part.key());
+      for (int source : sources) {
+        // No luck takes a part from outside the target to well inside it: it has really grown.
+        boolean wellInside =
+            part.canExpect(Plans.AIM * target, part.share(source), source, confidence);
+        if (!wellInside && (past == null || !part.canExpect(target, past[source], source, confidence))) {
+          flagged.set(i);
+        }
+      }
+    }
+    return flagged;
+  }
+
+  private int[] measuredSources() {
+    return output.query().measures().stream()
+        .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+        .mapToInt(output.sourceOf()::get)
+        .distinct()
+        .toArray();
+  }
+
+  void learn(Breakdown breakdown) {
+    Map<List<String>, double[]> learned = new HashMap<>();
+    for (Breakdown.Part part : breakdown.parts()) {
+      double[] past = shares.get(part.key());
+      double[] blend = new double[output.sources().size()];
+      for (int source = 0; source < blend.length; source++) {
+        double seen = part.share(source);
+        blend[source] = past == null ? seen : past[source] + WEIGHT_OF_NEW * (seen - past[source]);
+      }
+      learned.put(part.key(), blend);
+    }
+    shares = learned;
+  }
+}
