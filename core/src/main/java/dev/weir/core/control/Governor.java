@@ -57,6 +57,10 @@ public final class Governor implements Controller {
   private static final double BUSY = 0.6;
   private static final double MOST_DEBT_S = 4;
   private static final double EXACT_BACKLOG_S = 20;
+private static final double CATCH_UP_S = 60;
+
+/** A burst leaves nothing spare, but will pass; late windows should not lose their blocks to it. */
+private static final double LEAST_SPARE = 0.2;
 
   private final boolean neverSheds;
   private final double lagAtCloseS;
@@ -102,7 +106,7 @@ public final class Governor implements Controller {
       // Exact counts are lost now whatever happens, so the rest goes to being prompt.
       double keep = blockKeep(load.untilCloseMs() < 0 ? 0 : lagAtCloseS * SHEDDING_BLOCKS_LAG);
       if (keep < 1) {
-        return new Budget(Math.max(LEAST_BLOCK_KEEP, keep), EFFORT_WITH_BLOCKS_SHED);
+        return sheddingBlocks(keep);
       }
     }
     double from = recoverableS * FULL_EFFORT_LAG;
@@ -142,13 +146,24 @@ public final class Governor implements Controller {
 
   @Override
   public Budget budgetForBacklog(long events) {
-    if (!budget.decodesAll()) {
-      return budget;
-    }
     double exactNs = costs.fetchNs() + costs.exactNs();
-    double spareCores = load.cores() - load.eventsPerSecond() * exactNs / 1e9;
-    boolean soonDone = events * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores;
-    return neverSheds || soonDone ? Budget.EXACT : Budget.ON_TARGET;
+    double liveNs = budget.decodesAll() ? exactNs : costs.fetchNs() + costs.scanNs();
+    double spareCores = load.cores() - load.eventsPerSecond() * liveNs / 1e9;
+    if (neverSheds || (budget.decodesAll() && events * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores)) {
+      return Budget.EXACT;
+    }
+    // A long backlog is worked off at least as fast as it came, or it might never be.
+    double allowedS = Math.max(CATCH_UP_S, events / Math.max(1, load.eventsPerSecond()));
+    double cpuNs = 1e9 * allowedS * Math.max(spareCores, LEAST_SPARE * load.cores());
+    double keep = (cpuNs / Math.max(1, events) - costs.fetchNs()) / costs.scanNs();
+    if (keep < budget.blockKeep()) {
+      return sheddingBlocks(keep);
+    }
+    return budget.decodesAll() ? Budget.ON_TARGET : budget;
+  }
+
+  private static Budget sheddingBlocks(double keep) {
+    return new Budget(Math.max(LEAST_BLOCK_KEEP, keep), EFFORT_WITH_BLOCKS_SHED);
   }
 
   @Override

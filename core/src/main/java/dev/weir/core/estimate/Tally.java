@@ -191,7 +191,11 @@ public final class Tally {
     return decodedSize + shedSize;
   }
 
-  public double largestReach() {
+  public double decodedSize() {
+ return decodedSize;
+}
+
+public double largestReach() {
     return reach;
   }
 

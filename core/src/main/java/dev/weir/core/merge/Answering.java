@@ -38,8 +38,7 @@ public final class Answering {
   private final Set<Reason> ofWindow;
   private final List<Result.Row> rows = new ArrayList<>();
 
-  /** For each source of a breakdown query, the most that events without a listed row add up to. */
-  private final double[] unassigned;
+  
 
   private Answering(Layout layout, Layout.Output output, WindowSums sums, Set<Reason> ofWindow) {
     this.layout = layout;
@@ -50,7 +49,7 @@ public final class Answering {
     unopened = sums.unopened();
     alone = Confidence.stated(query.confidence());
     paired = Confidence.statedForPair(query.confidence());
-    unassigned = new double[output.sources().size()];
+    
   }
 
   public static Result result(
@@ -80,16 +79,16 @@ public final class Answering {
   }
 
   private Result.Answer answer(BitSet plannedTooSmall) {
-    List<Group> groups = sums.groups(output);
-    for (int i = 0; i < groups.size(); i++) {
-      Group group = groups.get(i);
-      if (output.breakdown()) {
-        breakDown(group);
-      } else {
-        Sampled sampled = (s, sure) -> group.tallies().get(s).bound(sure, unopened, cap(s));
-        addRow(group.key(), sampled, plannedTooSmall.get(i));
-      }
-    }
+    if (output.breakdown()) {
+ for (Breakdown.Part part : sums.breakdown(output).parts()) {
+   addRow(part.key(), part::bound, plannedTooSmall.get(rows.size()));
+ }
+} else {
+ for (Group group : sums.groups(output)) {
+   Sampled sampled = (s, sure) -> group.tallies().get(s).bound(sure, unopened, cap(s));
+   addRow(group.key(), sampled, plannedTooSmall.get(rows.size()));
+ }
+}
     Set<Reason> reasons = EnumSet.noneOf(Reason.class);
     reasons.addAll(ofWindow);
     rows.forEach(row -> reasons.addAll(row.reasons()));
@@ -108,7 +107,8 @@ public final class Answering {
 
   /** A worst case, not an estimate, so it holds for all unlisted groups at once. */
   private double unlisted(int source) {
-    return unassigned[source] + unopened.events() * cap(source) + worstCase(source);
+    double unassigned = output.breakdown() ? sums.breakdown(output).unassigned(source) : 0;
+return unassigned + unopened.events() * cap(source) + worstCase(source);
   }
 
   private void addRow(List<String> key, Sampled sampled, boolean plannedTooSmall) {
@@ -138,68 +138,6 @@ public final class Answering {
 
   private Bound bound(int source, Sampled sampled, Confidence confidence) {
     return sampled.bound(source, confidence).allowingForRounding().plusAtMost(worstCase(source));
-  }
-
-  /** Divides a group by the labels of its strata's rows. */
-  private void breakDown(Group group) {
-    int sources = output.sources().size();
-    Map<List<String>, RowTally[]> parts = new LinkedHashMap<>();
-    double[] reach = new double[sources];
-    double[] rowless = new double[sources];
-    for (int s = 0; s < sources; s++) {
-      Layout.Source source = output.sources().get(s);
-      rowless[s] = group.tallies().get(s).most();
-      // A shed event's own size is not its whole reach here, since nothing stands in for it.
-      reach[s] = 2 * group.tallies().get(s).largestReach() / unopened.leastKeep();
-      reach[s] = Math.max(reach[s], unopened.reach() * cap(s));
-      for (StratumSums stratum : group.strata().get(s)) {
-        RowReservoir reservoir = stratum.rows(source.channel());
-        reach[s] = Math.max(reach[s], reservoir.threshold());
-        for (RowReservoir.Row row : reservoir.rows()) {
-          rowless[s] -= (double) row.value();
-          if ((row.passes() >>> source.rowTest() & 1) == 1) {
-            addToPart(parts, group, s, row, reservoir.threshold());
-          }
-        }
-      }
-      unassigned[s] += rowless[s];
-    }
-    parts.forEach(
-        (key, tallies) ->
-            addRow(
-                key,
-                (s, sure) ->
-                    tallies[s].bound(sure, reach[s], rowless[s] + unopened.events() * cap(s)),
-                false));
-  }
-
-  private void addToPart(
-      Map<List<String>, RowTally[]> parts,
-      Group group,
-      int source,
-      RowReservoir.Row row,
-      double threshold) {
-    List<String> key = new ArrayList<>(group.key());
-    for (int i = 0; i < key.size(); i++) {
-      int label = layout.rowFields().indexOf(query.groupBy().get(i));
-      if (label >= 0) {
-        key.set(i, row.labels().get(label));
-      }
-    }
-    double value = (double) row.value();
-    if (key.contains(RowReservoir.UNNAMED)) {
-      unassigned[source] += value;
-      return;
-    }
-    RowTally[] tallies = parts.computeIfAbsent(key, k -> emptyTallies());
-    double keep = Stage.keep(value, row.weight(), threshold);
-    tallies[source].add(value, keep, row.block(), row.blockKeep());
-  }
-
-  private RowTally[] emptyTallies() {
-    RowTally[] tallies = new RowTally[output.sources().size()];
-    Arrays.setAll(tallies, source -> new RowTally());
-    return tallies;
   }
 
   private double cap(int source) {

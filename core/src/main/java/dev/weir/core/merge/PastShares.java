@@ -1,5 +1,7 @@
 package dev.weir.core.merge;
 
+import java.util.stream.Stream;
+
 import dev.weir.core.control.Plans;
 import dev.weir.core.estimate.Confidence;
 import dev.weir.core.job.Layout;

@@ -49,36 +49,49 @@ public final class Planner {
   /** For each query, each group's roughness by source. Holds the last window's groups only. */
   private final List<Map<List<String>, double[]>> roughness = new ArrayList<>();
 
-  private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
+  private final List<PastShares> shares;
+
+private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
 
   public Planner(Layout layout) {
     this.layout = layout;
     layout.outputs().forEach(output -> roughness.add(Map.of()));
+shares = layout.outputs().stream().map(PastShares::new).toList();
   }
 
   /** What earlier windows say against this one. Changes nothing. */
   public Doubts doubts(WindowSums sums) {
     List<BitSet> tooSmall = new ArrayList<>();
-    for (Layout.Output output : layout.outputs()) {
-      Map<List<String>, double[]> known = roughness.get(tooSmall.size());
-      BitSet flagged = new BitSet();
-      List<Group> groups = sums.groups(output);
-      Confidence confidence = Confidence.stated(output.query().confidence());
-      List<Demand> demands = demands(output);
-      for (int i = 0; i < groups.size() && !output.breakdown(); i++) {
-        double[] rough = known.get(groups.get(i).key());
-        for (int d = 0; rough != null && d < demands.size(); d++) {
-          int source = demands.get(d).source();
-          Tally tally = groups.get(i).tallies().get(source);
-          double allowed = output.query().target() * tally.scannedEstimate();
-          if (tally.plannedArm(confidence, rough[source]) > allowed) {
-            flagged.set(i);
-          }
-        }
-      }
-      tooSmall.add(flagged);
+    for (int q = 0; q < layout.outputs().size(); q++) {
+      Layout.Output output = layout.outputs().get(q);
+      tooSmall.add(
+          output.breakdown()
+              ? shares.get(q).tooSmall(sums.breakdown(output))
+              : tooSmall(output, sums.groups(output), roughness.get(q)));
     }
     return new Doubts(windowsSinceInvalid < INVALID_MEMORY_WINDOWS, tooSmall);
+  }
+
+  private static BitSet tooSmall(
+      Layout.Output output, List<Group> groups, Map<List<String>, double[]> known) {
+    double[] typical = new double[output.sources().size()]; // Stands in for a new group's.
+    for (double[] rough : known.values()) {
+      Arrays.setAll(typical, source -> typical[source] + rough[source] / known.size());
+    }
+    Confidence confidence = Confidence.stated(output.query().confidence());
+    List<Demand> demands = demands(output);
+    BitSet flagged = new BitSet();
+    for (int i = 0; i < groups.size(); i++) {
+      double[] rough = known.getOrDefault(groups.get(i).key(), typical);
+      for (Demand demand : demands) {
+        Tally tally = groups.get(i).tallies().get(demand.source());
+        double allowed = output.query().target() * tally.scannedEstimate();
+        if (tally.plannedArm(confidence, rough[demand.source()]) > allowed) {
+          flagged.set(i);
+        }
+      }
+    }
+    return flagged;
   }
 
   /** Remembers a published window and plans the ones after it. */
@@ -110,6 +123,9 @@ public final class Planner {
         }
       }
       roughness.set(q, learned);
+if (output.breakdown() && sums.unopened().events() == 0) {
+  shares.get(q).learn(sums.breakdown(output));
+}
     }
     return Plan.of(sums.partitionEvents(), layout.channels(), entries(needs, sums.counts()));
   }

@@ -42,7 +42,8 @@ public final class WindowSums {
   private final Layout layout;
   private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
-  private final StratumSums overflow;
+  private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
+private final StratumSums overflow;
   private final long[] partitionEvents;
   private Counts counts = Counts.NONE;
   private long invalidHere;
@@ -108,7 +109,11 @@ public final class WindowSums {
     return groups.computeIfAbsent(output, this::group);
   }
 
-  private List<Group> group(Layout.Output output) {
+  Breakdown breakdown(Layout.Output output) {
+ return breakdowns.computeIfAbsent(output, o -> new Breakdown(layout, o, groups(o), unopened()));
+}
+
+private List<Group> group(Layout.Output output) {
     Map<List<String>, Group> byKey = new LinkedHashMap<>();
     Event fields = new Event(layout.job().fields().size());
     for (StratumSums sums : strata.values()) {

@@ -24,7 +24,10 @@ import java.util.stream.Stream;
  */
 public final class Cluster {
 
-  public static final long STEP_MS = 10;
+  /** A reader as it sees itself, with how far behind it really is and the CPU that it has used. */
+public record Reading(Reader.Stats stats, double lagS, long cpuNs) {}
+
+public static final long STEP_MS = 10;
 
   private static final int BROKERS = 3;
   private static final double RATE_WORTH_MORE_THREADS = 2e6;
@@ -103,18 +106,13 @@ public final class Cluster {
     return nowMs - Jobs.START_MS;
   }
 
-  /** Each reader that has partitions, as it sees itself. */
-  public List<Reader.Stats> readers() {
-    return reading().map(node -> node.lane().reader().stats()).toList();
-  }
-
-  /** The CPU that each of those readers has used so far. */
-  public long[] readerCpuNs() {
-    return reading().mapToLong(node -> node.lane().cpuNs()).toArray();
-  }
-
-  private Stream<Node> reading() {
-    return nodes.stream().filter(node -> !node.lane().reader().partitions().isEmpty());
+  /** Each reader that has partitions. */
+  public List<Reading> readers() {
+    return nodes.stream()
+        .map(Node::lane)
+        .filter(lane -> !lane.reader().partitions().isEmpty())
+        .map(lane -> new Reading(lane.reader().stats(), lane.lagMs(nowMs) / 1e3, lane.cpuNs()))
+        .toList();
   }
 
   /** What a client and the log have seen. */

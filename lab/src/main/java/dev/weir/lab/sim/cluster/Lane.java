@@ -1,5 +1,9 @@
 package dev.weir.lab.sim.cluster;
 
+import java.util.HashMap;
+
+import java.util.Map;
+
 import dev.weir.core.control.Plans;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
@@ -50,7 +54,8 @@ final class Lane {
   private final PackedDecoder decoder;
   private final Reader reader;
   private final Queue<Parcel> outbox = new ArrayDeque<>();
-  private long chargedNs;
+  private final Map<Integer, Cursor> live = new HashMap<>();
+private long chargedNs;
   private double grantedNs;
   private long tickedMs;
   private long nextFetchMs;
@@ -81,7 +86,19 @@ final class Lane {
     return chargedNs + decoder.decodes() * prices.decodeNs();
   }
 
-  void take(List<Integer> partitions) {
+  /** How long the oldest event that it could read for a live window has waited. */
+long lagMs(long nowMs) {
+ long lagMs = 0;
+ for (Cursor cursor : live.values()) {
+   Partition log = cluster.partition(cursor.partition());
+   if (reader.owns(cursor) && cursor.isLocated() && cursor.position() < log.visibleEnd()) {
+     lagMs = Math.max(lagMs, nowMs - log.blockAt(cursor.position()).timestampMs());
+   }
+ }
+ return lagMs;
+}
+
+void take(List<Integer> partitions) {
     reader.partitions().stream().filter(p -> !partitions.contains(p)).forEach(reader::release);
     for (int partition : partitions) {
       if (!reader.partitions().contains(partition)) {
@@ -104,7 +121,7 @@ final class Lane {
       reader.tick(nowMs, node.cores());
     }
     if (nowMs >= nextFetchMs && node.hears()) {
-      boolean more = fetch(reader.liveToRead(nowMs), nowMs) | fetch(reader.lateToRead(nowMs), nowMs);
+      boolean more = fetch(nowMs);
       long windowMs = cluster.blueprint().job().windowMs();
       long intoWindowMs = nowMs % windowMs;
       long pauseMs = more || intoWindowMs < CLOSE_LASTS_MS ? 0 : Math.min(PAUSE_MS, windowMs - intoWindowMs);
@@ -117,8 +134,10 @@ final class Lane {
   }
 
   /** Reads a block for each cursor by turns, and says whether any has more to read. */
-  private boolean fetch(List<Cursor> cursors, long nowMs) {
-    List<Cursor> open = new ArrayList<>(cursors);
+  private boolean fetch(long nowMs) {
+    List<Cursor> open = new ArrayList<>(reader.liveToRead(nowMs));
+    open.forEach(cursor -> live.put(cursor.partition(), cursor));
+    open.addAll(reader.lateToRead(nowMs));
     open.removeIf(cursor -> !cluster.partition(cursor.partition()).leader().isUp(nowMs));
     open.forEach(cursor -> place(cursor, nowMs));
     open.sort(Comparator.comparingLong(Cursor::readToMs));

@@ -49,8 +49,8 @@ public final class FaultStudy extends Study {
     for (FaultRun run : runs) {
       demand(
           run.failures().isEmpty(),
-          "./weir simulate faults --runs 1 --seed %d%n  %s%n  %s"
-              .formatted(run.seed(), String.join("; ", run.story()), run.failures()));
+          "%s%n  %s%n  To see it again: ./weir simulate faults --runs 1 --seed %d"
+              .formatted(String.join(" ", run.failures()), String.join("; ", run.story()), run.seed()));
     }
   }
 }

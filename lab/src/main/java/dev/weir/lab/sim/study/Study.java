@@ -43,7 +43,7 @@ abstract class Study implements Callable<Integer> {
     return seed;
   }
 
-  final void demand(boolean met, String failure) {
+  final synchronized void demand(boolean met, String failure) {
     if (!met) {
       failures.add(failure);
     }

@@ -16,7 +16,9 @@ final class Table {
     rows.add(header.stream().map(any -> "---").toList());
   }
 
-  void add(Object... cells) {
+  Table(String... header) { this(List.of(header)); }
+
+void add(Object... cells) {
     rows.add(Arrays.stream(cells).map(String::valueOf).toList());
   }
 

@@ -1,0 +1,102 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Allocation;
+import dev.weir.core.sample.Budget;
+import dev.weir.lab.plot.Axis;
+import dev.weir.lab.plot.Chart;
+import dev.weir.lab.plot.Figure;
+import dev.weir.lab.plot.Series;
+import dev.weir.lab.plot.Series.Point;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.rival.Split;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Traffic;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The product's relative-error allocation against the textbook ones, on the same events. */
+@Command(name = "allocation", description = "Compare ways to split the decode budget.")
+public final class AllocationStudy extends Study {
+
+  private static final String PRODUCT = "relative-error";
+  private static final List<Double> EFFORTS = List.of(0.15, 0.3, 0.5, 0.7, 0.85, 1.0);
+  private static final List<Double> MEAN_CAPACITIES =
+      List.of(100.0, 200.0, 300.0, 400.0, 700.0, 1_200.0, 2_000.0, 4_000.0, 8_000.0, 16_000.0);
+
+  /** One campaign in five has a broken producer, so that strata differ in what they need. */
+  private static final Producers.Tweak SOME_BROKEN =
+      (event, number, timeMs) ->
+          Packed.campaign(event) % 5 == 2 && number % 20 == 0 ? event | Packed.INVALID : event;
+
+  @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
+  private double scale = 0.05;
+
+  @Override
+  void run() {
+    List<Chart> charts =
+        List.of(
+            compare("Reference burst", Producers.Tweak.NONE),
+            compare("A fifth of campaigns 5% invalid", SOME_BROKEN));
+    plot("allocation.svg", () -> new Figure("./weir simulate allocation", 2, charts));
+  }
+
+  private Chart compare(String title, Producers.Tweak tweak) {
+    Load load = Load.reference(scale);
+    Job job = Jobs.pacing(95);
+    Bursts burst = Bursts.step(Jobs.WINDOW_MS, Jobs.WINDOW_MS, 5);
+    Producers producers = new Producers(new Traffic(load, burst, Set.of(), seed()), tweak);
+    Pipeline teacher = new Pipeline(job, load.partitions(), seed());
+    WindowSums earlier = teacher.run(Population.of(producers, 0, job), Budget.EXACT).sums();
+    Population window = Population.of(producers, 1, job);
+
+    Map<String, List<Score>> scores = new LinkedHashMap<>();
+    scores.put(PRODUCT, inParallel(EFFORTS, effort -> score(job, window, effort, teacher.plans())));
+    for (Split split : Split.values()) {
+      Function<Double, Score> trial = mean -> score(job, window, 1, split.of(earlier, mean));
+      scores.put(split.toString(), inParallel(MEAN_CAPACITIES, trial));
+    }
+
+    Table table = new Table(title, "decoded", "good", "by spend", "median arm", "widest arm");
+    List<Series> series = new ArrayList<>();
+    scores.forEach(
+        (name, sweep) -> {
+          for (Score score : sweep) {
+            table.add(
+                name,
+                percent(score.decodedShare(), 1),
+                percent(score.good(), 1),
+                percent(score.goodBySpend(), 1),
+                percent(score.medianArm(), 2),
+                percent(score.widestArm(), 2));
+            demand(score.unflaggedWide() == 0, "a wide bound is not flagged");
+          }
+          series.add(
+              Series.lineWithDots(
+                  name,
+                  sweep.stream().map(s -> new Point(100 * s.decodedShare(), 100 * s.good())).toList()));
+        });
+    print(table);
+    return new Chart(
+        title,
+        Axis.log("events decoded", "%", 1, 100).withTicks(1, 3, 10, 30, 100),
+        Axis.linear("groups within ±1%", "%", 0, 100),
+        series);
+  }
+
+  private Score score(Job job, Population window, double effort, Allocation allocation) {
+    Pipeline pipeline = new Pipeline(job, window.partitions().size(), seed());
+    Budget budget = new Budget(1, effort);
+    return Score.of(pipeline.run(window, (partition, ms) -> budget, allocation).result(), window);
+  }
+}

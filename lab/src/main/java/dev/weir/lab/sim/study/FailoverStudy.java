@@ -1,0 +1,96 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.sim.cluster.Blueprint;
+import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.Fault;
+import dev.weir.lab.sim.cluster.Machine;
+import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.audit.Report;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** What it costs when one of four nodes dies or freezes at peak, at each phase of a window. */
+@Command(name = "failover", description = "Kill or freeze one node at each phase of a window.")
+public final class FailoverStudy extends Study {
+
+  private static final Load PEAK = Load.reference(0.005).withRate(200_000).withPartitions(12);
+  private static final int NODES = 4;
+
+  /** What exact answers would need. Three nodes can scan the load in about 80% of their time. */
+  private static final double OVERLOAD = 1.4;
+
+  private static final int WINDOWS = 4;
+  private static final long AMPLE_MS = 3_000;
+
+  /** The windows from the one in which a fault struck. */
+  private record Outcome(long beforeCloseMs, List<Report.Window> windows) {
+    long count(Predicate<Report.Window> test) {
+      return windows.stream().filter(test).count();
+    }
+  }
+
+  @Option(names = "--faults", description = "Default: ${DEFAULT-VALUE}.")
+  private int faults = 100;
+
+  @Override
+  void run() {
+    List<Outcome> outcomes = inParallel(IntStream.range(0, faults).boxed().toList(), this::strike);
+    Predicate<Report.Window> late = window -> window.timing() != Report.Timing.ON_TIME;
+    Predicate<Report.Window> missing = window -> window.reasons().contains("missing_input");
+    Predicate<Report.Window> wide = window -> window.goodByGroup() < 0.99;
+    Table table = new Table("before the close", "faults", "windows", "late", "missing input", "under 99% good");
+    for (long fromMs = 0; fromMs < Jobs.WINDOW_MS; fromMs += 1_000) {
+      long second = fromMs / 1_000;
+      List<Outcome> some = outcomes.stream().filter(o -> o.beforeCloseMs() / 1_000 == second).toList();
+      table.add(
+          second + " to " + (second + 1) + " s",
+          some.size(),
+          total(some, window -> true),
+          total(some, late),
+          total(some, missing),
+          total(some, wide));
+    }
+    print(table);
+    demand(100 * total(outcomes, late) <= total(outcomes, window -> true), "over 1% were late");
+    for (Outcome outcome : outcomes) {
+      demand(
+          outcome.count(missing) <= (outcome.beforeCloseMs() >= AMPLE_MS ? 0 : 1),
+          "input went missing after a fault " + outcome.beforeCloseMs() + " ms before the close");
+    }
+  }
+
+  private Outcome strike(int index) {
+    long seed = seed() + index;
+    double cores = PEAK.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9 / OVERLOAD / NODES;
+    Traffic traffic = new Traffic(PEAK, Bursts.NONE, Set.of(Scenario.SPREAD_KEYS), seed);
+    List<Machine> machines = Collections.nCopies(NODES, Machine.of(cores));
+    Cluster cluster =
+        new Cluster(
+            Blueprint.of(Jobs.pacing(95), new Producers(traffic), machines, 2, Prices.MEASURED, seed)
+                .keepingLog());
+    long beforeCloseMs = Jobs.WINDOW_MS * index / faults;
+    cluster.runUntil(2 * Jobs.WINDOW_MS - beforeCloseMs);
+    SplittableRandom random = new SplittableRandom(seed);
+    (index % 2 == 0 ? Fault.KILL : Fault.PAUSE).strike(cluster, random, random.nextLong(500, 15_000));
+    cluster.runUntil(WINDOWS * Jobs.WINDOW_MS + 2_000);
+    Report report = cluster.witness().report(WINDOWS);
+    demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
+    return new Outcome(beforeCloseMs, report.windows().subList(1, WINDOWS));
+  }
+
+  private static long total(List<Outcome> outcomes, Predicate<Report.Window> test) {
+    return outcomes.stream().mapToLong(outcome -> outcome.count(test)).sum();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.StratumSums;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Budget;
+import dev.weir.lab.sim.cluster.Blueprint;
+import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.Machine;
+import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.AdEvent;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.audit.Report;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+
+/** Whether both loops really answer what they are said to: variance, and latency. */
+@Command(name = "feedback", description = "Check that variance and latency move the budgets.")
+public final class FeedbackStudy extends Study {
+
+  private static final Load TWO_CAMPAIGNS = new Load(400_000, 2, 0, 2);
+  private static final int ROUGH_FROM_WINDOW = 2;
+
+  /** Nine of campaign 0's events in ten become free, and the tenth pays for them. */
+  private static final Producers.Tweak ROUGHER =
+      (event, number, timeMs) ->
+          Packed.campaign(event) == 0 && timeMs >= ROUGH_FROM_WINDOW * Jobs.WINDOW_MS
+              ? Packed.withCost(event, number % 10 == 0 ? 10 * Packed.cost(event) : 0)
+              : event;
+
+  /** What exact answers would need, as multiples of the CPU that there is. */
+  private static final List<Double> OVERLOADS = List.of(0.8, 1.5, 2.2, 2.5, 3.5, 6.0);
+
+  private record Squeeze(double overload, double lagS, double opened, double decoded, long bytes) {}
+
+  @Override
+  void run() {
+    answerVariance();
+    answerLatency();
+  }
+
+  private void answerVariance() {
+    Job job = Jobs.pacingWithoutPeek(95);
+    Producers producers = new Producers(new Traffic(TWO_CAMPAIGNS, Bursts.NONE, Set.of(), seed()), ROUGHER);
+    Pipeline pipeline = new Pipeline(job, TWO_CAMPAIGNS.partitions(), seed());
+    Table table = new Table("window, peek off", "decodes in a stratum made rough", "in its twin");
+    double[] ratios = new double[ROUGH_FROM_WINDOW + 2];
+    for (int index = 0; index < ratios.length; index++) {
+      Budget budget = index == 0 ? Budget.EXACT : Budget.ON_TARGET;
+      WindowSums sums = pipeline.run(Population.of(producers, index, job), budget).sums();
+      ratios[index] = (double) decodes(sums, 0) / decodes(sums, 1);
+      table.add(
+          index + (index >= ROUGH_FROM_WINDOW ? ", rough" : ""),
+          "%,d".formatted(decodes(sums, 0)),
+          "%,d".formatted(decodes(sums, 1)));
+    }
+    print(table);
+    demand(Math.abs(ratios[ROUGH_FROM_WINDOW - 1] - 1) < 0.05, "twin strata differ for no reason");
+    demand(ratios[ROUGH_FROM_WINDOW + 1] > 1.15, "a rough stratum's reservoir did not grow");
+  }
+
+  /** In the campaign's largest stratum. Without a peek, every event's size is the cap. */
+  private static long decodes(WindowSums sums, int campaign) {
+    double size =
+        sums.strata().stream()
+            .filter(stratum -> name(stratum).startsWith(AdEvent.campaignId(campaign)))
+            .mapToDouble(stratum -> stratum.tally(1).decodedSize())
+            .max()
+            .orElseThrow();
+    return Math.round(size / AdEvent.COST_CAP_MICROS);
+  }
+
+  private static String name(StratumSums sums) {
+    return new String(sums.stratum().name(), StandardCharsets.ISO_8859_1);
+  }
+
+  private void answerLatency() {
+    List<Squeeze> squeezes = inParallel(OVERLOADS, this::squeeze);
+    Table table =
+        new Table("overload", "lag at the close", "1: opened", "2: decoded", "3: bytes of partials");
+    for (Squeeze each : squeezes) {
+      table.add(
+          each.overload(),
+          "%.2f s".formatted(each.lagS()),
+          percent(each.opened(), 1),
+          percent(each.decoded(), 1),
+          "%,d".formatted(each.bytes()));
+    }
+    print(table);
+    Squeeze least = squeezes.get(0);
+    Squeeze most = squeezes.get(squeezes.size() - 1);
+    demand(most.opened() < least.opened() / 2, "intake did not shrink");
+    demand(most.decoded() / most.opened() < least.decoded() / 2, "decoding did not shrink");
+    demand(most.bytes() < least.bytes() / 2, "the rows sent to be merged did not shrink");
+  }
+
+  private Squeeze squeeze(double overload) {
+    Load load = Load.reference(0.005).withRate(100_000);
+    double cores = load.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9 / overload;
+    Producers producers = new Producers(new Traffic(load, Bursts.NONE, Set.of(), seed()));
+    List<Machine> machines = List.of(Machine.reader(cores), Machine.merger(1));
+    Cluster cluster =
+        new Cluster(Blueprint.of(Jobs.breakdown(95), producers, machines, 1, Prices.MEASURED, seed()));
+    cluster.runUntil(2 * Jobs.WINDOW_MS);
+    Cluster.Reading before = cluster.readers().get(0);
+    cluster.runUntil(3 * Jobs.WINDOW_MS);
+    Cluster.Reading after = cluster.readers().get(0);
+    cluster.runUntil(3 * Jobs.WINDOW_MS + 2_000);
+    Report report = cluster.witness().report(3);
+    demand(report.passed(), "a promise broke: " + report.violations());
+    double events = (double) (after.stats().events() - before.stats().events());
+    return new Squeeze(
+        overload,
+        after.lagS(),
+        (after.stats().opened() - before.stats().opened()) / events,
+        (after.stats().decoded() - before.stats().decoded()) / events,
+        cluster.witness().shuffle(2).bytes());
+  }
+}

@@ -1,0 +1,185 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.core.sample.Budget;
+import dev.weir.lab.plot.Axis;
+import dev.weir.lab.plot.Chart;
+import dev.weir.lab.plot.Series;
+import dev.weir.lab.plot.Series.Point;
+import dev.weir.lab.sim.cluster.Blueprint;
+import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.Cluster.Reading;
+import dev.weir.lab.sim.cluster.Machine;
+import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.audit.Report;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.apache.commons.math3.stat.StatUtils;
+
+/**
+ * What a fleet of readers did through a burst, sampled ten times a second.
+ *
+ * <p>A threshold climbs through each window by design, so the keep probability that should settle
+ * is the controller's part of it: the budget's block keep times its effort.
+ */
+record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
+
+  private static final long SAMPLE_MS = 100;
+
+  /** Stands for an exact budget, which is not within 10% of any other. */
+  private static final double EXACT_KEEP = 2;
+
+  private static final double BAND = 0.1;
+
+  /**
+   * One reader for each partition, with keys spread so that all are equally loaded. Each has a
+   * twentieth of a reference partition's events and strata, and a CPU to match.
+   *
+   * @param busy the share of its CPU that a reader needs to be exact between bursts
+   */
+  static Blueprint fleet(int readers, double busy, Bursts bursts, Prices prices, long seed) {
+    Load load = Load.reference(readers / 8000.0).withPartitions(readers);
+    double cores = load.eventsPerSecond() * prices.exactNs() / 1e9 / busy / readers;
+    List<Machine> machines = new ArrayList<>(Collections.nCopies(readers, Machine.reader(cores)));
+    machines.addAll(Collections.nCopies(2, Machine.merger(1)));
+    Traffic traffic = new Traffic(load, bursts, Set.of(Scenario.SPREAD_KEYS), seed);
+    return Blueprint.of(Jobs.pacing(95), new Producers(traffic), machines, 1, prices, seed);
+  }
+
+  static Response of(Blueprint blueprint, int windows, Consumer<Cluster> atEachSample) {
+    Cluster cluster = new Cluster(blueprint);
+    List<List<Reading>> samples = new ArrayList<>();
+    while (cluster.elapsedMs() < windows * Jobs.WINDOW_MS + 2_000) {
+      samples.add(cluster.readers());
+      cluster.runUntil(cluster.elapsedMs() + SAMPLE_MS);
+      atEachSample.accept(cluster);
+    }
+    return new Response(
+        blueprint.producers().traffic().bursts(), samples, cluster.witness().report(windows));
+  }
+
+  Report.Summary summary() {
+    return report.queries().get(0);
+  }
+
+  /** Windows that were late, or on time only by leaving input out. */
+  long windowsMissed() {
+    return report.windows().stream()
+        .filter(w -> w.timing() != Report.Timing.ON_TIME || w.reasons().contains("missing_input"))
+        .count();
+  }
+
+  /** Of any reader, from the first burst on. */
+  double worstLagS() {
+    return samples.subList(sampleAt(bursts.startMs()), samples.size()).stream()
+        .mapToDouble(Response::worstLagS)
+        .max()
+        .orElseThrow();
+  }
+
+  static double worstLagS(List<Reading> readers) {
+    return readers.stream().mapToDouble(Reading::lagS).max().orElse(0);
+  }
+
+  /**
+   * How long the slowest reader took to come within 10% of its settled keep probability, and stay
+   * there to the burst's end. So any ringing counts as not yet settled.
+   */
+  double settlingS() {
+    List<List<Reading>> burst = samples.subList(sampleAt(bursts.startMs()), sampleAt(endMs()));
+    return IntStream.range(0, burst.get(0).size())
+        .mapToDouble(r -> settlingS(burst.stream().mapToDouble(s -> keep(s.get(r))).toArray()))
+        .max()
+        .orElseThrow();
+  }
+
+  private static double settlingS(double[] keeps) {
+    double settled = StatUtils.percentile(keeps, keeps.length / 2, keeps.length / 2, 50);
+    int from = keeps.length;
+    while (from > 0 && Math.abs(keeps[from - 1] / settled - 1) <= BAND) {
+      from--;
+    }
+    return from * SAMPLE_MS / 1e3;
+  }
+
+  /** How many times the most restless reader went from exact to sampling. */
+  long mostSwitches() {
+    List<List<Reading>> later = samples.subList(sampleAt(bursts.startMs()), samples.size());
+    return IntStream.range(0, later.get(0).size())
+        .mapToLong(
+            r ->
+                IntStream.range(1, later.size())
+                    .filter(s -> isExact(later.get(s - 1).get(r)) && !isExact(later.get(s).get(r)))
+                    .count())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Of the windows that end after the burst does, how many were not exact. */
+  long windowsUntilExact() {
+    return report.windows().stream()
+        .filter(w -> w.windowStart() - Jobs.START_MS + Jobs.WINDOW_MS > endMs())
+        .filter(w -> w.eventsDecoded() < w.events())
+        .count();
+  }
+
+  /** The fleet's mean keep probability, and its worst lag. */
+  List<Chart> charts(String title) {
+    Axis time = Axis.linear("time", " s", 10, (samples.size() - 1) * SAMPLE_MS / 1e3);
+    return List.of(
+        new Chart(
+            title,
+            time,
+            Axis.linear("mean over readers", "%", 0, 100),
+            List.of(
+                line("blocks opened", 100, readers -> mean(readers, r -> r.stats().budget().blockKeep())),
+                line("effort", 100, readers -> mean(readers, r -> Math.min(1, r.stats().budget().effort()))),
+                line("readers sampling", 100, readers -> mean(readers, r -> isExact(r) ? 0 : 1)))),
+        new Chart(
+            "",
+            time,
+            Axis.linear("lag of the worst reader", " s", 0, Math.max(2, Math.ceil(worstLagS()))),
+            List.of(
+                line("lag", 1, Response::worstLagS),
+                Series.guide("1 s", new Point(time.min(), 1), new Point(time.max(), 1)))));
+  }
+
+  private Series line(String name, double scale, ToDoubleFunction<List<Reading>> value) {
+    return Series.line(
+        name,
+        IntStream.range(sampleAt(Jobs.WINDOW_MS), samples.size())
+            .mapToObj(s -> new Point(s * SAMPLE_MS / 1e3, scale * value.applyAsDouble(samples.get(s))))
+            .toList());
+  }
+
+  private static double mean(List<Reading> readers, ToDoubleFunction<Reading> value) {
+    return readers.stream().mapToDouble(value).average().orElseThrow();
+  }
+
+  private static double keep(Reading reader) {
+    Budget budget = reader.stats().budget();
+    return budget.decodesAll() ? EXACT_KEEP : budget.blockKeep() * budget.effort();
+  }
+
+  private static boolean isExact(Reading reader) {
+    return reader.stats().budget().decodesAll();
+  }
+
+  private long endMs() {
+    return bursts.startMs() + bursts.lengthMs();
+  }
+
+  private static int sampleAt(long elapsedMs) {
+    return (int) (elapsedMs / SAMPLE_MS);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.sim.cluster.Blueprint;
+import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.Machine;
+import dev.weir.lab.sim.cluster.Mark;
+import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.cluster.Witness;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.audit.Report;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Kestrel's whole load, event by event: a normal window and then the burst. */
+@Command(
+    name = "scale",
+    description = "Run 1,000 nodes at the full rate. It takes minutes, and up to 12 GB of heap.")
+public final class ScaleStudy extends Study {
+
+  private static final int PARTITIONS_PER_SHARD = 25;
+  private static final double GOOD_ENOUGH = 0.99;
+
+  @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
+  private double scale = 1;
+
+  @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+  private int nodes = 1000;
+
+  @Option(names = "--cores", description = "Of each node. Default: ${DEFAULT-VALUE}.")
+  private double cores = 1;
+
+  @Option(names = "--burst-windows", description = "Default: ${DEFAULT-VALUE}.")
+  private int burstWindows = 2;
+
+  @Option(names = "--scenario", split = ",", description = "Such as spread-keys.")
+  private Set<Scenario> scenarios = EnumSet.of(Scenario.REFERENCE);
+
+  @Override
+  void run() {
+    Load load = Load.reference(scale);
+    int windows = 1 + burstWindows;
+    int shards = Math.max(1, load.partitions() / PARTITIONS_PER_SHARD);
+    Bursts burst = Bursts.step(Jobs.WINDOW_MS, burstWindows * Jobs.WINDOW_MS + 2_000, 5);
+    Producers producers = new Producers(new Traffic(load, burst, scenarios, seed()));
+    List<Machine> machines = Collections.nCopies(nodes, Machine.of(cores));
+    Cluster cluster =
+        new Cluster(Blueprint.of(Jobs.pacing(95), producers, machines, shards, Prices.MEASURED, seed()));
+    cluster.runUntil(burstWindows * Jobs.WINDOW_MS + 2_000);
+    List<Cluster.Reading> before = cluster.readers();
+    cluster.runUntil(windows * Jobs.WINDOW_MS + 2_000);
+
+    Witness witness = cluster.witness();
+    Report report = witness.report(windows);
+    printWindows(report, witness, shards);
+    DoubleSummaryStatistics busy = busy(before, cluster.readers());
+    print(
+        "%d of %d nodes read, using %s of their CPU on average and %s at most. %d shards, plans of"
+                .formatted(busy.getCount(), nodes, percent(busy.getAverage(), 1), percent(busy.getMax(), 1), shards)
+            + " up to %,d bytes, %d rebalances."
+                .formatted(witness.largestPlanBytes(), witness.marks().get(Mark.REBALANCE)));
+    Report.Summary all = report.queries().get(0);
+    demand(report.passed(), "a promise broke: " + report.violations());
+    demand(Math.min(all.goodByGroup(), all.goodBySpend()) >= GOOD_ENOUGH, "too few answers are good");
+  }
+
+  private void printWindows(Report report, Witness witness, int shards) {
+    Table table =
+        new Table("events", "decoded", "groups", "good", "by spend", "close to result",
+            "partials a shard", "cells a shard", "MB of partials in all");
+    for (Report.Window window : report.windows()) {
+      Witness.Shuffle shuffle = witness.shuffle(report.windows().indexOf(window));
+      table.add(
+          "%,d".formatted(window.events()),
+          percent((double) window.eventsDecoded() / window.events(), 1),
+          window.groups(),
+          percent(window.goodByGroup(), 2),
+          percent(window.goodBySpend(), 2),
+          window.delayMs() + " ms",
+          "%,d".formatted(shuffle.partials() / shards),
+          "%,d".formatted(shuffle.cells() / shards),
+          "%.1f".formatted(shuffle.bytes() / 1e6));
+    }
+    print(table);
+  }
+
+  /** Each reader's share of its CPU over one window. */
+  private DoubleSummaryStatistics busy(List<Cluster.Reading> before, List<Cluster.Reading> after) {
+    DoubleSummaryStatistics busy = new DoubleSummaryStatistics();
+    for (int i = 0; i < Math.min(before.size(), after.size()); i++) {
+      busy.accept((after.get(i).cpuNs() - before.get(i).cpuNs()) / (cores * Jobs.WINDOW_MS * 1e6));
+    }
+    return busy;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Budget;
+import dev.weir.lab.plot.Axis;
+import dev.weir.lab.plot.Chart;
+import dev.weir.lab.plot.Figure;
+import dev.weir.lab.plot.Series;
+import dev.weir.lab.plot.Series.Point;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.AdEvent;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Whether small and new campaigns get their answers when decodes are scarce. The judged window is
+ * the first of the reference burst, so its plan was made at a fifth of the rate.
+ */
+@Command(name = "starvation", description = "Check small and new groups as the budget shrinks.")
+public final class StarvationStudy extends Study {
+
+  private static final List<Double> EFFORTS = List.of(1.0, 0.7, 0.5, 0.3, 0.15, 0.05, 0.02, 0.005);
+  private static final double DECODE_BUDGET = 0.1;
+  private static final double GOOD_ENOUGH = 0.99;
+
+  private record Outcome(double effort, Score all, Score small, Score fresh) {}
+
+  @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
+  private double scale = 0.05;
+
+  @Option(names = "--scenario", split = ",", description = "Besides churn, which is always on.")
+  private Set<Scenario> scenarios = EnumSet.of(Scenario.REFERENCE);
+
+  @Override
+  void run() {
+    Load load = Load.reference(scale);
+    Job job = Jobs.pacing(95);
+    Set<Scenario> withChurn = EnumSet.of(Scenario.CHURN);
+    withChurn.addAll(scenarios);
+    Bursts burst = Bursts.step(Jobs.WINDOW_MS, Jobs.WINDOW_MS, 5);
+    Producers producers = new Producers(new Traffic(load, burst, withChurn, seed()));
+    Population before = Population.of(producers, 0, job);
+    Population during = Population.of(producers, 1, job);
+    Set<List<String>> known = before.truth().groups(job.queries().get(0)).keySet();
+    List<String> big = IntStream.range(0, load.bigCampaigns()).mapToObj(AdEvent::campaignId).toList();
+
+    List<Outcome> outcomes =
+        inParallel(
+            EFFORTS,
+            effort -> {
+              Pipeline pipeline = new Pipeline(job, load.partitions(), seed());
+              pipeline.run(before, Budget.EXACT);
+              Result result = pipeline.run(during, new Budget(1, effort)).result();
+              return new Outcome(
+                  effort,
+                  Score.of(result, during),
+                  Score.of(result, during, group -> !big.contains(group.get(0))),
+                  Score.of(result, during, group -> !known.contains(group)));
+            });
+    printTable(outcomes);
+    Outcome best =
+        outcomes.stream().filter(o -> o.all().decodedShare() <= DECODE_BUDGET).findFirst().orElseThrow();
+    demand(best.small().good() >= GOOD_ENOUGH, "small campaigns starve within a 10% budget");
+    demand(best.fresh().good() >= GOOD_ENOUGH, "new campaigns starve within a 10% budget");
+    demand(best.all().good() >= GOOD_ENOUGH, "too few groups are good within a 10% budget");
+    outcomes.forEach(o -> demand(o.all().unflaggedWide() == 0, "a wide bound is not flagged"));
+    plot("starvation.svg", () -> figure(outcomes));
+  }
+
+  private void printTable(List<Outcome> outcomes) {
+    Outcome first = outcomes.get(0);
+    Table table =
+        new Table(
+            "effort",
+            "decoded",
+            "good of " + first.all().groups() + " groups",
+            "by spend",
+            "of " + first.small().groups() + " small",
+            "of " + first.fresh().groups() + " new",
+            "median arm",
+            "widest arm",
+            "wide and unflagged");
+    for (Outcome each : outcomes) {
+      Score all = each.all();
+      table.add(
+          each.effort(),
+          percent(all.decodedShare(), 2),
+          percent(all.good(), 1),
+          percent(all.goodBySpend(), 1),
+          percent(each.small().good(), 1),
+          percent(each.fresh().good(), 1),
+          percent(all.medianArm(), 2),
+          percent(all.widestArm(), 2),
+          all.unflaggedWide());
+    }
+    print(table);
+  }
+
+  private static Figure figure(List<Outcome> outcomes) {
+    Axis decoded = Axis.log("events decoded", "%", 0.1, 10);
+    return new Figure(
+        "The first window of the reference burst. ./weir simulate starvation",
+        2,
+        List.of(
+            new Chart(
+                "Answers within ±1%",
+                decoded,
+                Axis.linear("good", "%", 0, 100),
+                List.of(
+                    line("small campaigns", outcomes, o -> o.small().good()),
+                    line("new campaigns", outcomes, o -> o.fresh().good()),
+                    line("by spend", outcomes, o -> o.all().goodBySpend()))),
+            new Chart(
+                "Bounds widen smoothly",
+                decoded,
+                Axis.log("arm of the bound", "%", 0.1, 100),
+                List.of(
+                    line("median group", outcomes, o -> o.all().medianArm()),
+                    line("worst group", outcomes, o -> o.all().widestArm()),
+                    Series.guide("target", new Point(0.1, 1), new Point(10, 1))))));
+  }
+
+  private static Series line(String name, List<Outcome> outcomes, ToDoubleFunction<Outcome> share) {
+    return Series.lineWithDots(
+        name,
+        outcomes.stream()
+            .map(o -> new Point(100 * o.all().decodedShare(), 100 * share.applyAsDouble(o)))
+            .toList());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Allocation;
+import dev.weir.core.sample.Budget;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.rival.FlatThreshold;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The product's climbing threshold against a flat one that rests on a forecast. */
+@Command(name = "threshold", description = "Compare a climbing threshold with a flat forecast.")
+public final class ThresholdStudy extends Study {
+
+  private static final Bursts BURST = Bursts.step(25_000, 27_000, 5);
+  private static final List<String> WINDOWS =
+      List.of("steady", "burst starts", "first full", "steady burst", "burst ends", "after it");
+
+  /** What the product plans for smooth strata, and the same with room for a fivefold fall. */
+  private static final double CAPACITY = 470;
+
+  private static final double GENEROUS = 5 * CAPACITY;
+
+  @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
+  private double scale = 0.025;
+
+  @Override
+  void run() {
+    inParallel(List.of(Scenario.REFERENCE, Scenario.CHURN), this::compare).forEach(this::print);
+  }
+
+  private Table compare(Scenario scenario) {
+    Load load = Load.reference(scale);
+    Job job = Jobs.pacing(95);
+    Producers producers = new Producers(new Traffic(load, BURST, Set.of(scenario), seed()));
+    Pipeline product = new Pipeline(job, load.partitions(), seed());
+    WindowSums last = product.run(Population.of(producers, 0, job), Budget.EXACT).sums();
+    Table table =
+        new Table(scenario + ": good (decoded)", "climbing", "flat", "flat, five times the capacity");
+    for (int index = 1; index <= WINDOWS.size(); index++) {
+      Population window = Population.of(producers, index, job);
+      Score flat = rival(job, window, new FlatThreshold(last, CAPACITY, product.plans()));
+      Score generous = rival(job, window, new FlatThreshold(last, GENEROUS, product.plans()));
+      Merger.Draft draft = product.run(window, Budget.ON_TARGET);
+      table.add(WINDOWS.get(index - 1), cell(Score.of(draft.result(), window)), cell(flat), cell(generous));
+      last = draft.sums();
+    }
+    return table;
+  }
+
+  private Score rival(Job job, Population window, Allocation allocation) {
+    Pipeline pipeline = new Pipeline(job, window.partitions().size(), seed());
+    return Score.of(pipeline.run(window, (p, ms) -> Budget.ON_TARGET, allocation).result(), window);
+  }
+
+  private static String cell(Score score) {
+    return percent(score.good(), 1) + " (" + percent(score.decodedShare(), 1) + ")";
+  }
+}
