@@ -20,7 +20,8 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     subcommands = {
       GenerateCommand.class,
-      VerifyCommand.class, SimulateCommand.class,
+      VerifyCommand.class,
+      SimulateCommand.class,
       FaultsCommand.class,
       BenchCommand.class
     })

@@ -26,8 +26,13 @@ public interface Controller {
   /** For live windows. */
   Budget budget();
 
-  /** For windows that are late already, of which so many events are left to read. */
-  Budget budgetForBacklog(long events);
+  /**
+   * For windows that are late already.
+   *
+   * @param events how many are left to read
+   * @param groundLostMs how much further behind the present they are than they have been
+   */
+  Budget budgetForBacklog(long events, long groundLostMs);
 
   /** False while the reader is so far over its CPU that it must stop. */
   boolean mayRead();

@@ -11,11 +11,15 @@ public final class Costs {
   /** Rehearsals are few, so what they show must be kept longer. */
   private static final double SCAN_HALF_LIFE_EVENTS = 200_000;
 
-  private final Ratio fetch = new Ratio(40);
-  private final Ratio exact = new Ratio(700);
-  private final Ratio scan = new Ratio(250);
-  private final Ratio logScan = new Ratio(250);
-  private final Ratio decodesWanted = new Ratio(1);
+  /** A slow reader would take many seconds to see that many events. */
+  private static final double SCAN_HALF_LIFE_MS = 300;
+
+  private final Ratio fetch = new Ratio(40, 5000);
+  private final Ratio exact = new Ratio(700, 1000);
+  private final Ratio scan = new Ratio(250, 200);
+  private final Ratio logScan = new Ratio(250, 5000);
+  private final Ratio decodesWanted = new Ratio(1, 200);
+  private final Ratio decodesMade = new Ratio(0, 200);
 
   /** Getting an event here, whether or not its block is opened. */
   public double fetchNs() {
@@ -42,10 +46,16 @@ public final class Costs {
     return decodesWanted.value();
   }
 
+  /** The share of scanned events that were decoded, and so are paid for in {@link #scanNs}. */
+  public double decodedShare() {
+    return decodesMade.value();
+  }
+
   /** Notes what a live sample took, at the effort that it was given. */
   public void decoded(long events, long decodes, double effort) {
     decodesWanted.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
     decodesWanted.add(events, Math.round(decodes / effort));
+    decodesMade.add(0, decodes);
   }
 
   public void fetched(long events, long cpuNs) {
@@ -61,12 +71,15 @@ public final class Costs {
   }
 
   public void sampled(long events, long cpuNs, boolean withDigests) {
+    double kept = Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS);
     if (!withDigests) {
-      logScan.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
+      logScan.fade(kept);
       logScan.add(events, cpuNs);
     }
-    scan.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
+    scan.fade(kept);
     scan.add(events, cpuNs);
+    decodesMade.fade(kept);
+    decodesMade.add(events, 0);
   }
 
   void pass(long elapsedMs, boolean decodingAll) {
@@ -74,19 +87,24 @@ public final class Costs {
     fetch.fade(kept);
     if (decodingAll) {
       exact.fade(kept);
+    } else {
+      double scanKept = Math.pow(0.5, elapsedMs / SCAN_HALF_LIFE_MS);
+      scan.fade(scanKept);
+      decodesWanted.fade(scanKept);
+      decodesMade.fade(scanKept);
     }
   }
 
-  /** Starts from a guess that counts for a few thousand events, and never quite forgets it. */
+  /** Starts from a guess that counts for so many events, and never quite forgets it. */
   private static final class Ratio {
-    private static final double GUESS_EVENTS = 5000;
-
     private final double guess;
+    private final double guessEvents;
     private double events;
     private double total;
 
-    Ratio(double guess) {
+    Ratio(double guess, double guessEvents) {
       this.guess = guess;
+      this.guessEvents = guessEvents;
     }
 
     void add(long moreEvents, long more) {
@@ -100,7 +118,7 @@ public final class Costs {
     }
 
     double value() {
-      return (total + GUESS_EVENTS * guess) / (events + GUESS_EVENTS);
+      return (total + guessEvents * guess) / (events + guessEvents);
     }
   }
 }

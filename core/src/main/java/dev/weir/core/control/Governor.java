@@ -32,12 +32,22 @@ public final class Governor implements Controller {
 
   // Lags at which things happen, as shares of the lag allowed at the close.
   private static final double EXACT_LAG = 0.6;
+  private static final double AFFORDABLE_EFFORT_LAG = 0.75;
   private static final double FULL_EFFORT_LAG = 0.4;
   private static final double SHEDDING_BLOCKS_LAG = 0.4;
   private static final double SPARE_LAG = 0.15;
 
   /** Decoding fewer events than this would cost accuracy and save next to no time. */
   private static final double CHEAP_DECODE_SHARE = 0.03;
+
+  /**
+   * Decoding more than this is worth giving up before much lag builds. It happens when keys are
+   * spread and there is no plan, so that each partition tries to meet the target alone.
+   */
+  private static final double DEAR_DECODE_SHARE = 0.15;
+
+  /** About the part of an exact event's cost that shedding it saves. */
+  private static final double DECODE_OF_EXACT = 0.65;
 
   private static final double LEAST_EFFORT = 1e-3;
   private static final double EFFORT_WITH_BLOCKS_SHED = 0.05;
@@ -50,17 +60,21 @@ public final class Governor implements Controller {
 
   /**
    * Exact cost cannot be measured while sampling, and the last figure may be from cold code. Once
-   * the load would fit even at this multiple of the scan's cost, exact is tried again regardless.
+   * that figure is no longer trusted, exact is tried again if it would fit at this multiple of the
+   * scan's cost.
    */
   private static final double EXACT_OVER_SCAN = 2.5;
+
+  private static final double LONGEST_TRUST_S = 30;
 
   private static final double BUSY = 0.6;
   private static final double MOST_DEBT_S = 4;
   private static final double EXACT_BACKLOG_S = 20;
-private static final double CATCH_UP_S = 60;
 
-/** A burst leaves nothing spare, but will pass; late windows should not lose their blocks to it. */
-private static final double LEAST_SPARE = 0.2;
+  /** Late windows may wait out a burst and keep their blocks. Beyond this, they must catch up. */
+  private static final long MOST_GROUND_LOST_MS = 60_000;
+
+  private static final double BACKLOG_KEEP_HALF_LIFE_MS = 10_000;
 
   private final boolean neverSheds;
   private final double lagAtCloseS;
@@ -70,6 +84,8 @@ private static final double LEAST_SPARE = 0.2;
   private Costs costs = new Costs();
   private double debtCpuS;
   private long fittedMs;
+  private long sampledMs;
+  private double exactBusyS;
 
   public Governor(Schedule schedule, boolean neverSheds) {
     this.neverSheds = neverSheds;
@@ -89,22 +105,33 @@ private static final double LEAST_SPARE = 0.2;
   private boolean exactFits() {
     if (budget.decodesAll()) {
       fittedMs = 0;
+      sampledMs = 0;
+      double busy = load.eventsPerSecond() * costs.exactNs() / 1e9 / load.cores();
+exactBusyS += Math.min(1, busy) * load.elapsedMs() / 1e3;
       double lagS = lagAtCloseS * EXACT_LAG;
       return affordableNs(lagS) >= costs.fetchNs() + costs.exactNs();
     }
-    double exactNs = Math.min(costs.exactNs(), EXACT_OVER_SCAN * costs.logScanNs());
+    sampledMs += load.elapsedMs();
+    double ceilingNs = trustsExactCost() ? Double.MAX_VALUE : EXACT_OVER_SCAN * costs.logScanNs();
+    double exactNs = Math.min(costs.exactNs(), ceilingNs);
     boolean fits = affordableNs(0) >= RETURN_MARGIN * (costs.fetchNs() + exactNs);
     fittedMs = fits ? fittedMs + load.elapsedMs() : 0;
     return fittedMs >= RETURN_AFTER_MS;
   }
 
-  private Budget shed() {
+  /** Code warms as it runs: one busy second earns two of trust, and four earn the most. */
+private boolean trustsExactCost() {
+ return sampledMs / 1e3 < Math.min(LONGEST_TRUST_S, 2 * exactBusyS * exactBusyS);
+}
+
+private Budget shed() {
     double recoverableS =
         lagAtCloseS + LAG_PER_SECOND_LEFT * Math.max(0, load.untilCloseMs() / 1e3);
     boolean sheddingBlocks = budget.blockKeep() < 1;
     if (sheddingBlocks || (isCpuBound() && blockKeep(recoverableS) < 1)) {
       // Exact counts are lost now whatever happens, so the rest goes to being prompt.
-      double keep = blockKeep(load.untilCloseMs() < 0 ? 0 : lagAtCloseS * SHEDDING_BLOCKS_LAG);
+      double leftS = Math.max(0, lagAtCloseS + load.untilCloseMs() / 1e3);
+      double keep = blockKeep(Math.min(leftS, lagAtCloseS * SHEDDING_BLOCKS_LAG));
       if (keep < 1) {
         return sheddingBlocks(keep);
       }
@@ -112,8 +139,20 @@ private static final double LEAST_SPARE = 0.2;
     double from = recoverableS * FULL_EFFORT_LAG;
     double pressure = Math.max(0, Math.min(1, (lagS() - from) / (recoverableS - from)));
     // Squared, so that it starts gently: most of the range is for when sizes are poor.
-    double effort = Math.pow(LEAST_EFFORT, pressure * pressure);
+    double effort = Math.min(affordableEffort(), Math.pow(LEAST_EFFORT, pressure * pressure));
     return new Budget(1, Math.min(1, Math.max(effort, CHEAP_DECODE_SHARE / costs.decodeShare())));
+  }
+
+  /** The effort whose decodes the CPU can pay for, as far as they are dear. */
+private double affordableEffort() {
+ double waitS = load.backlogEvents() / Math.max(1, load.eventsPerSecond()) + debtCpuS / load.cores();
+ if (waitS < lagAtCloseS * EXACT_LAG) {
+      return 1; // Reservoirs refill at each window's start, and that passes by itself.
+    }
+    double spareNs =
+        affordableNs(lagAtCloseS * AFFORDABLE_EFFORT_LAG) - costs.fetchNs() - costs.scanNs();
+    double share = costs.decodedShare() + spareNs / (DECODE_OF_EXACT * costs.exactNs());
+    return Math.max(share, DEAR_DECODE_SHARE) / costs.decodeShare();
   }
 
   /** If not, a backlog means that the brokers are slow, and shedding would not shorten it. */
@@ -145,17 +184,14 @@ private static final double LEAST_SPARE = 0.2;
   }
 
   @Override
-  public Budget budgetForBacklog(long events) {
+  public Budget budgetForBacklog(long events, long groundLostMs) {
     double exactNs = costs.fetchNs() + costs.exactNs();
-    double liveNs = budget.decodesAll() ? exactNs : costs.fetchNs() + costs.scanNs();
-    double spareCores = load.cores() - load.eventsPerSecond() * liveNs / 1e9;
-    if (neverSheds || (budget.decodesAll() && events * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores)) {
+    double spareCores = load.cores() - load.eventsPerSecond() * exactNs / 1e9;
+    boolean soonDone = events * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores;
+    if (neverSheds || (budget.decodesAll() && soonDone)) {
       return Budget.EXACT;
     }
-    // A long backlog is worked off at least as fast as it came, or it might never be.
-    double allowedS = Math.max(CATCH_UP_S, events / Math.max(1, load.eventsPerSecond()));
-    double cpuNs = 1e9 * allowedS * Math.max(spareCores, LEAST_SPARE * load.cores());
-    double keep = (cpuNs / Math.max(1, events) - costs.fetchNs()) / costs.scanNs();
+    double keep = Math.pow(0.5, (groundLostMs - MOST_GROUND_LOST_MS) / BACKLOG_KEEP_HALF_LIFE_MS);
     if (keep < budget.blockKeep()) {
       return sheddingBlocks(keep);
     }

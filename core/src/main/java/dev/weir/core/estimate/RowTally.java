@@ -37,16 +37,16 @@ public final class RowTally {
   }
 
   public double estimate() {
- return estimate;
-}
+    return estimate;
+  }
 
-/** The upper arm that rows as heavy as these give when they stand for a given total. */
-public double plannedArm(Confidence confidence, double reach, double total) {
- double scaled = estimate == 0 ? 0 : variance * total / estimate;
- return confidence.arm(scaled, 0) + confidence.arm(0, reach);
-}
+  /** The upper arm that rows as heavy as these give when they stand for a given total. */
+  public double plannedArm(Confidence confidence, double reach, double total) {
+    double scaled = estimate == 0 ? 0 : variance * total / estimate;
+    return confidence.arm(scaled, 0) + confidence.arm(0, reach);
+  }
 
-/**
+  /**
    * The bound from sampling alone.
    *
    * @param reach the most that one shed event or block could stand for

@@ -192,10 +192,10 @@ public final class Tally {
   }
 
   public double decodedSize() {
- return decodedSize;
-}
+    return decodedSize;
+  }
 
-public double largestReach() {
+  public double largestReach() {
     return reach;
   }
 

@@ -2,17 +2,13 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.Confidence;
-import dev.weir.core.estimate.RowTally;
 import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Reason;
 import dev.weir.core.merge.WindowSums.Group;
-import dev.weir.core.sample.RowReservoir;
-import dev.weir.core.sample.Stage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -38,8 +34,6 @@ public final class Answering {
   private final Set<Reason> ofWindow;
   private final List<Result.Row> rows = new ArrayList<>();
 
-  
-
   private Answering(Layout layout, Layout.Output output, WindowSums sums, Set<Reason> ofWindow) {
     this.layout = layout;
     this.output = output;
@@ -49,7 +43,6 @@ public final class Answering {
     unopened = sums.unopened();
     alone = Confidence.stated(query.confidence());
     paired = Confidence.statedForPair(query.confidence());
-    
   }
 
   public static Result result(
@@ -80,15 +73,15 @@ public final class Answering {
 
   private Result.Answer answer(BitSet plannedTooSmall) {
     if (output.breakdown()) {
- for (Breakdown.Part part : sums.breakdown(output).parts()) {
-   addRow(part.key(), part::bound, plannedTooSmall.get(rows.size()));
- }
-} else {
- for (Group group : sums.groups(output)) {
-   Sampled sampled = (s, sure) -> group.tallies().get(s).bound(sure, unopened, cap(s));
-   addRow(group.key(), sampled, plannedTooSmall.get(rows.size()));
- }
-}
+      for (Breakdown.Part part : sums.breakdown(output).parts()) {
+        addRow(part.key(), part::bound, plannedTooSmall.get(rows.size()));
+      }
+    } else {
+      for (Group group : sums.groups(output)) {
+        Sampled sampled = (s, sure) -> group.tallies().get(s).bound(sure, unopened, cap(s));
+        addRow(group.key(), sampled, plannedTooSmall.get(rows.size()));
+      }
+    }
     Set<Reason> reasons = EnumSet.noneOf(Reason.class);
     reasons.addAll(ofWindow);
     rows.forEach(row -> reasons.addAll(row.reasons()));
@@ -108,7 +101,7 @@ public final class Answering {
   /** A worst case, not an estimate, so it holds for all unlisted groups at once. */
   private double unlisted(int source) {
     double unassigned = output.breakdown() ? sums.breakdown(output).unassigned(source) : 0;
-return unassigned + unopened.events() * cap(source) + worstCase(source);
+    return unassigned + unopened.events() * cap(source) + worstCase(source);
   }
 
   private void addRow(List<String> key, Sampled sampled, boolean plannedTooSmall) {

@@ -10,8 +10,8 @@ import java.util.List;
  * Reasons to flag a result that come from earlier windows, and so must be recorded for replay.
  *
  * @param recentInvalid whether invalid events were seen lately
- * @param plannedTooSmall for each query, the rows, by their places in its answer, whose
- *     sample could meet the target only by luck
+ * @param plannedTooSmall for each query, the rows, by their places in its answer, whose sample
+ *     could meet the target only by luck
  */
 public record Doubts(boolean recentInvalid, List<BitSet> plannedTooSmall) {
 

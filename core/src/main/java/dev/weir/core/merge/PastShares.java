@@ -1,7 +1,5 @@
 package dev.weir.core.merge;
 
-import java.util.stream.Stream;
-
 import dev.weir.core.control.Plans;
 import dev.weir.core.estimate.Confidence;
 import dev.weir.core.job.Layout;
@@ -9,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The share of its group that each part of a breakdown had in earlier windows.
@@ -44,7 +43,8 @@ final class PastShares {
         // No luck takes a part from outside the target to well inside it: it has really grown.
         boolean wellInside =
             part.canExpect(Plans.AIM * target, part.share(source), source, confidence);
-        if (!wellInside && (past == null || !part.canExpect(target, past[source], source, confidence))) {
+        if (!wellInside
+            && (past == null || !part.canExpect(target, past[source], source, confidence))) {
           flagged.set(i);
         }
       }

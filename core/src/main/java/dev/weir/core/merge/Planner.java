@@ -51,12 +51,12 @@ public final class Planner {
 
   private final List<PastShares> shares;
 
-private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
+  private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
 
   public Planner(Layout layout) {
     this.layout = layout;
     layout.outputs().forEach(output -> roughness.add(Map.of()));
-shares = layout.outputs().stream().map(PastShares::new).toList();
+    shares = layout.outputs().stream().map(PastShares::new).toList();
   }
 
   /** What earlier windows say against this one. Changes nothing. */
@@ -123,9 +123,9 @@ shares = layout.outputs().stream().map(PastShares::new).toList();
         }
       }
       roughness.set(q, learned);
-if (output.breakdown() && sums.unopened().events() == 0) {
-  shares.get(q).learn(sums.breakdown(output));
-}
+      if (output.breakdown() && sums.unopened().events() == 0) {
+        shares.get(q).learn(sums.breakdown(output));
+      }
     }
     return Plan.of(sums.partitionEvents(), layout.channels(), entries(needs, sums.counts()));
   }

@@ -43,7 +43,7 @@ public final class WindowSums {
   private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
   private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
-private final StratumSums overflow;
+  private final StratumSums overflow;
   private final long[] partitionEvents;
   private Counts counts = Counts.NONE;
   private long invalidHere;
@@ -110,10 +110,10 @@ private final StratumSums overflow;
   }
 
   Breakdown breakdown(Layout.Output output) {
- return breakdowns.computeIfAbsent(output, o -> new Breakdown(layout, o, groups(o), unopened()));
-}
+    return breakdowns.computeIfAbsent(output, o -> new Breakdown(layout, o, groups(o), unopened()));
+  }
 
-private List<Group> group(Layout.Output output) {
+  private List<Group> group(Layout.Output output) {
     Map<List<String>, Group> byKey = new LinkedHashMap<>();
     Event fields = new Event(layout.job().fields().size());
     for (StratumSums sums : strata.values()) {

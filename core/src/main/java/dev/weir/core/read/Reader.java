@@ -105,6 +105,8 @@ public final class Reader {
   private long eventsAtTick;
   private long scanCpuNs;
   private long lateReadMs;
+  private long leastBehindMs;
+  private long groundLostMs;
   private long events;
   private long opened;
   private long digested;
@@ -197,7 +199,8 @@ public final class Reader {
       return;
     }
     boolean isLive = live.get(cursor.partition()) == cursor;
-    Budget budget = isLive ? controller.budget() : controller.budgetForBacklog(lateBacklog());
+    Budget budget =
+        isLive ? controller.budget() : controller.budgetForBacklog(lateBacklog(), groundLostMs);
     lateReadMs = isLive ? lateReadMs : nowMs;
     long openedBefore = opened;
     boolean tapped = isLive && !budget.decodesAll() && !digests.isEmpty();
@@ -312,6 +315,7 @@ public final class Reader {
       }
     }
     late.values().forEach(cursor -> flushIfDue(cursor, nowMs));
+    measureGroundLost(nowMs);
     long cpuNs = setup.cpuNs().getAsLong();
     costs.fetched(events - eventsAtTick, Math.max(0, cpuNs - tickedCpuNs - scanCpuNs));
     long untilCloseMs =
@@ -323,6 +327,18 @@ public final class Reader {
     tickedCpuNs = cpuNs;
     eventsAtTick = events;
     scanCpuNs = 0;
+  }
+
+  /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */
+  private void measureGroundLost(long nowMs) {
+    long behindMs = 0;
+    for (Cursor cursor : late.values()) {
+      if (nowMs - cursor.heardMs() < STALE_MS) {
+        behindMs = Math.max(behindMs, nowMs - cursor.windowMs());
+      }
+    }
+    leastBehindMs = leastBehindMs == 0 ? behindMs : Math.min(leastBehindMs, behindMs);
+    groundLostMs = behindMs - leastBehindMs;
   }
 
   /** Leaves a hopeless window to the late cursor, and skips windows that are published already. */

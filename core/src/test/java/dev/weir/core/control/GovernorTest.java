@@ -83,7 +83,7 @@ class GovernorTest {
     run(5_000_000, 10);
 
     assertThat(budgets).containsOnly(Budget.EXACT);
-    assertThat(governor.budgetForBacklog(Long.MAX_VALUE / EXACT_NS)).isEqualTo(Budget.EXACT);
+    assertThat(governor.budgetForBacklog(Long.MAX_VALUE / EXACT_NS, 0)).isEqualTo(Budget.EXACT);
   }
 
   @Test
@@ -91,8 +91,8 @@ class GovernorTest {
     run(500_000, 5);
 
     assertThat(governor.hasSpare()).isTrue();
-    assertThat(governor.budgetForBacklog(1_000_000)).isEqualTo(Budget.EXACT);
-    assertThat(governor.budgetForBacklog(1_000_000_000).decodesAll()).isFalse();
+    assertThat(governor.budgetForBacklog(1_000_000, 0)).isEqualTo(Budget.EXACT);
+    assertThat(governor.budgetForBacklog(1_000_000_000, 0).decodesAll()).isFalse();
   }
 
   @Test

@@ -1,31 +1,33 @@
 package dev.weir.lab.sim;
 
-import dev.weir.lab.sim.study.ScaleStudy;
-
-import dev.weir.lab.sim.study.ThresholdStudy;
-
 import dev.weir.lab.sim.study.AllocationStudy;
-
-import dev.weir.lab.sim.study.FeedbackStudy;
-
-import dev.weir.lab.sim.study.StarvationStudy;
-
-import dev.weir.lab.sim.study.PidStudy;
-
 import dev.weir.lab.sim.study.ControllerStudy;
-
-import dev.weir.lab.sim.study.MutationStudy;
-
-import dev.weir.lab.sim.study.FailoverStudy;
-
-import dev.weir.lab.sim.study.FaultStudy;
-
 import dev.weir.lab.sim.study.CoverageStudy;
+import dev.weir.lab.sim.study.FailoverStudy;
+import dev.weir.lab.sim.study.FaultStudy;
+import dev.weir.lab.sim.study.FeedbackStudy;
+import dev.weir.lab.sim.study.MutationStudy;
+import dev.weir.lab.sim.study.PidStudy;
+import dev.weir.lab.sim.study.ScaleStudy;
+import dev.weir.lab.sim.study.StarvationStudy;
+import dev.weir.lab.sim.study.ThresholdStudy;
 import picocli.CommandLine.Command;
 
 /** The studies that need no Kafka and no real time. */
 @Command(
     name = "simulate",
     description = "Run the real readers, controller and mergers on a virtual clock.",
-    subcommands = {FaultStudy.class, FailoverStudy.class, CoverageStudy.class, MutationStudy.class, ControllerStudy.class, PidStudy.class, StarvationStudy.class, FeedbackStudy.class, AllocationStudy.class, ThresholdStudy.class, ScaleStudy.class})
+    subcommands = {
+      FaultStudy.class,
+      FailoverStudy.class,
+      CoverageStudy.class,
+      MutationStudy.class,
+      ControllerStudy.class,
+      PidStudy.class,
+      StarvationStudy.class,
+      FeedbackStudy.class,
+      AllocationStudy.class,
+      ThresholdStudy.class,
+      ScaleStudy.class
+    })
 public final class SimulateCommand {}

@@ -35,7 +35,8 @@ public record Blueprint(
   }
 
   public Blueprint withControllers(Supplier<Controller> other) {
-    return new Blueprint(job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
+    return new Blueprint(
+        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
   }
 
   public Blueprint withPlanDelayMs(long ms) {
@@ -43,7 +44,8 @@ public record Blueprint(
   }
 
   public Blueprint keepingLog() {
-    return new Blueprint(job, producers, machines, shards, prices, controllers, planDelayMs, true, seed);
+    return new Blueprint(
+        job, producers, machines, shards, prices, controllers, planDelayMs, true, seed);
   }
 
   int partitions() {

@@ -25,9 +25,9 @@ import java.util.stream.Stream;
 public final class Cluster {
 
   /** A reader as it sees itself, with how far behind it really is and the CPU that it has used. */
-public record Reading(Reader.Stats stats, double lagS, long cpuNs) {}
+  public record Reading(Reader.Stats stats, double lagS, long cpuNs) {}
 
-public static final long STEP_MS = 10;
+  public static final long STEP_MS = 10;
 
   private static final int BROKERS = 3;
   private static final double RATE_WORTH_MORE_THREADS = 2e6;
@@ -58,7 +58,8 @@ public static final long STEP_MS = 10;
     witness = new Witness(blueprint.job(), blueprint.shards());
     partitions =
         IntStream.range(0, blueprint.partitions()).mapToObj(p -> new Partition(broker(p))).toList();
-    shards = IntStream.range(0, blueprint.shards()).mapToObj(s -> new Shard(broker(s + 1))).toList();
+    shards =
+        IntStream.range(0, blueprint.shards()).mapToObj(s -> new Shard(broker(s + 1))).toList();
     blueprint.machines().forEach(this::start);
   }
 
@@ -70,7 +71,8 @@ public static final long STEP_MS = 10;
       }
     } catch (RuntimeException e) {
       throw new IllegalStateException(
-          "Seed %d failed after %d ms. %s".formatted(blueprint.seed(), elapsedMs(), e.getMessage()), e);
+          "Seed %d failed after %d ms. %s".formatted(blueprint.seed(), elapsedMs(), e.getMessage()),
+          e);
     }
   }
 
@@ -82,7 +84,8 @@ public static final long STEP_MS = 10;
     }
     brokers.forEach(broker -> broker.advance(nowMs));
     partitions.forEach(partition -> partition.step(nowMs, witness::appended));
-    boolean heavy = blueprint.producers().traffic().load().eventsPerSecond() > RATE_WORTH_MORE_THREADS;
+    boolean heavy =
+        blueprint.producers().traffic().load().eventsPerSecond() > RATE_WORTH_MORE_THREADS;
     (heavy ? nodes.parallelStream() : nodes.stream()).forEach(node -> node.work(nowMs));
     nodes.forEach(node -> node.send(nowMs));
     group.step();
@@ -176,7 +179,8 @@ public static final long STEP_MS = 10;
   void announce(int shard, Plan plan) {
     byte[] bytes = plan.toBytes();
     witness.planned(bytes.length);
-    shard(shard).announce(Plan.parse(bytes).orElseThrow(), nowMs + STEP_MS + blueprint.planDelayMs());
+    shard(shard)
+        .announce(Plan.parse(bytes).orElseThrow(), nowMs + STEP_MS + blueprint.planDelayMs());
   }
 
   Scanner.Setup scanning(Decoder decoder) {

@@ -62,7 +62,8 @@ public enum Fault {
       case PAUSE -> node.pausedUntilMs = untilMs;
       case CUT_OFF -> node.cutOffUntilMs = untilMs;
       case CUT_OFF_ONE_WAY -> node.deafUntilMs = untilMs;
-      case PAUSE_WHILE_PUBLISHING, CUT_OFF_ONE_WAY_WHILE_PUBLISHING -> trapPublisher(cluster, forMs);
+      case PAUSE_WHILE_PUBLISHING, CUT_OFF_ONE_WAY_WHILE_PUBLISHING ->
+          trapPublisher(cluster, forMs);
       case PAUSE_ONCE_ASSIGNED -> {
         Node joiner = visit(cluster, node.machine(), forMs + TRAP_MS);
         joiner.trap(Node.Moment.ASSIGNED, () -> joiner.pausedUntilMs = cluster.nowMs() + forMs);
@@ -76,7 +77,9 @@ public enum Fault {
         cluster.after(forMs, () -> node.cpuShare = 1);
       }
       case OLD_CHECKPOINTS, NO_CHECKPOINTS -> {
-        cluster.group().rollBack(this == OLD_CHECKPOINTS ? random.nextInt(1, 8) : Integer.MAX_VALUE);
+        cluster
+            .group()
+            .rollBack(this == OLD_CHECKPOINTS ? random.nextInt(1, 8) : Integer.MAX_VALUE);
         restart(cluster, node, forMs);
       }
       case BROKER_DOWN -> broker.downUntilMs = untilMs;
@@ -88,7 +91,8 @@ public enum Fault {
       case BATCH_TWICE -> cluster.batchesToRepeat += 20;
       case PARTIAL_TWICE -> cluster.partialsToRepeat += 10;
       case PARTIAL_CORRUPT -> cluster.partialsToCorrupt++;
-      case RETENTION -> cluster.partition(random.nextInt(cluster.blueprint().partitions())).expireAll();
+      case RETENTION ->
+          cluster.partition(random.nextInt(cluster.blueprint().partitions())).expireAll();
       case ROLLING_RESTART -> rollingRestart(cluster, nodes, forMs / nodes.size());
       case SCALE_OUT_AND_IN -> visit(cluster, node.machine(), forMs);
       case ALL_DOWN -> nodes.forEach(each -> restart(cluster, each, forMs));

@@ -20,7 +20,7 @@ final class Group {
   private static final long REBALANCE_MS = 300;
 
   private static final double RELIEF_WORTH_A_REBALANCE = 0.9;
-private static final long CALM = Long.MAX_VALUE;
+  private static final long CALM = Long.MAX_VALUE;
 
   private final Cluster cluster;
   private final Map<Node, Long> heardMs = new LinkedHashMap<>();
@@ -61,7 +61,8 @@ private static final long CALM = Long.MAX_VALUE;
       }
     }
     // A rebalance waits for every member, so one that is frozen holds it up for a whole session.
-    if (nowMs - REBALANCE_MS >= unsettledMs && heardMs.values().stream().allMatch(ms -> ms == nowMs)) {
+    if (nowMs - REBALANCE_MS >= unsettledMs
+        && heardMs.values().stream().allMatch(ms -> ms == nowMs)) {
       shares = placement().shares();
       generation++;
       unsettledMs = CALM;
@@ -104,6 +105,8 @@ private static final long CALM = Long.MAX_VALUE;
 
   /** Loses each partition's latest checkpoints. */
   void rollBack(int count) {
-    checkpoints.values().forEach(all -> all.subList(Math.max(0, all.size() - count), all.size()).clear());
+    checkpoints
+        .values()
+        .forEach(all -> all.subList(Math.max(0, all.size() - count), all.size()).clear());
   }
 }

@@ -96,7 +96,8 @@ final class Invariants {
     Decision decision = Decision.parse(recorded.toBytes()).orElseThrow();
     List<Tiling> tilings = new ArrayList<>();
     for (Decision.Used used : decision.used()) {
-      List<Partial> chain = used.spans().stream().map(id -> rescan(id).get(decision.shard())).toList();
+      List<Partial> chain =
+          used.spans().stream().map(id -> rescan(id).get(decision.shard())).toList();
       tilings.add(Tiling.chosen(chain, used.lossy()));
     }
     WindowSums sums = new WindowSums(cluster.layout(), tilings, decision.room());
@@ -110,7 +111,8 @@ final class Invariants {
     Scanner scanner =
         new Scanner(cluster.scanning(new PackedDecoder(cluster.blueprint().job())), partition);
     scanner.begin(trail);
-    for (EventBlock block : cluster.partition(partition).between(trail.readFrom(), trail.span().to())) {
+    for (EventBlock block :
+        cluster.partition(partition).between(trail.readFrom(), trail.span().to())) {
       if (block.events() > 0) {
         scanner.offer(block, trail.budgetAt(block.baseOffset()));
       }

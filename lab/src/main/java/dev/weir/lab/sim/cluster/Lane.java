@@ -1,9 +1,5 @@
 package dev.weir.lab.sim.cluster;
 
-import java.util.HashMap;
-
-import java.util.Map;
-
 import dev.weir.core.control.Plans;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
@@ -16,7 +12,9 @@ import dev.weir.lab.sim.model.PackedDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 
@@ -31,8 +29,6 @@ final class Lane {
 
   /** As under a cgroup's quota, unused CPU can be saved up only for a moment. */
   private static final long SAVED_UP_MS = 20;
-
-  
 
   /** A finished span on its way to Kafka. */
   private static final class Parcel {
@@ -55,7 +51,7 @@ final class Lane {
   private final Reader reader;
   private final Queue<Parcel> outbox = new ArrayDeque<>();
   private final Map<Integer, Cursor> live = new HashMap<>();
-private long chargedNs;
+  private long chargedNs;
   private double grantedNs;
   private long tickedMs;
   private long nextFetchMs;
@@ -87,18 +83,18 @@ private long chargedNs;
   }
 
   /** How long the oldest event that it could read for a live window has waited. */
-long lagMs(long nowMs) {
- long lagMs = 0;
- for (Cursor cursor : live.values()) {
-   Partition log = cluster.partition(cursor.partition());
-   if (reader.owns(cursor) && cursor.isLocated() && cursor.position() < log.visibleEnd()) {
-     lagMs = Math.max(lagMs, nowMs - log.blockAt(cursor.position()).timestampMs());
-   }
- }
- return lagMs;
-}
+  long lagMs(long nowMs) {
+    long lagMs = 0;
+    for (Cursor cursor : live.values()) {
+      Partition log = cluster.partition(cursor.partition());
+      if (reader.owns(cursor) && cursor.isLocated() && cursor.position() < log.visibleEnd()) {
+        lagMs = Math.max(lagMs, nowMs - log.blockAt(cursor.position()).timestampMs());
+      }
+    }
+    return lagMs;
+  }
 
-void take(List<Integer> partitions) {
+  void take(List<Integer> partitions) {
     reader.partitions().stream().filter(p -> !partitions.contains(p)).forEach(reader::release);
     for (int partition : partitions) {
       if (!reader.partitions().contains(partition)) {
@@ -110,7 +106,8 @@ void take(List<Integer> partitions) {
 
   /** Does a step's work with so many cores. It writes to nothing that is shared. */
   void work(long nowMs, double cores) {
-    grantedNs = Math.min(grantedNs + cores * Cluster.STEP_MS * 1e6, cpuNs() + cores * SAVED_UP_MS * 1e6);
+    grantedNs =
+        Math.min(grantedNs + cores * Cluster.STEP_MS * 1e6, cpuNs() + cores * SAVED_UP_MS * 1e6);
     if (!hasCpu()) {
       return;
     }
@@ -124,7 +121,8 @@ void take(List<Integer> partitions) {
       boolean more = fetch(nowMs);
       long windowMs = cluster.blueprint().job().windowMs();
       long intoWindowMs = nowMs % windowMs;
-      long pauseMs = more || intoWindowMs < CLOSE_LASTS_MS ? 0 : Math.min(PAUSE_MS, windowMs - intoWindowMs);
+      long pauseMs =
+          more || intoWindowMs < CLOSE_LASTS_MS ? 0 : Math.min(PAUSE_MS, windowMs - intoWindowMs);
       nextFetchMs = nowMs + pauseMs + (more ? 0 : node.delayMs());
     }
   }
@@ -182,7 +180,8 @@ void take(List<Integer> partitions) {
   private void post(Scanner.Output output, Checkpoint checkpoint) {
     chargedNs += output.partials().stream().mapToLong(Partial::strata).sum() * prices.cellNs();
     long busyMs = (long) (Math.max(0, cpuNs() - grantedNs) / node.cores() / 1e6);
-    outbox.add(new Parcel(output, checkpoint, cluster.nowMs() + busyMs + SAVE_MS + 2 * node.delayMs()));
+    outbox.add(
+        new Parcel(output, checkpoint, cluster.nowMs() + busyMs + SAVE_MS + 2 * node.delayMs()));
   }
 
   /** Saves the parcels that are due. One that is not acknowledged is sent again later. */

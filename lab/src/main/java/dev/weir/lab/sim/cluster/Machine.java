@@ -9,9 +9,15 @@ public record Machine(double cores, int room, boolean reads, boolean merges) {
 
   private static final int AMPLE_ROOM = 1 << 16;
 
-  public static Machine of(double cores) { return new Machine(cores, AMPLE_ROOM, true, true); }
+  public static Machine of(double cores) {
+    return new Machine(cores, AMPLE_ROOM, true, true);
+  }
 
-  public static Machine reader(double cores) { return new Machine(cores, AMPLE_ROOM, true, false); }
+  public static Machine reader(double cores) {
+    return new Machine(cores, AMPLE_ROOM, true, false);
+  }
 
-  public static Machine merger(double cores) { return new Machine(cores, AMPLE_ROOM, false, true); }
+  public static Machine merger(double cores) {
+    return new Machine(cores, AMPLE_ROOM, false, true);
+  }
 }

@@ -81,8 +81,11 @@ final class Node {
     generation = cluster.group().generation();
     lane.take(share.partitions());
     seats.keySet().retainAll(share.seats().keySet());
-    share.seats().forEach(
-        (shard, nodes) -> seats.computeIfAbsent(shard, s -> new Seat(cluster, this, s)).seated(nodes));
+    share
+        .seats()
+        .forEach(
+            (shard, nodes) ->
+                seats.computeIfAbsent(shard, s -> new Seat(cluster, this, s)).seated(nodes));
     reached(Moment.ASSIGNED);
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 /** One partition of the input. */
 final class Partition {
 
+  @SuppressWarnings("ArrayRecordComponent") // Only carried to its block.
   private record Batch(long[] events, boolean aborted) {}
 
   private final Broker leader;

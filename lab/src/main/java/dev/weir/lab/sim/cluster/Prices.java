@@ -19,11 +19,11 @@ public record Prices(long fetchNs, long scanNs, long decodeNs, long cellNs, long
   }
 
   /** For a load with only a share of the reference's events in each group. */
-public Prices withGroupsScaled(double share) {
- return new Prices(fetchNs, scanNs, decodeNs, (long) (cellNs * share), (long) (rowNs * share));
-}
+  public Prices withGroupsScaled(double share) {
+    return new Prices(fetchNs, scanNs, decodeNs, (long) (cellNs * share), (long) (rowNs * share));
+  }
 
-public long exactNs() {
+  public long exactNs() {
     return fetchNs + scanNs + decodeNs;
   }
 }

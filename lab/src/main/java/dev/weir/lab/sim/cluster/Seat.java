@@ -1,15 +1,12 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.sample.Partial;
-
-import java.util.HashMap;
-
-import java.util.Map;
-
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.sample.Partial;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -20,7 +17,6 @@ final class Seat {
 
   static final long MOST_BYTES = 256L << 20;
 
-  
   private static final long TRUCE_MS = 1000;
   private static final long STALL_MS = 1500;
   private static final long RESUME_MS = 200;
@@ -37,7 +33,7 @@ final class Seat {
   private final Shard shard;
   private final Merger merger;
   private final Map<Long, Long> cellsOfWindow = new HashMap<>();
-private List<String> seated = List.of();
+  private List<String> seated = List.of();
   private long nextOffset;
   private int epoch = NO_CLAIM;
   private int epochSeen;
@@ -98,18 +94,19 @@ private List<String> seated = List.of();
   }
 
   private void accept(Partial partial, long nowMs) {
- merger.accept(partial, nextOffset, nowMs);
- cellsOfWindow.merge(partial.span().windowMs(), (long) partial.strata(), Long::sum);
-}
+    merger.accept(partial, nextOffset, nowMs);
+    cellsOfWindow.merge(partial.span().windowMs(), (long) partial.strata(), Long::sum);
+  }
 
-/** What it takes to add up the draft's partials and write its rows. */
-private long draftNs() {
- Prices prices = cluster.blueprint().prices();
- long rows = draft.result().answers().stream().mapToLong(answer -> answer.rows().size()).sum();
- return cellsOfWindow.getOrDefault(draft.result().windowMs(), 0L) * prices.cellNs() + rows * prices.rowNs();
-}
+  /** What it takes to add up the draft's partials and write its rows. */
+  private long draftNs() {
+    Prices prices = cluster.blueprint().prices();
+    long rows = draft.result().answers().stream().mapToLong(answer -> answer.rows().size()).sum();
+    return cellsOfWindow.getOrDefault(draft.result().windowMs(), 0L) * prices.cellNs()
+        + rows * prices.rowNs();
+  }
 
-private void followLedger(long nowMs) {
+  private void followLedger(long nowMs) {
     if (shard.epoch() > epochSeen && shard.epoch() != epoch) {
       epoch = NO_CLAIM;
       truceUntilMs = nowMs + TRUCE_MS;
@@ -140,7 +137,8 @@ private void followLedger(long nowMs) {
 
   private void considerClaim(long nowMs) {
     boolean own = shard.claimant().equals(node.name());
-    boolean inherits = own || (!seated.contains(shard.claimant()) && seated.get(0).equals(node.name()));
+    boolean inherits =
+        own || (!seated.contains(shard.claimant()) && seated.get(0).equals(node.name()));
     long windowMs = draftIsDue ? draft.result().windowMs() : 0;
     boolean overdue =
         draftIsDue && !shard.ledger().has(windowMs) && merger.standbyShouldPublish(windowMs, nowMs);
@@ -160,7 +158,10 @@ private void followLedger(long nowMs) {
     if (epoch != shard.epoch()) {
       cluster.mark(Mark.PUBLISHER_FENCED);
       giveUpClaim(nowMs);
-    } else if (!merger.decide(transaction.draft(), nowMs).late().equals(transaction.decision().late())) {
+    } else if (!merger
+        .decide(transaction.draft(), nowMs)
+        .late()
+        .equals(transaction.decision().late())) {
       cluster.mark(Mark.ABORTED_TO_MARK_LATE);
     } else if (!hasty) {
       shard.commit(transaction.ledger());

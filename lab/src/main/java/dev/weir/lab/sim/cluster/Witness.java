@@ -55,7 +55,8 @@ public final class Witness {
   }
 
   void sent(Partial partial, int bytes) {
-    shuffles.merge(partial.span().windowMs(), new Shuffle(1, partial.strata(), bytes), Shuffle::plus);
+    shuffles.merge(
+        partial.span().windowMs(), new Shuffle(1, partial.strata(), bytes), Shuffle::plus);
   }
 
   void planned(int bytes) {
@@ -98,11 +99,15 @@ public final class Witness {
   }
 
   /** Whether the run's first so many windows have their results. */
-public boolean hasAll(int windows) { return audit.isComplete(first(windows)); }
+  public boolean hasAll(int windows) {
+    return audit.isComplete(first(windows));
+  }
 
-private static Span first(int windows) { return new Span(Jobs.START_MS, Jobs.START_MS + windows * Jobs.WINDOW_MS); }
+  private static Span first(int windows) {
+    return new Span(Jobs.START_MS, Jobs.START_MS + windows * Jobs.WINDOW_MS);
+  }
 
-public Shuffle shuffle(int window) {
+  public Shuffle shuffle(int window) {
     return shuffles.get(Jobs.START_MS + window * Jobs.WINDOW_MS);
   }
 

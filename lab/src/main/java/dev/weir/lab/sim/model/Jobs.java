@@ -51,7 +51,9 @@ public final class Jobs {
 
   private Jobs() {}
 
-public static long windowOf(long timeMs) { return timeMs / WINDOW_MS * WINDOW_MS; }
+  public static long windowOf(long timeMs) {
+    return timeMs / WINDOW_MS * WINDOW_MS;
+  }
 
   /** The contract's job. Confidences here are in percent. */
   public static Job pacing(int confidence) {
@@ -86,8 +88,7 @@ public static long windowOf(long timeMs) { return timeMs / WINDOW_MS * WINDOW_MS
   }
 
   private static String filteredQuery(int confidence) {
-    String measures =
-        "SUM(cost_micros)%s AS spend, AVG(cost_micros)%1$s AS price".formatted(PHONE);
+    String measures = "SUM(cost_micros)%s AS spend, AVG(cost_micros)%1$s AS price".formatted(PHONE);
     return QUERY.formatted("phones", 10, confidence, GROUP, measures);
   }
 

@@ -26,7 +26,9 @@ public final class Packed {
 
   static long of(AdEvent event) {
     long stratum =
-        (event.campaign() & CAMPAIGN_MASK) << 4 | (long) event.region() << 1 | (event.click() ? 1 : 0);
+        (event.campaign() & CAMPAIGN_MASK) << 4
+            | (long) event.region() << 1
+            | (event.click() ? 1 : 0);
     long flags = (event.valid() ? 0 : INVALID) | (event.keyed() ? 0 : UNKEYED);
     return withCost(stratum | flags | (long) event.device() << DEVICE_SHIFT, event.costMicros());
   }
@@ -53,6 +55,10 @@ public final class Packed {
 
   public static long withCost(long event, long cost) {
     return (event & ((1L << COST_SHIFT) - 1)) | cost << COST_SHIFT;
+  }
+
+  public static long withGroup(long event, long campaign, long region) {
+    return (event & ~0xFFFF_FFFEL) | campaign << 4 | region << 1;
   }
 
   static boolean is(long event, long flag) {

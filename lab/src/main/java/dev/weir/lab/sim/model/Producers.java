@@ -16,9 +16,9 @@ public final class Producers {
 
   /** A change to the traffic that a study needs and no scenario makes. It must be pure. */
   public interface Tweak {
-    Tweak NONE = (event, number, timeMs) -> event;
+    Tweak NONE = (event, number, timeMs, partition) -> event;
 
-    long apply(long event, long number, long timeMs);
+    long apply(long event, long number, long timeMs, int partition);
   }
 
   private static final int WORTH_MORE_THREADS = 50_000;
@@ -56,7 +56,8 @@ public final class Producers {
               long end = traffic.eventsBefore(timeMs + 1);
               for (long number = traffic.eventsBefore(timeMs); number < end; number++) {
                 traffic.describe(number, timeMs, event);
-                events[(int) (number - first)] = tweak.apply(pack(event), number, timeMs);
+                events[(int) (number - first)] =
+                    tweak.apply(pack(event), number, timeMs, event.partition());
                 partitions[(int) (number - first)] = event.partition();
               }
             });

@@ -49,7 +49,9 @@ public final class CentralPid {
     double newChange = latencyS - SET_POINT_S - error;
     error += newChange;
     double push =
-        tuning.kp() * newChange + tuning.ki() * error * periodS + tuning.kd() * (newChange - change) / periodS;
+        tuning.kp() * newChange
+            + tuning.ki() * error * periodS
+            + tuning.kd() * (newChange - change) / periodS;
     change = newChange;
     work = Math.max(LEAST_WORK, Math.min(1, work * Math.exp(-push)));
     Budget budget = work == 1 ? Budget.EXACT : new Budget(Math.min(1, work / SCAN_SHARE), 1);
@@ -72,7 +74,7 @@ public final class CentralPid {
       }
 
       @Override
-      public Budget budgetForBacklog(long events) {
+      public Budget budgetForBacklog(long events, long groundLostMs) {
         return budget();
       }
 

@@ -36,7 +36,7 @@ public final class AllocationStudy extends Study {
 
   /** One campaign in five has a broken producer, so that strata differ in what they need. */
   private static final Producers.Tweak SOME_BROKEN =
-      (event, number, timeMs) ->
+      (event, number, timeMs, partition) ->
           Packed.campaign(event) % 5 == 2 && number % 20 == 0 ? event | Packed.INVALID : event;
 
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
@@ -84,7 +84,9 @@ public final class AllocationStudy extends Study {
           series.add(
               Series.lineWithDots(
                   name,
-                  sweep.stream().map(s -> new Point(100 * s.decodedShare(), 100 * s.good())).toList()));
+                  sweep.stream()
+                      .map(s -> new Point(100 * s.decodedShare(), 100 * s.good()))
+                      .toList()));
         });
     print(table);
     return new Chart(

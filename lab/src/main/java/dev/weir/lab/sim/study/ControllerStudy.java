@@ -4,6 +4,7 @@ import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
 import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.traffic.Bursts;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,24 +16,19 @@ import picocli.CommandLine.Option;
 public final class ControllerStudy extends Study {
 
   private static final int WINDOWS = 6;
+  private static final int DRAWN = 4;
   private static final long BURST_MS = 20_000;
   private static final long LATE_PLAN_MS = 3_000;
 
-  /** The burst overloads exact work by half, and can be scanned. */
-  private static final double SIZED = 0.3;
-
-  /** The burst cannot even be scanned, so blocks must go. */
-  static final double UNDERSIZED = 0.7;
-
-  /** What a case is held to, besides the deadline and every promise. */
+  /** What a case is held to. Each includes those before it, and every promise. */
   private enum Aim {
     DEADLINE,
-    NO_RINGING,
-    PROMPT
+    ONE_SWITCH,
+    SHORT_LAG,
+    QUICK_SETTLING
   }
 
-  private record Case(
-      String name, Aim aim, double busy, Bursts bursts, long planDelayMs, Prices prices, boolean drawn) {}
+  private record Case(String name, Aim aim, Fleet fleet, Bursts bursts, boolean planIsLost) {}
 
   @Option(names = "--readers", description = "Default: ${DEFAULT-VALUE}.")
   private int readers = 400;
@@ -46,8 +42,15 @@ public final class ControllerStudy extends Study {
     List<Response> responses = inParallel(cases, this::respond);
     Table table =
         new Table(
-            "load", "plan", "late or incomplete", "slowest result", "worst lag", "settled after",
-            "switches", "inexact windows after", "good");
+            "load",
+            "plan",
+            "late or incomplete",
+            "slowest result",
+            "worst lag",
+            "settled after",
+            "switches",
+            "inexact windows after",
+            "good");
     List<Chart> budgets = new ArrayList<>();
     List<Chart> lags = new ArrayList<>();
     for (int i = 0; i < cases.size(); i++) {
@@ -56,7 +59,7 @@ public final class ControllerStudy extends Study {
       boolean once = each.bursts().everyMs() == Bursts.ONCE;
       table.add(
           each.name(),
-          each.planDelayMs() == Blueprint.NEVER ? "lost" : "3 s late",
+          each.planIsLost() ? "lost" : "3 s late",
           response.windowsMissed(),
           response.summary().longestDelayMs() + " ms",
           "%.2f s".formatted(response.worstLagS()),
@@ -65,7 +68,7 @@ public final class ControllerStudy extends Study {
           once ? response.windowsUntilExact() : "-",
           percent(response.summary().goodByGroup(), 1));
       judge(each, response);
-      if (each.drawn()) {
+      if (i < DRAWN) {
         budgets.add(response.charts(each.name()).get(0));
         lags.add(response.charts(each.name()).get(1));
       }
@@ -78,42 +81,44 @@ public final class ControllerStudy extends Study {
   }
 
   private List<Case> cases() {
+    Bursts first = Bursts.step(Jobs.WINDOW_MS + phases.get(0), BURST_MS, 5);
+    Bursts flapping = new Bursts(Jobs.WINDOW_MS, 3_000, 7_000, 5, 0);
+    Fleet dear = new Fleet(Fleet.SIZED.busy(), false, Prices.MEASURED.withDecodeNs(1_500));
     List<Case> cases = new ArrayList<>();
-    Prices prices = Prices.MEASURED;
+    cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, Fleet.SPREAD, first, false));
+    cases.add(new Case("5x, undersized", Aim.ONE_SWITCH, Fleet.UNDERSIZED, first, false));
+    cases.add(new Case("20x", Aim.SHORT_LAG, Fleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
+    cases.add(new Case("flapping", Aim.DEADLINE, Fleet.SIZED, flapping, false));
+    cases.add(new Case("flapping, undersized", Aim.DEADLINE, Fleet.UNDERSIZED, flapping, false));
+    cases.add(new Case("5x, keys spread", Aim.SHORT_LAG, Fleet.SPREAD, first, true));
+    cases.add(new Case("5x, dear decodes", Aim.QUICK_SETTLING, dear, first, false));
     for (long phase : phases) {
-      Bursts step = Bursts.step(10_000 + phase, BURST_MS, 5);
+      Bursts step = Bursts.step(Jobs.WINDOW_MS + phase, BURST_MS, 5);
       String name = "5x at " + phase / 1e3 + " s";
-      boolean drawn = phase == phases.get(0);
-      cases.add(new Case(name, Aim.PROMPT, SIZED, step, LATE_PLAN_MS, prices, drawn));
-      cases.add(new Case(name, Aim.PROMPT, SIZED, step, Blueprint.NEVER, prices, false));
-      cases.add(new Case(name + ", undersized", Aim.NO_RINGING, UNDERSIZED, step, LATE_PLAN_MS, prices, drawn));
+      cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, false));
+      cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, true));
     }
-    Bursts step = Bursts.step(15_000, BURST_MS, 5);
-    Prices dear = prices.withDecodeNs(1_500);
-    cases.add(new Case("5x, dear decodes", Aim.NO_RINGING, SIZED, step, LATE_PLAN_MS, dear, false));
-    Bursts flapping = new Bursts(10_000, 3_000, 7_000, 5, 0);
-    cases.add(new Case("flapping", Aim.DEADLINE, SIZED, flapping, LATE_PLAN_MS, prices, true));
-    cases.add(new Case("flapping, undersized", Aim.DEADLINE, UNDERSIZED, flapping, LATE_PLAN_MS, prices, false));
-    Bursts spike = Bursts.step(18_000, 13_000, 20);
-    cases.add(new Case("20x", Aim.NO_RINGING, SIZED, spike, LATE_PLAN_MS, prices, true));
     return cases;
   }
 
   private Response respond(Case each) {
-    Blueprint fleet = Response.fleet(readers, each.busy(), each.bursts(), each.prices(), seed());
-    return Response.of(fleet.withPlanDelayMs(each.planDelayMs()), WINDOWS, cluster -> {});
+    Blueprint blueprint = each.fleet().under(each.bursts(), readers, seed());
+    long planDelayMs = each.planIsLost() ? Blueprint.NEVER : LATE_PLAN_MS;
+    return Response.of(blueprint.withPlanDelayMs(planDelayMs), WINDOWS, cluster -> {});
   }
 
   private void judge(Case each, Response response) {
     String where = " in " + each.name();
     demand(response.report().passed(), response.report().breaches() + where);
     demand(response.windowsMissed() == 0, "a window was late or incomplete" + where);
-    if (each.aim() != Aim.DEADLINE) {
+    if (each.aim().compareTo(Aim.ONE_SWITCH) >= 0) {
       demand(response.mostSwitches() == 1, "a reader went back and forth" + where);
       demand(response.windowsUntilExact() <= 2, "not exact again within two windows" + where);
     }
-    if (each.aim() == Aim.PROMPT) {
+    if (each.aim().compareTo(Aim.SHORT_LAG) >= 0) {
       demand(response.worstLagS() < 1, "a reader fell a second behind" + where);
+    }
+    if (each.aim() == Aim.QUICK_SETTLING) {
       demand(response.settlingS() <= 1, "a reader took over a second to settle" + where);
     }
   }

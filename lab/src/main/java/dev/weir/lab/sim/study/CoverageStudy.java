@@ -1,7 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import java.util.Collections;
-
 import static dev.weir.lab.traffic.Scenario.BROKEN;
 import static dev.weir.lab.traffic.Scenario.BROKEN_DEAR;
 import static dev.weir.lab.traffic.Scenario.CHURN;
@@ -22,6 +20,7 @@ import dev.weir.lab.sim.study.Slices.Slice;
 import dev.weir.lab.traffic.Scenario;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -42,7 +41,7 @@ public final class CoverageStudy extends Study {
 
   private static final Comparator<Slice> BY_COVERAGE = Comparator.comparingDouble(Slice::covered);
 
-@Option(names = "--windows", description = "Windows of each scenario. Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--windows", description = "Windows of each scenario. Default: ${DEFAULT-VALUE}.")
   private int windows = 24;
 
   @Option(names = "--scenario", split = ",", description = "Default: all, and some combinations.")
@@ -58,7 +57,8 @@ public final class CoverageStudy extends Study {
   void run() {
     List<CoverageTrial> trials =
         inParallel(
-            traffic(), each -> new CoverageTrial(each, sheddings, confidences, seed()).run(windows));
+            traffic(),
+            each -> new CoverageTrial(each, sheddings, confidences, seed()).run(windows));
     Slices slices = new Slices();
     trials.forEach(trial -> slices.add(trial.slices()));
 
@@ -107,15 +107,31 @@ public final class CoverageStudy extends Study {
   }
 
   private void printLowest(Slices slices) {
-    Table table = new Table(List.of("stated", "answers", "full slices", "lowest", "where", "lowest from 100 answers", "where"));
+    Table table =
+        new Table(
+            List.of(
+                "stated",
+                "answers",
+                "full slices",
+                "lowest",
+                "where",
+                "lowest from 100 answers",
+                "where"));
     for (int stated : confidences) {
       for (Flag flag : Flag.values()) {
         List<Slice> full = having(Slices.FULL, slices, stated, flag);
- if (!full.isEmpty()) {
-   Slice low = Collections.min(full, BY_COVERAGE);
-   Slice small = Collections.min(having(100, slices, stated, flag), BY_COVERAGE);
-   table.add(stated + "%", words(flag), full.size(), cell(low), low.key().name(), cell(small), small.key().name());
- }
+        if (!full.isEmpty()) {
+          Slice low = Collections.min(full, BY_COVERAGE);
+          Slice small = Collections.min(having(100, slices, stated, flag), BY_COVERAGE);
+          table.add(
+              stated + "%",
+              words(flag),
+              full.size(),
+              cell(low),
+              low.key().name(),
+              cell(small),
+              small.key().name());
+        }
       }
     }
     print(table);

@@ -37,14 +37,14 @@ final class CoverageTrial {
   /** Allows for the rounding of a ratio. */
   private static final double TOLERANCE = 1e-12;
 
-  private record Way(
-      Shedding shedding, int confidence, Pipeline pipeline, long budgetSeed) {}
+  private record Way(Shedding shedding, int confidence, Pipeline pipeline, long budgetSeed) {}
 
   private final String name;
   private final Producers producers;
   private final List<Way> ways = new ArrayList<>();
   private final Slices slices = new Slices();
   private final Map<Shedding, Drift> drifts = new EnumMap<>(Shedding.class);
+
   /** Events that overflow a table widen bounds and are in no estimate, so totals are low. */
   private final boolean overflows;
 
@@ -54,7 +54,7 @@ final class CoverageTrial {
       Set<Scenario> scenarios, List<Shedding> sheddings, List<Integer> confidences, long seed) {
     name = scenarios.stream().sorted().map(Scenario::toString).collect(Collectors.joining("+"));
     overflows = scenarios.contains(Scenario.FLOOD);
- SplittableRandom random = new SplittableRandom(seed + name.hashCode());
+    SplittableRandom random = new SplittableRandom(seed + name.hashCode());
     producers = new Producers(new Traffic(LOAD, bursts(scenarios), scenarios, random.nextLong()));
     for (Shedding shedding : sheddings) {
       drifts.put(shedding, new Drift());
@@ -79,9 +79,9 @@ final class CoverageTrial {
       Population window = Population.of(producers, index, EVERY_QUERY);
       for (Way way : ways) {
         if (way.shedding().samples(index)) {
-        Pipeline.Budgets budgets = way.shedding().budgets(way.budgetSeed());
-        List<Result.Answer> answers = way.pipeline().run(window, budgets).result().answers();
-        judge(way, answers.get(answers.size() - 1), window);
+          Pipeline.Budgets budgets = way.shedding().budgets(way.budgetSeed());
+          List<Result.Answer> answers = way.pipeline().run(window, budgets).result().answers();
+          judge(way, answers.get(answers.size() - 1), window);
         }
       }
     }
@@ -90,22 +90,35 @@ final class CoverageTrial {
   }
 
   private void judge(Way way, Result.Answer answer, Population window) {
- WindowTruth truth = window.truth();
+    WindowTruth truth = window.truth();
     Query query = answer.query();
     Map<List<String>, Totals> unlisted = new HashMap<>(truth.groups(query));
-    if (!overflows) { drifts.get(way.shedding()).add(
-            answer.rows().stream().mapToDouble(row -> row.measures().get(0).estimate()).sum(),
-            unlisted.values().stream().mapToDouble(totals -> totals.value(query, 0)).sum()); }
+    if (!overflows) {
+      drifts
+          .get(way.shedding())
+          .add(
+              answer.rows().stream().mapToDouble(row -> row.measures().get(0).estimate()).sum(),
+              unlisted.values().stream().mapToDouble(totals -> totals.value(query, 0)).sum());
+    }
     double effort = way.shedding().effort(way.budgetSeed(), window.windowMs());
     for (Result.Row row : answer.rows()) {
       Totals totals = unlisted.remove(row.group());
-      String alike = row.group().size() == 2 ? "effort " + effort : row.group().get(2) + " of " + size(row, truth);
-      Map<Cut, String> names = Map.of(
-          Cut.STAGES, way.shedding().toString(),
-          Cut.GROUP_SIZE, size(row, truth),
-          Cut.SCENARIO, name,
-          Cut.SCENARIO_AND_STAGES, name + ", " + way.shedding(),
-          Cut.ALIKE, way.shedding() + ", " + alike);
+      String alike =
+          row.group().size() == 2
+              ? "effort " + effort
+              : row.group().get(2) + " of " + size(row, truth);
+      Map<Cut, String> names =
+          Map.of(
+              Cut.STAGES,
+              way.shedding().toString(),
+              Cut.GROUP_SIZE,
+              size(row, truth),
+              Cut.SCENARIO,
+              name,
+              Cut.SCENARIO_AND_STAGES,
+              name + ", " + way.shedding(),
+              Cut.ALIKE,
+              way.shedding() + ", " + alike);
       judge(way, query, row, totals == null ? Totals.zero(query) : totals, names);
     }
     for (int m = 0; m < query.measures().size(); m++) {
@@ -128,7 +141,8 @@ final class CoverageTrial {
         wrongExact += held || (Double.isNaN(exact) && Double.isNaN(bound.estimate())) ? 0 : 1;
       } else if (Double.isFinite(bound.high()) && !Double.isNaN(exact)) {
         String measure = query.name() + " " + query.measures().get(m).name();
-        for (Flag flag : List.of(Flag.ALL, row.reasons().isEmpty() ? Flag.UNFLAGGED : Flag.FLAGGED)) {
+        for (Flag flag :
+            List.of(Flag.ALL, row.reasons().isEmpty() ? Flag.UNFLAGGED : Flag.FLAGGED)) {
           count(way, Cut.MEASURE, measure, flag, held);
           names.forEach((cut, slice) -> count(way, cut, slice, flag, held));
         }
@@ -143,7 +157,8 @@ final class CoverageTrial {
   /** By the impressions that the row's group really had. */
   private static String size(Result.Row row, WindowTruth truth) {
     Query query = EVERY_QUERY.queries().get(row.group().size() == 2 ? 0 : 2);
-    double events = truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1);
+    double events =
+        truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1);
     if (events < 1_000) {
       return events < 100 ? "0 to 99" : "100 to 999";
     }

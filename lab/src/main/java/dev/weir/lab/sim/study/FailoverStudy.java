@@ -50,10 +50,13 @@ public final class FailoverStudy extends Study {
     Predicate<Report.Window> late = window -> window.timing() != Report.Timing.ON_TIME;
     Predicate<Report.Window> missing = window -> window.reasons().contains("missing_input");
     Predicate<Report.Window> wide = window -> window.goodByGroup() < 0.99;
-    Table table = new Table("before the close", "faults", "windows", "late", "missing input", "under 99% good");
+    Table table =
+        new Table(
+            "before the close", "faults", "windows", "late", "missing input", "under 99% good");
     for (long fromMs = 0; fromMs < Jobs.WINDOW_MS; fromMs += 1_000) {
       long second = fromMs / 1_000;
-      List<Outcome> some = outcomes.stream().filter(o -> o.beforeCloseMs() / 1_000 == second).toList();
+      List<Outcome> some =
+          outcomes.stream().filter(o -> o.beforeCloseMs() / 1_000 == second).toList();
       table.add(
           second + " to " + (second + 1) + " s",
           some.size(),
@@ -78,12 +81,14 @@ public final class FailoverStudy extends Study {
     List<Machine> machines = Collections.nCopies(NODES, Machine.of(cores));
     Cluster cluster =
         new Cluster(
-            Blueprint.of(Jobs.pacing(95), new Producers(traffic), machines, 2, Prices.MEASURED, seed)
+            Blueprint.of(
+                    Jobs.pacing(95), new Producers(traffic), machines, 2, Prices.MEASURED, seed)
                 .keepingLog());
     long beforeCloseMs = Jobs.WINDOW_MS * index / faults;
     cluster.runUntil(2 * Jobs.WINDOW_MS - beforeCloseMs);
     SplittableRandom random = new SplittableRandom(seed);
-    (index % 2 == 0 ? Fault.KILL : Fault.PAUSE).strike(cluster, random, random.nextLong(500, 15_000));
+    (index % 2 == 0 ? Fault.KILL : Fault.PAUSE)
+        .strike(cluster, random, random.nextLong(500, 15_000));
     cluster.runUntil(WINDOWS * Jobs.WINDOW_MS + 2_000);
     Report report = cluster.witness().report(WINDOWS);
     demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());

@@ -35,7 +35,7 @@ record FaultRun(
     List<String> failures) {
 
   private static final Load REFERENCE = Load.reference(0.005);
-private static final Load LOAD = REFERENCE.withRate(6_000).withPartitions(6);
+  private static final Load LOAD = REFERENCE.withRate(6_000).withPartitions(6);
   private static final int FAULTS = 10;
   private static final int MEAN_GAP_MS = 9_000;
   private static final long BURST_EVERY_MS = 47_000;
@@ -70,15 +70,15 @@ private static final Load LOAD = REFERENCE.withRate(6_000).withPartitions(6);
   }
 
   private static Report heal(Cluster cluster, long healedMs) {
- int healed = (int) (healedMs / Jobs.WINDOW_MS);
- int owed = healed + LEAST_WINDOWS_TO_HEAL - 1;
- do {
-   cluster.runUntil(++owed * Jobs.WINDOW_MS + 3_000);
- } while (!cluster.witness().hasAll(owed) && owed < healed + MOST_WINDOWS_TO_HEAL);
- return cluster.witness().report(owed);
-}
+    int healed = (int) (healedMs / Jobs.WINDOW_MS);
+    int owed = healed + LEAST_WINDOWS_TO_HEAL - 1;
+    do {
+      cluster.runUntil(++owed * Jobs.WINDOW_MS + 3_000);
+    } while (!cluster.witness().hasAll(owed) && owed < healed + MOST_WINDOWS_TO_HEAL);
+    return cluster.witness().report(owed);
+  }
 
-private static Blueprint blueprint(long seed, SplittableRandom random, List<String> story) {
+  private static Blueprint blueprint(long seed, SplittableRandom random, List<String> story) {
     Scenario scenario = Scenario.values()[random.nextInt(Scenario.values().length)];
     Set<Scenario> scenarios = Set.of(scenario);
     Bursts bursts =

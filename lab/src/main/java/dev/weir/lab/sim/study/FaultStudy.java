@@ -13,7 +13,9 @@ import picocli.CommandLine.Option;
 @Command(name = "faults", description = "Check every promise under seeded, overlapping faults.")
 public final class FaultStudy extends Study {
 
-  @Option(names = "--runs", description = "How many seeds, from --seed on. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--runs",
+      description = "How many seeds, from --seed on. Default: ${DEFAULT-VALUE}.")
   private int count = 100;
 
   @Option(names = "--prove-fired", description = "Fail unless every fault and effect was seen.")
@@ -25,7 +27,8 @@ public final class FaultStudy extends Study {
         inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), FaultRun::of);
     Table table = new Table(List.of("fault or effect", "times"));
     for (Fault fault : Fault.values()) {
-      long times = runs.stream().flatMap(run -> run.faults().stream()).filter(fault::equals).count();
+      long times =
+          runs.stream().flatMap(run -> run.faults().stream()).filter(fault::equals).count();
       table.add(fault, times);
       demand(times > 0 || !provesFired, "no run had the fault " + fault);
     }
@@ -50,7 +53,8 @@ public final class FaultStudy extends Study {
       demand(
           run.failures().isEmpty(),
           "%s%n  %s%n  To see it again: ./weir simulate faults --runs 1 --seed %d"
-              .formatted(String.join(" ", run.failures()), String.join("; ", run.story()), run.seed()));
+              .formatted(
+                  String.join(" ", run.failures()), String.join("; ", run.story()), run.seed()));
     }
   }
 }

@@ -30,7 +30,7 @@ public final class FeedbackStudy extends Study {
 
   /** Nine of campaign 0's events in ten become free, and the tenth pays for them. */
   private static final Producers.Tweak ROUGHER =
-      (event, number, timeMs) ->
+      (event, number, timeMs, partition) ->
           Packed.campaign(event) == 0 && timeMs >= ROUGH_FROM_WINDOW * Jobs.WINDOW_MS
               ? Packed.withCost(event, number % 10 == 0 ? 10 * Packed.cost(event) : 0)
               : event;
@@ -48,7 +48,8 @@ public final class FeedbackStudy extends Study {
 
   private void answerVariance() {
     Job job = Jobs.pacingWithoutPeek(95);
-    Producers producers = new Producers(new Traffic(TWO_CAMPAIGNS, Bursts.NONE, Set.of(), seed()), ROUGHER);
+    Producers producers =
+        new Producers(new Traffic(TWO_CAMPAIGNS, Bursts.NONE, Set.of(), seed()), ROUGHER);
     Pipeline pipeline = new Pipeline(job, TWO_CAMPAIGNS.partitions(), seed());
     Table table = new Table("window, peek off", "decodes in a stratum made rough", "in its twin");
     double[] ratios = new double[ROUGH_FROM_WINDOW + 2];
@@ -84,7 +85,8 @@ public final class FeedbackStudy extends Study {
   private void answerLatency() {
     List<Squeeze> squeezes = inParallel(OVERLOADS, this::squeeze);
     Table table =
-        new Table("overload", "lag at the close", "1: opened", "2: decoded", "3: bytes of partials");
+        new Table(
+            "overload", "lag at the close", "1: opened", "2: decoded", "3: bytes of partials");
     for (Squeeze each : squeezes) {
       table.add(
           each.overload(),
@@ -107,7 +109,8 @@ public final class FeedbackStudy extends Study {
     Producers producers = new Producers(new Traffic(load, Bursts.NONE, Set.of(), seed()));
     List<Machine> machines = List.of(Machine.reader(cores), Machine.merger(1));
     Cluster cluster =
-        new Cluster(Blueprint.of(Jobs.breakdown(95), producers, machines, 1, Prices.MEASURED, seed()));
+        new Cluster(
+            Blueprint.of(Jobs.breakdown(95), producers, machines, 1, Prices.MEASURED, seed()));
     cluster.runUntil(2 * Jobs.WINDOW_MS);
     Cluster.Reading before = cluster.readers().get(0);
     cluster.runUntil(3 * Jobs.WINDOW_MS);

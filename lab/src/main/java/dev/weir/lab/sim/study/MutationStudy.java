@@ -52,7 +52,16 @@ public final class MutationStudy extends Study {
       try {
         Path mutant = dir.resolve(original.getFileName());
         Files.writeString(mutant, mutation.apply(Files.readString(original)));
-        String[] arguments = {"-proc:none", "-encoding", "UTF-8", "-cp", CLASS_PATH, "-d", dir.toString(), mutant.toString()};
+        String[] arguments = {
+          "-proc:none",
+          "-encoding",
+          "UTF-8",
+          "-cp",
+          CLASS_PATH,
+          "-d",
+          dir.toString(),
+          mutant.toString()
+        };
         if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
           throw new IllegalStateException("The mutant does not compile: " + mutation);
         }
@@ -76,8 +85,7 @@ public final class MutationStudy extends Study {
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-      Optional<String> failure =
-          output.lines().filter(line -> line.startsWith(FAILED)).findFirst();
+      Optional<String> failure = output.lines().filter(line -> line.startsWith(FAILED)).findFirst();
       if (failure.isEmpty() && process.onExit().join().exitValue() != 0) {
         throw new IllegalStateException(study + " crashed: " + output);
       }

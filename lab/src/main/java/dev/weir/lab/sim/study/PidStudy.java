@@ -3,7 +3,6 @@ package dev.weir.lab.sim.study;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
 import dev.weir.lab.sim.cluster.Blueprint;
-import dev.weir.lab.sim.cluster.Prices;
 import dev.weir.lab.sim.rival.CentralPid;
 import dev.weir.lab.sim.rival.CentralPid.Tuning;
 import dev.weir.lab.traffic.Bursts;
@@ -26,13 +25,13 @@ public final class PidStudy extends Study {
 
   private static final int WINDOWS = 8;
 
-  private record Workload(String name, double busy, Bursts bursts) {}
+  private record Workload(String name, Fleet fleet, Bursts bursts) {}
 
   private static final List<Workload> WORKLOADS =
       List.of(
-          new Workload("5x", 0.35, Bursts.step(17_000, 40_000, 5)),
-          new Workload("5x, undersized", ControllerStudy.UNDERSIZED, Bursts.step(17_000, 40_000, 5)),
-          new Workload("flapping", 0.35, new Bursts(10_000, 3_000, 7_000, 5, 0)));
+          new Workload("5x", Fleet.SIZED, Bursts.step(17_000, 40_000, 5)),
+          new Workload("5x, undersized", Fleet.UNDERSIZED, Bursts.step(17_000, 40_000, 5)),
+          new Workload("flapping", Fleet.SIZED, new Bursts(10_000, 3_000, 7_000, 5, 0)));
 
   private record Entry(String name, String gains, List<Response> responses) {
     long missed() {
@@ -59,7 +58,15 @@ public final class PidStudy extends Study {
             tuned("PID each 1 s, 3 s late", 1_000, 3_000),
             tuned("PID each window", 10_000, 0));
     Table table =
-        new Table("controller", "kp, ki, kd", "load", "late or incomplete", "worst lag", "switches", "good", "decoded");
+        new Table(
+            "controller",
+            "kp, ki, kd",
+            "load",
+            "late or incomplete",
+            "worst lag",
+            "switches",
+            "good",
+            "decoded");
     for (Entry entry : entries) {
       for (int i = 0; i < WORKLOADS.size(); i++) {
         Response response = entry.responses().get(i);
@@ -106,7 +113,7 @@ public final class PidStudy extends Study {
   }
 
   private Blueprint fleet(Workload load) {
-    return Response.fleet(readers, load.busy(), load.bursts(), Prices.MEASURED, seed());
+    return load.fleet().under(load.bursts(), readers, seed());
   }
 
   private static Figure figure(List<Entry> entries) {
@@ -116,6 +123,7 @@ public final class PidStudy extends Study {
         charts.add(entry.responses().get(0).charts(entry.name()).get(row));
       }
     }
-    return new Figure("A fivefold step from 17 s to 57 s. ./weir simulate pid", entries.size(), charts);
+    return new Figure(
+        "A fivefold step from 17 s to 57 s. ./weir simulate pid", entries.size(), charts);
   }
 }

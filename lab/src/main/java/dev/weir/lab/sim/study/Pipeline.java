@@ -48,9 +48,11 @@ final class Pipeline {
     return plans;
   }
 
-  Merger.Draft run(Population window, Budget budget) { return run(window, (partition, timeMs) -> budget); }
+  Merger.Draft run(Population window, Budget budget) {
+    return run(window, (partition, timeMs) -> budget);
+  }
 
-Merger.Draft run(Population window, Budgets budgets) {
+  Merger.Draft run(Population window, Budgets budgets) {
     return run(window, budgets, plans);
   }
 

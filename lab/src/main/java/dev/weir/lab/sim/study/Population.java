@@ -32,7 +32,8 @@ record Population(long windowMs, List<List<EventBlock>> partitions, WindowTruth 
       boolean aborted = producers.traffic().isAborted(atMs);
       for (int partition = 0; partition < width; partition++) {
         long offset = index * OFFSETS_PER_WINDOW + written[partition];
-        EventBlock block = new EventBlock(offset, Jobs.START_MS + atMs, batches[partition], aborted);
+        EventBlock block =
+            new EventBlock(offset, Jobs.START_MS + atMs, batches[partition], aborted);
         written[partition] += batches[partition].length;
         partitions.get(partition).add(block);
         truth.add(block);

@@ -8,19 +8,11 @@ import dev.weir.lab.plot.Series.Point;
 import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
 import dev.weir.lab.sim.cluster.Cluster.Reading;
-import dev.weir.lab.sim.cluster.Machine;
-import dev.weir.lab.sim.cluster.Prices;
 import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.traffic.Bursts;
-import dev.weir.lab.traffic.Load;
-import dev.weir.lab.traffic.Scenario;
-import dev.weir.lab.traffic.Traffic;
 import dev.weir.lab.verify.audit.Report;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -40,21 +32,6 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
   private static final double EXACT_KEEP = 2;
 
   private static final double BAND = 0.1;
-
-  /**
-   * One reader for each partition, with keys spread so that all are equally loaded. Each has a
-   * twentieth of a reference partition's events and strata, and a CPU to match.
-   *
-   * @param busy the share of its CPU that a reader needs to be exact between bursts
-   */
-  static Blueprint fleet(int readers, double busy, Bursts bursts, Prices prices, long seed) {
-    Load load = Load.reference(readers / 8000.0).withPartitions(readers);
-    double cores = load.eventsPerSecond() * prices.exactNs() / 1e9 / busy / readers;
-    List<Machine> machines = new ArrayList<>(Collections.nCopies(readers, Machine.reader(cores)));
-    machines.addAll(Collections.nCopies(2, Machine.merger(1)));
-    Traffic traffic = new Traffic(load, bursts, Set.of(Scenario.SPREAD_KEYS), seed);
-    return Blueprint.of(Jobs.pacing(95), new Producers(traffic), machines, 1, prices, seed);
-  }
 
   static Response of(Blueprint blueprint, int windows, Consumer<Cluster> atEachSample) {
     Cluster cluster = new Cluster(blueprint);
@@ -142,8 +119,14 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
             time,
             Axis.linear("mean over readers", "%", 0, 100),
             List.of(
-                line("blocks opened", 100, readers -> mean(readers, r -> r.stats().budget().blockKeep())),
-                line("effort", 100, readers -> mean(readers, r -> Math.min(1, r.stats().budget().effort()))),
+                line(
+                    "blocks opened",
+                    100,
+                    readers -> mean(readers, r -> r.stats().budget().blockKeep())),
+                line(
+                    "effort",
+                    100,
+                    readers -> mean(readers, r -> Math.min(1, r.stats().budget().effort()))),
                 line("readers sampling", 100, readers -> mean(readers, r -> isExact(r) ? 0 : 1)))),
         new Chart(
             "",
@@ -158,7 +141,8 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
     return Series.line(
         name,
         IntStream.range(sampleAt(Jobs.WINDOW_MS), samples.size())
-            .mapToObj(s -> new Point(s * SAMPLE_MS / 1e3, scale * value.applyAsDouble(samples.get(s))))
+            .mapToObj(
+                s -> new Point(s * SAMPLE_MS / 1e3, scale * value.applyAsDouble(samples.get(s))))
             .toList());
   }
 

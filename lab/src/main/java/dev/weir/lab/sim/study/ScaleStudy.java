@@ -54,7 +54,8 @@ public final class ScaleStudy extends Study {
     Producers producers = new Producers(new Traffic(load, burst, scenarios, seed()));
     List<Machine> machines = Collections.nCopies(nodes, Machine.of(cores));
     Cluster cluster =
-        new Cluster(Blueprint.of(Jobs.pacing(95), producers, machines, shards, Prices.MEASURED, seed()));
+        new Cluster(
+            Blueprint.of(Jobs.pacing(95), producers, machines, shards, Prices.MEASURED, seed()));
     cluster.runUntil(burstWindows * Jobs.WINDOW_MS + 2_000);
     List<Cluster.Reading> before = cluster.readers();
     cluster.runUntil(windows * Jobs.WINDOW_MS + 2_000);
@@ -65,18 +66,32 @@ public final class ScaleStudy extends Study {
     DoubleSummaryStatistics busy = busy(before, cluster.readers());
     print(
         "%d of %d nodes read, using %s of their CPU on average and %s at most. %d shards, plans of"
-                .formatted(busy.getCount(), nodes, percent(busy.getAverage(), 1), percent(busy.getMax(), 1), shards)
+                .formatted(
+                    busy.getCount(),
+                    nodes,
+                    percent(busy.getAverage(), 1),
+                    percent(busy.getMax(), 1),
+                    shards)
             + " up to %,d bytes, %d rebalances."
                 .formatted(witness.largestPlanBytes(), witness.marks().get(Mark.REBALANCE)));
     Report.Summary all = report.queries().get(0);
     demand(report.passed(), "a promise broke: " + report.violations());
-    demand(Math.min(all.goodByGroup(), all.goodBySpend()) >= GOOD_ENOUGH, "too few answers are good");
+    demand(
+        Math.min(all.goodByGroup(), all.goodBySpend()) >= GOOD_ENOUGH, "too few answers are good");
   }
 
   private void printWindows(Report report, Witness witness, int shards) {
     Table table =
-        new Table("events", "decoded", "groups", "good", "by spend", "close to result",
-            "partials a shard", "cells a shard", "MB of partials in all");
+        new Table(
+            "events",
+            "decoded",
+            "groups",
+            "good",
+            "by spend",
+            "close to result",
+            "partials a shard",
+            "cells a shard",
+            "MB of partials in all");
     for (Report.Window window : report.windows()) {
       Witness.Shuffle shuffle = witness.shuffle(report.windows().indexOf(window));
       table.add(

@@ -54,8 +54,7 @@ public enum Shedding {
       }
       double share = Math.min(1, stray / 4.0);
       return new Budget(
-          shedsBlocks ? share * pick(BLOCK_KEEPS, level >>> 8) : 1,
-          share * effort(seed, timeMs));
+          shedsBlocks ? share * pick(BLOCK_KEEPS, level >>> 8) : 1, share * effort(seed, timeMs));
     };
   }
 

@@ -22,7 +22,9 @@ final class Slices {
     GROUP_SIZE,
     SCENARIO,
     SCENARIO_AND_STAGES,
-    /** One effort, or one device and size: alike answers, among which luck cannot hide in the crowd. */
+    /**
+     * One effort, or one device and size: alike answers, among which luck cannot hide in the crowd.
+     */
     ALIKE,
     UNLISTED
   }

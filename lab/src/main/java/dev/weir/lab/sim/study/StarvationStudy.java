@@ -53,7 +53,8 @@ public final class StarvationStudy extends Study {
     Population before = Population.of(producers, 0, job);
     Population during = Population.of(producers, 1, job);
     Set<List<String>> known = before.truth().groups(job.queries().get(0)).keySet();
-    List<String> big = IntStream.range(0, load.bigCampaigns()).mapToObj(AdEvent::campaignId).toList();
+    List<String> big =
+        IntStream.range(0, load.bigCampaigns()).mapToObj(AdEvent::campaignId).toList();
 
     List<Outcome> outcomes =
         inParallel(
@@ -70,7 +71,10 @@ public final class StarvationStudy extends Study {
             });
     printTable(outcomes);
     Outcome best =
-        outcomes.stream().filter(o -> o.all().decodedShare() <= DECODE_BUDGET).findFirst().orElseThrow();
+        outcomes.stream()
+            .filter(o -> o.all().decodedShare() <= DECODE_BUDGET)
+            .findFirst()
+            .orElseThrow();
     demand(best.small().good() >= GOOD_ENOUGH, "small campaigns starve within a 10% budget");
     demand(best.fresh().good() >= GOOD_ENOUGH, "new campaigns starve within a 10% budget");
     demand(best.all().good() >= GOOD_ENOUGH, "too few groups are good within a 10% budget");

@@ -16,9 +16,11 @@ final class Table {
     rows.add(header.stream().map(any -> "---").toList());
   }
 
-  Table(String... header) { this(List.of(header)); }
+  Table(String... header) {
+    this(List.of(header));
+  }
 
-void add(Object... cells) {
+  void add(Object... cells) {
     rows.add(Arrays.stream(cells).map(String::valueOf).toList());
   }
 

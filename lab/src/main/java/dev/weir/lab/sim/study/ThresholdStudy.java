@@ -45,13 +45,18 @@ public final class ThresholdStudy extends Study {
     Pipeline product = new Pipeline(job, load.partitions(), seed());
     WindowSums last = product.run(Population.of(producers, 0, job), Budget.EXACT).sums();
     Table table =
-        new Table(scenario + ": good (decoded)", "climbing", "flat", "flat, five times the capacity");
+        new Table(
+            scenario + ": good (decoded)", "climbing", "flat", "flat, five times the capacity");
     for (int index = 1; index <= WINDOWS.size(); index++) {
       Population window = Population.of(producers, index, job);
       Score flat = rival(job, window, new FlatThreshold(last, CAPACITY, product.plans()));
       Score generous = rival(job, window, new FlatThreshold(last, GENEROUS, product.plans()));
       Merger.Draft draft = product.run(window, Budget.ON_TARGET);
-      table.add(WINDOWS.get(index - 1), cell(Score.of(draft.result(), window)), cell(flat), cell(generous));
+      table.add(
+          WINDOWS.get(index - 1),
+          cell(Score.of(draft.result(), window)),
+          cell(flat),
+          cell(generous));
       last = draft.sums();
     }
     return table;

@@ -1,0 +1,77 @@
+package dev.weir.core.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class CalibrationTest {
+
+  private static final Confidence SURE = Confidence.stated(0.95);
+  private static final double CAP = 1_000;
+
+  /** The worked example in docs/bounds.md. */
+  @Test
+  void allowsForPhantomsWhenTheSampleLooksPerfect() {
+    Tally tally = new Tally();
+    for (int event = 0; event < 10_000; event++) {
+      if (event % 20 == 0) {
+        tally.addDecoded(100, 100, 0.05);
+      } else {
+        tally.addShed(100, 0.05);
+      }
+    }
+    Bound bound = tally.bound(SURE, Unopened.NONE, CAP);
+    assertThat(bound.estimate()).isEqualTo(1_000_000);
+    assertThat(bound.high()).isEqualTo(1_000_000);
+    assertThat(bound.low()).isCloseTo(993_162, within(1.0));
+  }
+
+  @Test
+  void holdsAndIsUnbiasedWhenKeepProbabilityFallsAsValuesDo() {
+    SplittableRandom random = new SplittableRandom(1);
+    int runs = 2_000;
+    int held = 0;
+    double estimates = 0;
+    for (int run = 0; run < runs; run++) {
+      Tally tally = new Tally();
+      for (int event = 0; event < 2_000; event++) {
+        boolean early = event < 1_000;
+        double keep = early ? 0.5 : 0.05;
+        if (random.nextDouble() < keep) {
+          tally.addDecoded(early || event % 2 == 0 ? 100 : 0, 100, keep);
+        } else {
+          tally.addShed(100, keep);
+        }
+      }
+      Bound bound = tally.bound(SURE, Unopened.NONE, CAP);
+      held += bound.low() <= 150_000 && 150_000 <= bound.high() ? 1 : 0;
+      estimates += bound.estimate();
+    }
+    assertThat(held).isGreaterThan(runs * 95 / 100);
+    assertThat(estimates / runs).isCloseTo(150_000, within(750.0));
+  }
+
+  @Test
+  void takesTheVarianceOfShedBlocksBetweenBlocksAndNotEvents() {
+    Tally clumped = blocks(4, 100);
+    Tally even = blocks(400, 1);
+    Unopened unopened = Unopened.block(400, 0.5, false);
+    assertThat(clumped.bound(SURE, unopened, 1).low()).isEqualTo(400);
+    assertThat(even.bound(SURE, unopened, 1).low())
+        .isCloseTo(800 - 2.17 * Math.sqrt(800), within(0.1));
+  }
+
+  private static Tally blocks(int count, int eventsEach) {
+    Tally tally = new Tally();
+    for (int block = 0; block < count; block++) {
+      tally.beginBlock();
+      tally.addKnown(eventsEach);
+      tally.endBlock(0.5);
+    }
+    return tally;
+  }
+}

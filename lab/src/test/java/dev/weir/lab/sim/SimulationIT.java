@@ -1,0 +1,74 @@
+package dev.weir.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.lab.Lab;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+
+/** Each study at a size that suits CI. Time is virtual, so no result depends on the machine. */
+class SimulationIT {
+
+  @Test
+  void everyPromiseHoldsUnderFaultsThatAllFired() {
+    passes("faults --runs 24 --prove-fired");
+  }
+
+  @Test
+  void aSeedGivesTheSameRunAgain() {
+    assertThat(passes("faults --runs 1 --seed 77")).isEqualTo(passes("faults --runs 1 --seed 77"));
+  }
+
+  @Test
+  void aBacklogIsWorkedOffThoughBurstsLeaveNothingSpare() {
+    passes("faults --runs 1 --seed 6");
+  }
+
+  @Test
+  void losingANodeAtPeakMakesNoWindowLate() {
+    passes("failover --faults 6");
+  }
+
+  @Test
+  void boundsHoldWhicheverStagesShed() {
+    passes("coverage --scenario broken-dear,clumped --confidence 95 --windows 4");
+  }
+
+  @Test
+  void theControllerSettlesWhateverBecomesOfThePlan() {
+    passes("controller --readers 40 --phases 5000");
+  }
+
+  @Test
+  void smallAndNewCampaignsAreNotStarved() {
+    passes("starvation --scale 0.01");
+  }
+
+  @Test
+  void varianceAndLatencyMoveTheBudgets() {
+    passes("feedback");
+  }
+
+  @Test
+  void moreNodesThanPartitionsDoNoHarm() {
+    passes("scale --scale 0.01 --nodes 20 --cores 0.05 --burst-windows 1");
+  }
+
+  @Test
+  void theStudiesCatchAWrongEstimator() {
+    passes("mutations --sources ..");
+  }
+
+  private static String passes(String arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    int exit =
+        Lab.commandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(("simulate " + arguments).split(" ", -1));
+    assertThat(exit).as("./weir simulate %s%n%s", arguments, output).isZero();
+    return output.toString();
+  }
+}
