@@ -107,7 +107,7 @@ public final class Governor implements Controller {
       fittedMs = 0;
       sampledMs = 0;
       double busy = load.eventsPerSecond() * costs.exactNs() / 1e9 / load.cores();
-exactBusyS += Math.min(1, busy) * load.elapsedMs() / 1e3;
+      exactBusyS += Math.min(1, busy) * load.elapsedMs() / 1e3;
       double lagS = lagAtCloseS * EXACT_LAG;
       return affordableNs(lagS) >= costs.fetchNs() + costs.exactNs();
     }
@@ -120,11 +120,11 @@ exactBusyS += Math.min(1, busy) * load.elapsedMs() / 1e3;
   }
 
   /** Code warms as it runs: one busy second earns two of trust, and four earn the most. */
-private boolean trustsExactCost() {
- return sampledMs / 1e3 < Math.min(LONGEST_TRUST_S, 2 * exactBusyS * exactBusyS);
-}
+  private boolean trustsExactCost() {
+    return sampledMs / 1e3 < Math.min(LONGEST_TRUST_S, 2 * exactBusyS * exactBusyS);
+  }
 
-private Budget shed() {
+  private Budget shed() {
     double recoverableS =
         lagAtCloseS + LAG_PER_SECOND_LEFT * Math.max(0, load.untilCloseMs() / 1e3);
     boolean sheddingBlocks = budget.blockKeep() < 1;
@@ -144,9 +144,10 @@ private Budget shed() {
   }
 
   /** The effort whose decodes the CPU can pay for, as far as they are dear. */
-private double affordableEffort() {
- double waitS = load.backlogEvents() / Math.max(1, load.eventsPerSecond()) + debtCpuS / load.cores();
- if (waitS < lagAtCloseS * EXACT_LAG) {
+  private double affordableEffort() {
+    double waitS =
+        load.backlogEvents() / Math.max(1, load.eventsPerSecond()) + debtCpuS / load.cores();
+    if (waitS < lagAtCloseS * EXACT_LAG) {
       return 1; // Reservoirs refill at each window's start, and that passes by itself.
     }
     double spareNs =

@@ -75,7 +75,7 @@ class SettlingTest {
   /** Gives the budget after each tick. */
   private List<Budget> run(double rate, int seconds) {
     List<Budget> budgets = new ArrayList<>();
-    for (int tick = 0; tick < seconds * 1000 / TICK_MS; tick++) {
+    for (int tick = 0; tick < seconds * 1000L / TICK_MS; tick++) {
       nowMs += TICK_MS;
       backlog += rate * TICK_MS / 1e3;
       long cpuNs = read(governor.budget());

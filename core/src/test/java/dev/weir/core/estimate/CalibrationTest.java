@@ -3,8 +3,6 @@ package dev.weir.core.estimate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
