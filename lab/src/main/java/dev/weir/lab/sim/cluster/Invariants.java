@@ -113,9 +113,7 @@ final class Invariants {
     scanner.begin(trail);
     for (EventBlock block :
         cluster.partition(partition).between(trail.readFrom(), trail.span().to())) {
-      if (block.events() > 0) {
-        scanner.offer(block, trail.budgetAt(block.baseOffset()));
-      }
+      trail.replay(block, scanner);
     }
     return scanner.finish(trail.span()).partials();
   }
