@@ -87,7 +87,7 @@ final class Seat {
     }
     Optional<Long> due = merger.due(nowMs, nowMs - resumedMs > RESUME_MS);
     draftIsDue = due.isPresent();
-    if (draftIsDue && merger.draft(due.get()) != draft) {
+    if (draftIsDue && !merger.draft(due.get()).equals(draft)) {
       draft = merger.draft(due.get());
       busyUntilMs = nowMs + (long) (draftNs() / node.coresForASeat() / 1e6);
     }

@@ -1,5 +1,7 @@
 package dev.weir.lab.sim.study;
 
+import dev.weir.lab.sim.cluster.Witness.Shuffle;
+
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.StratumSums;
 import dev.weir.core.merge.WindowSums;
@@ -38,7 +40,8 @@ public final class FeedbackStudy extends Study {
   /** What exact answers would need, as multiples of the CPU that there is. */
   private static final List<Double> OVERLOADS = List.of(0.8, 1.5, 2.2, 2.5, 3.5, 6.0);
 
-  private record Squeeze(double overload, double lagS, double opened, double decoded, long bytes) {}
+  private record Squeeze(double overload, double lagS, double opened, double decoded, Shuffle shuffle) {
+ long bytesEach() { return shuffle.bytes() / shuffle.partials(); } }
 
   @Override
   void run() {
@@ -86,21 +89,21 @@ public final class FeedbackStudy extends Study {
     List<Squeeze> squeezes = inParallel(OVERLOADS, this::squeeze);
     Table table =
         new Table(
-            "overload", "lag at the close", "1: opened", "2: decoded", "3: bytes of partials");
+            "overload", "lag at the close", "1: opened", "2: decoded", "3: bytes a partial", "a window");
     for (Squeeze each : squeezes) {
       table.add(
           each.overload(),
           "%.2f s".formatted(each.lagS()),
           percent(each.opened(), 1),
           percent(each.decoded(), 1),
-          "%,d".formatted(each.bytes()));
+          "%,d".formatted(each.bytesEach()), "%,d".formatted(each.shuffle().bytes()));
     }
     print(table);
     Squeeze least = squeezes.get(0);
     Squeeze most = squeezes.get(squeezes.size() - 1);
     demand(most.opened() < least.opened() / 2, "intake did not shrink");
     demand(most.decoded() / most.opened() < least.decoded() / 2, "decoding did not shrink");
-    demand(most.bytes() < least.bytes() / 2, "the rows sent to be merged did not shrink");
+    demand(most.bytesEach() < least.bytesEach() / 2, "the reservoirs of rows did not shrink");
   }
 
   private Squeeze squeeze(double overload) {
@@ -124,6 +127,6 @@ public final class FeedbackStudy extends Study {
         after.lagS(),
         (after.stats().opened() - before.stats().opened()) / events,
         (after.stats().decoded() - before.stats().decoded()) / events,
-        cluster.witness().shuffle(2).bytes());
+        cluster.witness().shuffle(2));
   }
 }
