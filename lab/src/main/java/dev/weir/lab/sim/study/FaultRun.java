@@ -79,7 +79,7 @@ record FaultRun(
   }
 
   private static Blueprint blueprint(long seed, SplittableRandom random, List<String> story) {
-    Scenario scenario = Scenario.values()[random.nextInt(Scenario.values().length)];
+    Scenario scenario = anyOf(Scenario.values(), random);
     Set<Scenario> scenarios = Set.of(scenario);
     Bursts bursts =
         new Bursts(7_000, 25_000, BURST_EVERY_MS, Math.min(8, Bursts.of(scenarios, 0).factor()), 0);
@@ -101,7 +101,9 @@ record FaultRun(
         .keepingLog();
   }
 
-  /** Gives the time by which every fault has healed. */
+  private static <T> T anyOf(T[] choices, SplittableRandom random) { return choices[random.nextInt(choices.length)]; }
+
+/** Gives the time by which every fault has healed. */
   private static long strike(
       Cluster cluster, SplittableRandom random, List<Fault> faults, List<String> story) {
     long healedMs = 0;
@@ -111,7 +113,7 @@ record FaultRun(
         atMs = (atMs / Jobs.WINDOW_MS + 1) * Jobs.WINDOW_MS + random.nextInt(-1000, 1000);
       }
       cluster.runUntil(atMs);
-      Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+      Fault fault = anyOf(Fault.values(), random);
       long lastsMs = fault.strike(cluster, random);
       if (lastsMs > 0) {
         faults.add(fault);

@@ -1,7 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Witness.Shuffle;
-
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.StratumSums;
 import dev.weir.core.merge.WindowSums;
@@ -10,6 +8,7 @@ import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
 import dev.weir.lab.sim.cluster.Machine;
 import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.cluster.Witness.Shuffle;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Packed;
 import dev.weir.lab.sim.model.Producers;
@@ -40,8 +39,12 @@ public final class FeedbackStudy extends Study {
   /** What exact answers would need, as multiples of the CPU that there is. */
   private static final List<Double> OVERLOADS = List.of(0.8, 1.5, 2.2, 2.5, 3.5, 6.0);
 
-  private record Squeeze(double overload, double lagS, double opened, double decoded, Shuffle shuffle) {
- long bytesEach() { return shuffle.bytes() / shuffle.partials(); } }
+  private record Squeeze(
+      double overload, double lagS, double opened, double decoded, Shuffle shuffle) {
+    long bytesEach() {
+      return shuffle.bytes() / shuffle.partials();
+    }
+  }
 
   @Override
   void run() {
@@ -89,14 +92,20 @@ public final class FeedbackStudy extends Study {
     List<Squeeze> squeezes = inParallel(OVERLOADS, this::squeeze);
     Table table =
         new Table(
-            "overload", "lag at the close", "1: opened", "2: decoded", "3: bytes a partial", "a window");
+            "overload",
+            "lag at the close",
+            "1: opened",
+            "2: decoded",
+            "3: bytes a partial",
+            "a window");
     for (Squeeze each : squeezes) {
       table.add(
           each.overload(),
           "%.2f s".formatted(each.lagS()),
           percent(each.opened(), 1),
           percent(each.decoded(), 1),
-          "%,d".formatted(each.bytesEach()), "%,d".formatted(each.shuffle().bytes()));
+          "%,d".formatted(each.bytesEach()),
+          "%,d".formatted(each.shuffle().bytes()));
     }
     print(table);
     Squeeze least = squeezes.get(0);
