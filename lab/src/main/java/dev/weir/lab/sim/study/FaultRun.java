@@ -101,9 +101,11 @@ record FaultRun(
         .keepingLog();
   }
 
-  private static <T> T anyOf(T[] choices, SplittableRandom random) { return choices[random.nextInt(choices.length)]; }
+  private static <T> T anyOf(T[] choices, SplittableRandom random) {
+    return choices[random.nextInt(choices.length)];
+  }
 
-/** Gives the time by which every fault has healed. */
+  /** Gives the time by which every fault has healed. */
   private static long strike(
       Cluster cluster, SplittableRandom random, List<Fault> faults, List<String> story) {
     long healedMs = 0;
