@@ -120,6 +120,14 @@ class FetcherTest {
   }
 
   @Test
+  void aValueThatEndsWithTheBufferIsStillFollowedByPadding() throws IOException {
+    SimpleRecord record = new SimpleRecord(new byte[unpacker.buffer().length - 16]);
+    MemoryRecords plain = MemoryRecords.withRecords(Compression.NONE, record);
+
+    assertThat(walk(fetch(List.of(reframed(plain, BLOCKSIZE.SIZE_256KB))))).hasSize(1);
+  }
+
+  @Test
   void aBatchCanBeOpenedAgainAfterAnotherWasLeftHalfRead() {
     List<MemoryRecords> log =
         List.of(
