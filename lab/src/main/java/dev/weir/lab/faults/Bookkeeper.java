@@ -88,7 +88,9 @@ final class Bookkeeper {
     Map<TopicPartition, Long> starts = offsetsAt(0);
     Map<TopicPartition, Long> ends = offsetsAt(timeMs);
     delete(ends);
-    return ends.keySet().stream().mapToLong(p -> ends.get(p) - starts.get(p)).sum();
+    return ends.keySet().stream()
+        .mapToLong(p -> Math.max(0, ends.get(p) - 1 - starts.get(p)))
+        .sum();
   }
 
   /** Call once the input has ended and the results are in. */
@@ -202,9 +204,12 @@ final class Bookkeeper {
     }
   }
 
+  /** Spares the last of them, which shows that nothing later is gone from an idle partition. */
   private void delete(Map<TopicPartition, Long> before) {
     Map<TopicPartition, RecordsToDelete> doomed = new HashMap<>();
-    before.forEach((partition, end) -> doomed.put(partition, RecordsToDelete.beforeOffset(end)));
+    before.forEach(
+        (partition, end) ->
+            doomed.put(partition, RecordsToDelete.beforeOffset(Math.max(0, end - 1))));
     try (Admin admin = kafka.admin()) {
       admin.deleteRecords(doomed).all().get();
     } catch (ExecutionException e) {

@@ -66,6 +66,15 @@ final class Client implements AutoCloseable {
     return List.copyOf(arrivals.getOrDefault(windowMs, List.of()));
   }
 
+  /** The end of the newest window that it has in full, or 0. */
+  synchronized long latestEndMs() {
+    return arrivals.keySet().stream()
+        .filter(this::has)
+        .mapToLong(w -> w + Track.WINDOW_MS)
+        .max()
+        .orElse(0);
+  }
+
   boolean has(long windowMs) {
     return arrivals(windowMs).size() >= recordsPerWindow;
   }

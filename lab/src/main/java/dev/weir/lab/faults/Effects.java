@@ -79,7 +79,10 @@ final class Effects {
 
   /** Whether they all came back in time. */
   boolean awaitBack(List<Host> hosts) {
-    long sinceMs = System.currentTimeMillis();
+    return awaitBack(System.currentTimeMillis(), hosts);
+  }
+
+  boolean awaitBack(long sinceMs, List<Host> hosts) {
     return Wait.until(
         RECOVERY_PATIENCE, () -> hosts.stream().allMatch(host -> roles.isBack(host, sinceMs)));
   }

@@ -65,7 +65,7 @@ enum Profile {
       List.of(),
       Track.of(Targets.NODES, KILL, FREEZE, CUT_OFF)
           .and(Track.of(List.of(Target.PUBLISHER), FROZEN_HEIR)),
-      Track.of(Targets.BROKERS, KILL, FREEZE, CUT_OFF, SPLIT, DELAY)),
+      Track.of(Targets.BROKERS, KILL, FREEZE, CUT_OFF, SPLIT, LOSS)),
 
   /** Clocks of nodes and of brokers are wrong. */
   CLOCKS(

@@ -26,15 +26,20 @@ final class Striker {
 
   private static final int MOST_AIMS = 30;
 
+  private static final Set<Fault> RESTARTS =
+      Set.of(Fault.KILL, Fault.STOP, Fault.EMPTY_DISK, Fault.OLD_DISK);
+
   private final Rig rig;
   private final Roles roles;
   private final Effects effects;
+  private final FirstAnswers firstAnswers;
   private final Set<Host> inTrouble = ConcurrentHashMap.newKeySet();
 
-  Striker(Rig rig, Roles roles, Effects effects) {
+  Striker(Rig rig, Roles roles, Effects effects, FirstAnswers firstAnswers) {
     this.rig = rig;
     this.roles = roles;
     this.effects = effects;
+    this.firstAnswers = firstAnswers;
   }
 
   /** Waits for the step's phase in a window in which its target can be had. */
@@ -68,7 +73,11 @@ final class Striker {
       evidence = e.toString();
     }
     long undoneMs = System.currentTimeMillis();
-    boolean back = effects.awaitBack(victim.map(List::of).orElseGet(() -> victimsOf(step.fault())));
+    if (RESTARTS.contains(step.fault())) {
+      victim.filter(host -> !host.isBroker()).ifPresent(firstAnswers::await);
+    }
+    boolean back =
+        effects.awaitBack(undoneMs, victim.map(List::of).orElseGet(() -> victimsOf(step.fault())));
     return new Strike(
         step.fault(),
         step.target(),

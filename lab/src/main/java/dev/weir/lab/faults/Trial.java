@@ -93,7 +93,8 @@ final class Trial implements AutoCloseable {
       every(WINDOW_MS, bookkeeper::keepUp);
       Wait.untilTime(loadedMs + WARM_UP_MS);
       news.accept("The cluster is up and under load");
-      inflict(new Striker(rig, roles, effects), roles);
+      FirstAnswers firstAnswers = new FirstAnswers(rig, client, plan.job());
+      inflict(new Striker(rig, roles, effects, firstAnswers), roles);
 
       Wait.millis(REST_MS);
       List<String> crashes = new ArrayList<>();
@@ -109,7 +110,8 @@ final class Trial implements AutoCloseable {
       chores.shutdown();
       Report report = bookkeeper.finish(toMs);
       crashes.addAll(rig.crashes());
-      return logbook(loadedMs, windows(owed, report, client, bookkeeper), report, crashes);
+      return logbook(
+          loadedMs, windows(owed, report, client, bookkeeper), report, crashes, firstAnswers.all());
     }
   }
 
@@ -217,7 +219,11 @@ final class Trial implements AutoCloseable {
   }
 
   private Logbook logbook(
-      long loadedMs, List<Window> windows, Report report, List<String> crashes) {
+      long loadedMs,
+      List<Window> windows,
+      Report report,
+      List<String> crashes,
+      List<Logbook.FirstAnswer> firstAnswers) {
     return new Logbook(
         new Logbook.Setup(
             plan.profile().name(),
@@ -234,6 +240,7 @@ final class Trial implements AutoCloseable {
         report.coverage(),
         report.acks(),
         crashes,
+        firstAnswers,
         List.copyOf(vitals));
   }
 

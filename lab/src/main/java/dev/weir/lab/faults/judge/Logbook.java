@@ -1,5 +1,6 @@
 package dev.weir.lab.faults.judge;
 
+import dev.weir.lab.faults.Fault;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.verify.audit.Report;
 import dev.weir.lab.verify.truth.AckTally;
@@ -22,6 +23,7 @@ public record Logbook(
     List<Report.Slice> coverage,
     AckTally acks,
     List<String> crashes,
+    List<FirstAnswer> firstAnswers,
     List<Vitals> vitals) {
 
   public static final long DEADLINE_MS = 2000;
@@ -37,6 +39,14 @@ public record Logbook(
       double cpus,
       List<String> traffic,
       List<Goal> goals) {}
+
+  /**
+   * What a restarted node first gave as the latest window.
+   *
+   * @param knownEndMs the latest that the client had when the node was started
+   * @param answeredEndMs -1 if it never answered
+   */
+  public record FirstAnswer(String node, long knownEndMs, long answeredEndMs) {}
 
   /** A node's health at one time. */
   public record Vitals(
@@ -55,6 +65,14 @@ public record Logbook(
   List<Window> burstWindows() {
     double normal = Load.reference(setup.scale()).eventsPerSecond() * WINDOW_MS / 1000;
     return windows.stream().filter(window -> window.events() >= 4 * normal).toList();
+  }
+
+  /** If so, the log's stamps on results say nothing sure about when they were written. */
+  boolean skewedABroker() {
+    return strikes.stream()
+        .filter(
+            strike -> strike.fault() == Fault.CLOCK_AHEAD || strike.fault() == Fault.CLOCK_BEHIND)
+        .anyMatch(strike -> strike.victim().startsWith("broker"));
   }
 
   List<Window> touchedBy(Strike strike) {

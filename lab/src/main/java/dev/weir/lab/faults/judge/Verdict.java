@@ -20,7 +20,8 @@ public final class Verdict {
 
   public Verdict(List<Logbook> runs) {
     this.runs = runs;
-    findings.addAll(List.of(fired(), bounds(), saved(), replayed(), once(), flagged(), survived()));
+    findings.addAll(
+        List.of(fired(), bounds(), saved(), replayed(), once(), flagged(), caughtUp(), survived()));
     for (Goal goal : Goal.values()) {
       List<Logbook> aiming =
           runs.stream().filter(run -> run.setup().goals().contains(goal)).toList();
@@ -84,6 +85,13 @@ public final class Verdict {
   private Finding once() {
     List<String> breaches = new ArrayList<>(breaches(3));
     breaches.addAll(windowCases(window -> !window.cameExactlyOnce()));
+    // With no sure stamp to show that a delay was inside the commit, none is excused.
+    breaches.addAll(
+        cases(
+            run ->
+                run.windows().stream()
+                    .filter(w -> run.skewedABroker() && w.wasLateUnmarked())
+                    .map(Window::toText)));
     return Finding.unless(
         breaches,
         "3. One final result for each window, by the deadline or marked late",
@@ -110,6 +118,17 @@ public final class Verdict {
             .formatted(windows(Window::wasDegraded), windows(Window::missesInput)));
   }
 
+  private Finding caughtUp() {
+    return Finding.unless(
+        cases(
+            run ->
+                run.firstAnswers().stream()
+                    .filter(a -> a.answeredEndMs() < a.knownEndMs())
+                    .map(Object::toString)),
+        "A node that returns catches up before it answers",
+        all(Logbook::firstAnswers).count() + " first answers");
+  }
+
   private Finding survived() {
     List<String> breaches = new ArrayList<>(cases(run -> run.crashes().stream()));
     breaches.addAll(
@@ -129,6 +148,7 @@ public final class Verdict {
         run ->
             run.violations().stream()
                 .filter(violation -> promiseOf(violation.breach()) == promise)
+                .filter(v -> v.breach() != Breach.UNMARKED_LATE || !run.skewedABroker())
                 .map(v -> "%s %d times: %s".formatted(v.breach(), v.count(), v.examples())));
   }
 

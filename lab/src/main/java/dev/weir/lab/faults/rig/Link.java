@@ -104,7 +104,7 @@ public final class Link implements AutoCloseable {
    */
   public long throttle(int megabits, int queueMs, long holdMs) {
     Shell.run(
-        "tc qdisc add dev $1 root tbf rate $2mbit burst 128k latency $3ms",
+        "tc qdisc add dev $1 root tbf rate $2mbit burst 72k latency $3ms",
         device,
         megabits,
         queueMs);

@@ -8,6 +8,7 @@ import dev.weir.cli.local.Ports;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,7 @@ public final class Rig implements AutoCloseable {
   private final Spec spec;
   private final LocalKafka kafka;
   private final List<Link> links = new ArrayList<>();
+  private final Map<String, Integer> httpPorts = new HashMap<>();
   private final List<Host> brokers;
   private final List<Host> nodes;
   private final Host spare;
@@ -109,7 +111,8 @@ public final class Rig implements AutoCloseable {
     List<String> command = new ArrayList<>(fittings.prefix());
     command.addAll(Home.weir("run", "--bootstrap", kafka.bootstrap(), "--data-dir", dataDir));
     command.addAll(List.of("--job", spec.job().toString(), "--cpus", Double.toString(spec.cpus())));
-    command.addAll(List.of("--http-port", Integer.toString(Ports.free())));
+    httpPorts.put(name, Ports.free());
+    command.addAll(List.of("--http-port", httpPorts.get(name).toString()));
     Path logFile = spec.folder().resolve(name + ".log");
     return new Host(
         name,
@@ -161,6 +164,19 @@ public final class Rig implements AutoCloseable {
   /** A node that runs only while the cluster is scaled out. */
   public Host spare() {
     return spare;
+  }
+
+  /** The whole response, or nothing. A gateway listens on the loopback of its own namespace. */
+  public String httpGet(Host node, String path) {
+    String get =
+        "exec 3<>/dev/tcp/127.0.0.1/$0; printf 'GET %s HTTP/1.0\\r\\nHost: localhost\\r\\n\\r\\n' $1 >&3; cat <&3";
+    String enter = spec.linked() ? String.join(" ", node.link().prefix()) : "";
+    return Shell.run(
+        "$1 timeout 10 bash -c \"$2\" $3 $4 2>/dev/null || true",
+        enter,
+        get,
+        httpPorts.get(node.name()),
+        path);
   }
 
   /** Does what a supervisor would. Call it every second or so. */

@@ -27,6 +27,7 @@ class VerdictTest {
   private final List<Strike> strikes = new ArrayList<>();
   private final List<Report.Violation> violations = new ArrayList<>();
   private final List<String> crashes = new ArrayList<>();
+  private final List<Logbook.FirstAnswer> firstAnswers = new ArrayList<>();
   private final List<Logbook.Vitals> vitals = new ArrayList<>();
 
   @Test
@@ -62,6 +63,23 @@ class VerdictTest {
   void aRunFailsIfAFaultDidNotFireOrAVictimNeverCameBack() {
     strikes.add(new Strike(Fault.KILL, Target.READER, "node-0", 0, 1, Strike.NEVER, false, ""));
     assertThat(broken()).hasSize(2);
+  }
+
+  @Test
+  void aRunFailsIfARestartedNodeAnswersFromThePast() {
+    firstAnswers.add(new Logbook.FirstAnswer("node-0", 30_000, 30_000));
+    assertThat(broken()).isEmpty();
+    firstAnswers.add(new Logbook.FirstAnswer("node-0", 30_000, 20_000));
+    assertThat(broken()).singleElement().asString().contains("catches up");
+  }
+
+  @Test
+  void whenABrokersClockIsWrongLatenessIsJudgedByTheClientsClock() {
+    strikes.add(new Strike(Fault.CLOCK_AHEAD, Target.BROKER, "broker-0", 0, 1, 2, true, ""));
+    violations.add(new Report.Violation(Breach.UNMARKED_LATE, 1, List.of()));
+    assertThat(broken()).isEmpty();
+    set(window(20_000, new Arrival("pacing", 0, 2001, false, List.of())));
+    assertThat(broken()).singleElement().asString().startsWith("3.");
   }
 
   @Test
@@ -140,6 +158,7 @@ class VerdictTest {
             List.of(),
             new AckTally(1, 0, 0),
             crashes,
+            firstAnswers,
             vitals);
     return new Verdict(List.of(logbook))
         .findings().stream().filter(f -> !f.holds()).map(Finding::claim).toList();
