@@ -39,7 +39,9 @@ public final class WindowSums {
   /** Priority sampling has no finite variance with fewer. */
   private static final int FEWEST_ROWS = 2;
 
-  private final Layout layout;
+  private static final int SEVERAL_EVENTS = 3;
+
+private final Layout layout;
   private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
   private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
@@ -80,7 +82,7 @@ public final class WindowSums {
     for (int i = 0; i < partial.strata(); i++) {
       Stratum stratum = new Stratum(in.bytes());
       StratumSums sums = strata.get(stratum);
-      if (sums == null && (strata.size() >= room || stratum.equals(Stratum.OVERFLOW))) {
+      if (sums == null && (!hasRoomFor(in, room) || stratum.equals(Stratum.OVERFLOW))) {
         sums = overflow;
       } else if (sums == null) {
         sums = new StratumSums(layout, stratum, rowCapacity);
@@ -95,7 +97,20 @@ public final class WindowSums {
     }
   }
 
-  private void halveReservoirs() {
+  /**
+ * The last quarter of the room is kept for strata with several events. Otherwise a flood of
+ * one-off keys in the first partition would leave none for the real groups in all the others.
+ */
+private boolean hasRoomFor(In cell, int room) {
+ if (strata.size() < room - room / 4) {
+   return true;
+ }
+ Tally count = new Tally();
+ count.add(cell.ahead());
+ return strata.size() < room && count.size() >= SEVERAL_EVENTS;
+}
+
+private void halveReservoirs() {
     rowCapacity = Math.max(FEWEST_ROWS, rowCapacity / 2);
     rowsHeld = overflow.rowsHeld();
     for (StratumSums sums : strata.values()) {

@@ -16,7 +16,14 @@ public final class In {
     buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** Opens a sealed message, unless it is null or its checksum is wrong. */
+  /** Reads on from here without moving this one. */
+public In ahead() {
+ In ahead = new In(buffer.array());
+ ahead.buffer.position(buffer.position());
+ return ahead;
+}
+
+/** Opens a sealed message, unless it is null or its checksum is wrong. */
   public static Optional<In> unseal(byte[] bytes) {
     if (bytes == null || bytes.length <= Integer.BYTES) {
       return Optional.empty();

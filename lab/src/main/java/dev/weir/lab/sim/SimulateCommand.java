@@ -1,5 +1,7 @@
 package dev.weir.lab.sim;
 
+import dev.weir.lab.sim.study.ProcessStudy;
+
 import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.ControllerStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
@@ -13,7 +15,7 @@ import dev.weir.lab.sim.study.StarvationStudy;
 import dev.weir.lab.sim.study.ThresholdStudy;
 import picocli.CommandLine.Command;
 
-/** The studies that need no Kafka and no real time. */
+/** The studies. But for {@code processes}, they need no Kafka and no real time. */
 @Command(
     name = "simulate",
     description = "Run the real readers, controller and mergers on a virtual clock.",
@@ -23,7 +25,7 @@ import picocli.CommandLine.Command;
       CoverageStudy.class,
       MutationStudy.class,
       ControllerStudy.class,
-      PidStudy.class,
+      ProcessStudy.class, PidStudy.class,
       StarvationStudy.class,
       FeedbackStudy.class,
       AllocationStudy.class,

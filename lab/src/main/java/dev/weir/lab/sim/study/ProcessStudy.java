@@ -1,0 +1,164 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.cli.local.Ports;
+import dev.weir.lab.plot.Axis;
+import dev.weir.lab.plot.Chart;
+import dev.weir.lab.plot.Figure;
+import dev.weir.lab.plot.Series;
+import dev.weir.lab.plot.Series.Point;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The controller's step once more, with nothing simulated: as a real node's metrics show it. */
+@Command(name = "processes", description = "Watch a real node, on a real Kafka, meet a 5x step.")
+public final class ProcessStudy extends Study {
+
+  private static final int WARM_UP_S = 45;
+  private static final int BURST_S = 20;
+  private static final int AFTER_S = 25;
+  private static final int SHOWN_BEFORE_S = 10;
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Pattern METRIC = Pattern.compile("(?m)^weir_(\\w+)(?:\\{.*})? (\\S+)$");
+  private static final Pattern STEP = Pattern.compile("burst_start.*?\"time\":(\\d+)");
+
+  private record Scrape(double timeS, Map<String, Double> metrics) {
+    double of(String metric) {
+      return metrics.getOrDefault(metric, Double.NaN);
+    }
+  }
+
+  @Option(names = "--work-dir", required = true, description = "An empty folder with 4 GB free.")
+  private Path folder;
+
+  @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
+  private double scale = 0.01;
+
+  @Option(names = "--cpus", description = "Too few for an exact burst. Default: ${DEFAULT-VALUE}.")
+  private double cpus = 0.3;
+
+  @Override
+  void run() {
+    int port = Ports.free();
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
+        Child node =
+            start(kafka, "run", "--data-dir=" + folder.resolve("node"), "--cpus=" + cpus, "--http-port=" + port);
+        Child generator =
+            start(
+                kafka,
+                "generate",
+                "--scale=" + scale,
+                "--align",
+                "--duration=" + (WARM_UP_S + BURST_S + AFTER_S),
+                "--burst-start=" + WARM_UP_S,
+                "--burst-length=" + BURST_S)) {
+      List<Scrape> scrapes = new ArrayList<>();
+      while (generator.isAlive() && node.isAlive()) {
+        scrapes.add(new Scrape(System.currentTimeMillis() / 1e3, scrape(port)));
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+      Matcher step = STEP.matcher(generator.output());
+      if (!node.isAlive() || generator.awaitExit(PATIENCE) != 0 || !step.find()) {
+        throw new IllegalStateException("The run did not finish. Its logs are in " + folder);
+      }
+      double stepS = Long.parseLong(step.group(1)) / 1e3;
+      judge(
+          scrapes.stream()
+              .map(scrape -> new Scrape(scrape.timeS() - stepS, scrape.metrics()))
+              .filter(scrape -> scrape.timeS() >= -SHOWN_BEFORE_S && scrape.timeS() < BURST_S + AFTER_S)
+              .toList());
+      try (Child verify = start(kafka, "verify")) {
+        demand(verify.awaitExit(PATIENCE) == 0, "a promise broke");
+        print(verify.output());
+      }
+    }
+  }
+
+  private Child start(LocalKafka kafka, String command, String... options) {
+    List<String> line = new ArrayList<>(Home.weir(command, "--bootstrap=" + kafka.bootstrap()));
+    line.addAll(List.of(options));
+    return Child.start(line, folder.resolve(command + ".log"));
+  }
+
+  /** Empty while the node is starting. */
+  private static Map<String, Double> scrape(int port) {
+    Map<String, Double> metrics = new HashMap<>();
+    try (InputStream in = URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+      METRIC
+          .matcher(new String(in.readAllBytes(), StandardCharsets.UTF_8))
+          .results()
+          .filter(line -> !line.group(2).endsWith("Inf"))
+          .forEach(line -> metrics.put(line.group(1), Double.parseDouble(line.group(2))));
+      return metrics;
+    } catch (IOException e) {
+      return Map.of();
+    }
+  }
+
+  private void judge(List<Scrape> scrapes) {
+    double backlogS = scrapes.stream().mapToDouble(s -> s.of("backlog_seconds")).max().orElseThrow();
+    double late =
+        scrapes.get(scrapes.size() - 1).of("results_late_total") - scrapes.get(0).of("results_late_total");
+    Predicate<Scrape> sampling = scrape -> scrape.of("sampling") == 1;
+    double[] sampledS = scrapes.stream().filter(sampling).mapToDouble(Scrape::timeS).toArray();
+    demand(sampledS.length > 0, "the node never had to shed; give it fewer --cpus");
+    demand(late == 0, "a window was late");
+    demand(backlogS < 1, "the node fell a second behind");
+    if (sampledS.length > 0) {
+      print(
+          "Sampling from %.1f s after the step to %.1f s after its end; backlog at most %.2f s."
+              .formatted(sampledS[0], sampledS[sampledS.length - 1] - BURST_S, backlogS));
+    }
+    plot("controller-processes.svg", () -> figure(scrapes));
+  }
+
+  private Figure figure(List<Scrape> scrapes) {
+    Axis time = Axis.linear("time from the step", " s", -SHOWN_BEFORE_S, BURST_S + AFTER_S);
+    return new Figure(
+        "One real node, from /metrics. ./weir simulate processes --scale " + scale + " --cpus " + cpus,
+        3,
+        List.of(
+            new Chart(
+                "Input",
+                time,
+                Axis.linear("thousand events a second", "", 0, 60_000 * scale),
+                List.of(line("input", scrapes, "input_rate", 1e-3))),
+            new Chart(
+                "Budget",
+                time,
+                Axis.linear("", "%", 0, 100),
+                List.of(
+                    line("blocks opened", scrapes, "block_keep", 100),
+                    line("effort", scrapes, "effort", 100),
+                    line("sampling", scrapes, "sampling", 100))),
+            new Chart(
+                "Backlog",
+                time,
+                Axis.linear("unread input", " s", 0, 2),
+                List.of(
+                    line("backlog", scrapes, "backlog_seconds", 1),
+                    Series.guide("1 s", new Point(time.min(), 1), new Point(time.max(), 1))))));
+  }
+
+  private static Series line(String name, List<Scrape> scrapes, String metric, double scale) {
+    return Series.line(
+        name, scrapes.stream().map(s -> new Point(s.timeS(), scale * s.of(metric))).toList());
+  }
+}
