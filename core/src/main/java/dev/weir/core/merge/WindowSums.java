@@ -41,7 +41,7 @@ public final class WindowSums {
 
   private static final int SEVERAL_EVENTS = 3;
 
-private final Layout layout;
+  private final Layout layout;
   private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
   private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
@@ -98,19 +98,19 @@ private final Layout layout;
   }
 
   /**
- * The last quarter of the room is kept for strata with several events. Otherwise a flood of
- * one-off keys in the first partition would leave none for the real groups in all the others.
- */
-private boolean hasRoomFor(In cell, int room) {
- if (strata.size() < room - room / 4) {
-   return true;
- }
- Tally count = new Tally();
- count.add(cell.ahead());
- return strata.size() < room && count.size() >= SEVERAL_EVENTS;
-}
+   * The last quarter of the room is kept for strata with several events. Otherwise a flood of
+   * one-off keys in the first partition would leave none for the real groups in all the others.
+   */
+  private boolean hasRoomFor(In cell, int room) {
+    if (strata.size() < room - room / 4) {
+      return true;
+    }
+    Tally count = new Tally();
+    count.add(cell.ahead());
+    return strata.size() < room && count.size() >= SEVERAL_EVENTS;
+  }
 
-private void halveReservoirs() {
+  private void halveReservoirs() {
     rowCapacity = Math.max(FEWEST_ROWS, rowCapacity / 2);
     rowsHeld = overflow.rowsHeld();
     for (StratumSums sums : strata.values()) {

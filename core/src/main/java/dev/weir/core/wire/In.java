@@ -17,13 +17,13 @@ public final class In {
   }
 
   /** Reads on from here without moving this one. */
-public In ahead() {
- In ahead = new In(buffer.array());
- ahead.buffer.position(buffer.position());
- return ahead;
-}
+  public In ahead() {
+    In ahead = new In(buffer.array());
+    ahead.buffer.position(buffer.position());
+    return ahead;
+  }
 
-/** Opens a sealed message, unless it is null or its checksum is wrong. */
+  /** Opens a sealed message, unless it is null or its checksum is wrong. */
   public static Optional<In> unseal(byte[] bytes) {
     if (bytes == null || bytes.length <= Integer.BYTES) {
       return Optional.empty();

@@ -49,6 +49,9 @@ public final class Jobs {
   private static final String CLICKS = "COUNT(*) FILTER (WHERE type = 'click')";
   private static final String PHONE = " FILTER (WHERE device = 'phone')";
 
+  /** In percent. It puts a device with a quarter of the rows just out of reach, but for luck. */
+  private static final int BREAKDOWN_TARGET = 29;
+
   private Jobs() {}
 
   public static long windowOf(long timeMs) {
@@ -72,12 +75,17 @@ public final class Jobs {
 
   /** The contract's job and, as its last query, a breakdown by device. */
   public static Job breakdown(int confidence) {
-    return JobFile.parse(SCHEMA + pacingQuery(confidence) + breakdownQuery(confidence));
+    return breakdown(confidence, BREAKDOWN_TARGET);
+  }
+
+  public static Job breakdown(int confidence, int target) {
+    return JobFile.parse(SCHEMA + pacingQuery(confidence) + breakdownQuery(confidence, target));
   }
 
   /** Has a query of each name that the others use. */
   public static Job all() {
-    return JobFile.parse(SCHEMA + pacingQuery(95) + filteredQuery(95) + breakdownQuery(95));
+    return JobFile.parse(
+        SCHEMA + pacingQuery(95) + filteredQuery(95) + breakdownQuery(95, BREAKDOWN_TARGET));
   }
 
   private static String pacingQuery(int confidence) {
@@ -92,9 +100,8 @@ public final class Jobs {
     return QUERY.formatted("phones", 10, confidence, GROUP, measures);
   }
 
-  /** The target puts a device with a quarter of the rows just out of reach, but for luck. */
-  private static String breakdownQuery(int confidence) {
+  private static String breakdownQuery(int confidence, int target) {
     String measures = SPEND + ", " + IMPRESSIONS + " AS impressions";
-    return QUERY.formatted("by_device", 29, confidence, GROUP + ", device", measures);
+    return QUERY.formatted("by_device", target, confidence, GROUP + ", device", measures);
   }
 }

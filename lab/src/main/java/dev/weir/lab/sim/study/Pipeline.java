@@ -27,7 +27,12 @@ final class Pipeline {
   }
 
   private static final int PARTIALS_PER_WINDOW = 2;
+
+  /** Small, so that a flood overflows. */
   private static final int ROOM = 2048;
+
+  /** A merger's room bounds its rows too. This leaves every reservoir its full capacity. */
+  private static final int ROOM_FOR_ROWS = 1 << 17;
 
   private final List<Scanner> scanners;
   private final Merger merger;
@@ -38,7 +43,8 @@ final class Pipeline {
     Layout layout = new Layout(job);
     var setup = new Scanner.Setup(layout, new PackedDecoder(job), seed, 1, (p, o, why) -> {});
     scanners = IntStream.range(0, partitions).mapToObj(p -> new Scanner(setup, p)).toList();
-    var settings = new Merger.Settings(0, false, ROOM, Long.MAX_VALUE / 4);
+    int room = layout.rowFields().isEmpty() ? ROOM : ROOM_FOR_ROWS;
+    var settings = new Merger.Settings(0, false, room, Long.MAX_VALUE / 4);
     merger = new Merger(layout, settings, Ledger.startingAt(Jobs.START_MS), partitions, 0);
     plans = new Plans(layout, 1);
   }

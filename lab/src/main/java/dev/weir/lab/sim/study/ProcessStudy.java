@@ -59,7 +59,12 @@ public final class ProcessStudy extends Study {
     int port = Ports.free();
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
         Child node =
-            start(kafka, "run", "--data-dir=" + folder.resolve("node"), "--cpus=" + cpus, "--http-port=" + port);
+            start(
+                kafka,
+                "run",
+                "--data-dir=" + folder.resolve("node"),
+                "--cpus=" + cpus,
+                "--http-port=" + port);
         Child generator =
             start(
                 kafka,
@@ -82,7 +87,8 @@ public final class ProcessStudy extends Study {
       judge(
           scrapes.stream()
               .map(scrape -> new Scrape(scrape.timeS() - stepS, scrape.metrics()))
-              .filter(scrape -> scrape.timeS() >= -SHOWN_BEFORE_S && scrape.timeS() < BURST_S + AFTER_S)
+              .filter(
+                  scrape -> scrape.timeS() >= -SHOWN_BEFORE_S && scrape.timeS() < BURST_S + AFTER_S)
               .toList());
       try (Child verify = start(kafka, "verify")) {
         demand(verify.awaitExit(PATIENCE) == 0, "a promise broke");
@@ -100,7 +106,8 @@ public final class ProcessStudy extends Study {
   /** Empty while the node is starting. */
   private static Map<String, Double> scrape(int port) {
     Map<String, Double> metrics = new HashMap<>();
-    try (InputStream in = URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+    try (InputStream in =
+        URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
       METRIC
           .matcher(new String(in.readAllBytes(), StandardCharsets.UTF_8))
           .results()
@@ -113,9 +120,11 @@ public final class ProcessStudy extends Study {
   }
 
   private void judge(List<Scrape> scrapes) {
-    double backlogS = scrapes.stream().mapToDouble(s -> s.of("backlog_seconds")).max().orElseThrow();
+    double backlogS =
+        scrapes.stream().mapToDouble(s -> s.of("backlog_seconds")).max().orElseThrow();
     double late =
-        scrapes.get(scrapes.size() - 1).of("results_late_total") - scrapes.get(0).of("results_late_total");
+        scrapes.get(scrapes.size() - 1).of("results_late_total")
+            - scrapes.get(0).of("results_late_total");
     Predicate<Scrape> sampling = scrape -> scrape.of("sampling") == 1;
     double[] sampledS = scrapes.stream().filter(sampling).mapToDouble(Scrape::timeS).toArray();
     demand(sampledS.length > 0, "the node never had to shed; give it fewer --cpus");
@@ -132,7 +141,10 @@ public final class ProcessStudy extends Study {
   private Figure figure(List<Scrape> scrapes) {
     Axis time = Axis.linear("time from the step", " s", -SHOWN_BEFORE_S, BURST_S + AFTER_S);
     return new Figure(
-        "One real node, from /metrics. ./weir simulate processes --scale " + scale + " --cpus " + cpus,
+        "One real node, from /metrics. ./weir simulate processes --scale "
+            + scale
+            + " --cpus "
+            + cpus,
         3,
         List.of(
             new Chart(

@@ -60,7 +60,7 @@ public enum Shedding {
 
   /** Breakdowns give five times the answers and cost far more, so they skip some windows. */
   boolean samples(int window) {
-    return compareTo(MERGE) < 0 || window % 3 == 0;
+    return compareTo(MERGE) < 0 || window % 5 == 0;
   }
 
   /** The effort about which a window's readers stray. */

@@ -31,7 +31,9 @@ class FloodTest {
     double spend =
         window.truth().groups(query).values().stream().mapToDouble(t -> t.value(query, 0)).sum();
     double listed =
-        result.answers().get(0).rows().stream().mapToDouble(r -> r.measures().get(0).estimate()).sum();
+        result.answers().get(0).rows().stream()
+            .mapToDouble(r -> r.measures().get(0).estimate())
+            .sum();
     assertThat(listed / spend).isBetween(0.94, 0.96);
   }
 }
