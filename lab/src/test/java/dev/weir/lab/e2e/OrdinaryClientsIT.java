@@ -57,7 +57,7 @@ class OrdinaryClientsIT {
 
   @Test
   void everyCodecIsReadAndAbortedTransactionsCountForNothing() throws Exception {
-    try (Site site = new Site(folder)) {
+    try (Site site = new Site(folder, "10s")) {
       site.createInput(2, "LogAppendTime");
       site.startNode("--exact");
       site.awaitWindows(windows -> !windows.isEmpty());
