@@ -5,22 +5,42 @@ import dev.weir.core.job.Decoder;
 /**
  * An event, kept from its send until the log says where it went. It has to be a copy, because an
  * application may reuse its arrays as soon as {@code send} returns.
- *
- * @param bytes the key, the value, and the padding that a peek needs
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Copy(byte[] bytes, int keyLength, int valueLength) {
+public final class Copy {
 
   private static final byte[] ABSENT = {};
 
+  private final byte[] bytes;
+  private final int keyLength;
+  private final int valueLength;
+
+  /** Its size in each channel, or null until a {@link Peek} has found them. */
+  double[] sizes;
+
+  private Copy(byte[] key, byte[] value) {
+    keyLength = key.length;
+    valueLength = value.length;
+    bytes = new byte[keyLength + valueLength + Decoder.PADDING];
+    System.arraycopy(key, 0, bytes, 0, keyLength);
+    System.arraycopy(value, 0, bytes, keyLength, valueLength);
+  }
+
   /** Either may be null. */
-  public static Copy of(byte[] keyOrNull, byte[] valueOrNull) {
-    byte[] key = keyOrNull == null ? ABSENT : keyOrNull;
-    byte[] value = valueOrNull == null ? ABSENT : valueOrNull;
-    byte[] bytes = new byte[key.length + value.length + Decoder.PADDING];
-    System.arraycopy(key, 0, bytes, 0, key.length);
-    System.arraycopy(value, 0, bytes, key.length, value.length);
-    return new Copy(bytes, key.length, value.length);
+  public static Copy of(byte[] key, byte[] value) {
+    return new Copy(key == null ? ABSENT : key, value == null ? ABSENT : value);
+  }
+
+  /** The key, the value, and the padding that a peek needs. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int keyLength() {
+    return keyLength;
+  }
+
+  public int valueLength() {
+    return valueLength;
   }
 
   int length() {

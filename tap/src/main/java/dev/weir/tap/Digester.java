@@ -4,11 +4,9 @@ import dev.weir.core.control.Outlook;
 import dev.weir.core.control.Plan;
 import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
-import dev.weir.core.job.Event;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Foresight;
 import dev.weir.core.sample.Stage;
-import dev.weir.query.JsonDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -70,14 +68,9 @@ public final class Digester {
   }
 
   private final Terms terms;
-  private final JsonDecoder decoder;
-  private final Event event;
-  private final int[] stratumFields;
-  private final int[] summedFields;
-  private final double[] sizes;
+  private final Peek peek;
   private final long roomBytes;
   private final Key probe = new Key();
-  private final byte[] name = new byte[Stratum.MAX_BYTES];
   private final Map<Integer, Partition> partitions = new HashMap<>();
   private final List<Draft> finished = new ArrayList<>();
 
@@ -95,12 +88,7 @@ public final class Digester {
   public Digester(Terms terms, long roomBytes) {
     this.terms = terms;
     this.roomBytes = roomBytes;
-    decoder = new JsonDecoder(terms);
-    event = new Event(terms.fields().size());
-    stratumFields = terms.strata().stream().mapToInt(Integer::intValue).toArray();
-    summedFields = terms.summed().stream().mapToInt(Integer::intValue).toArray();
-    sizes = new double[1 + summedFields.length];
-    sizes[0] = 1;
+    peek = new Peek(terms);
     outlook = new Outlook(terms);
   }
 
@@ -128,7 +116,7 @@ public final class Digester {
     if (whole) {
       in.draft.addWhole(offset, timeMs, copy.bytes(), copy.keyLength(), copy.valueLength());
     } else {
-      in.draft.addOutline(offset, timeMs, label(in, slot), sizes);
+      in.draft.addOutline(offset, timeMs, label(in, slot), copy.sizes);
     }
     in.coveredBytes += copy.length();
     draftBytes += in.draft.bytes() - before;
@@ -163,17 +151,15 @@ public final class Digester {
   /** Null if the key is not well formed, or there is no room for it. */
   private Slot slot(Partition in, Copy copy) {
     Slot slot = in.slots.get(probe.at(copy.bytes(), copy.keyLength()));
-    if (slot != null
-        || slotBytes > roomBytes
-        || !decoder.readKey(copy.bytes(), 0, copy.keyLength(), event)) {
+    if (slot != null || slotBytes > roomBytes) {
       return slot;
     }
-    int length = Stratum.spell(stratumFields, event, name);
-    if (length < 0) {
+    Stratum stratum = peek.stratumOf(copy).orElse(null);
+    if (stratum == null) {
       return null;
     }
     byte[] key = Arrays.copyOf(copy.bytes(), copy.keyLength());
-    slot = new Slot(key, new Stratum(Arrays.copyOf(name, length)), sizes.length);
+    slot = new Slot(key, stratum, 1 + terms.summed().size());
     in.slots.put(new Key().at(key, key.length), slot);
     slotBytes += bytesOf(key);
     return slot;
@@ -183,12 +169,11 @@ public final class Digester {
     if (slot.windowMs != in.windowMs || slot.plans != plans) {
       brief(in, slot);
     }
-    decoder.peekSizes(copy.bytes(), copy.keyLength(), copy.valueLength(), event);
-    for (int channel = 1; channel < sizes.length; channel++) {
-      sizes[channel] = (double) event.number(summedFields[channel - 1]);
+    if (copy.sizes == null) {
+      peek.findSizes(copy);
     }
     double rank = Stage.rank(in.ranks, offset);
-    return slot.foresight.mightDraw(sizes, rank, in.events, offset + 1 - in.firstOffset);
+    return slot.foresight.mightDraw(copy.sizes, rank, in.events, offset + 1 - in.firstOffset);
   }
 
   private void brief(Partition in, Slot slot) {

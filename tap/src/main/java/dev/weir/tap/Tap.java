@@ -6,12 +6,13 @@ import dev.weir.core.digest.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where a tap's threads meet. The application's threads only make copies, and take no lock. The
+ * Where a tap's threads meet. The application's threads make copies and peek, and take no lock. The
  * producer's network thread digests them as they are acknowledged. The {@link Courier} holds the
  * lock just long enough to take what is ready.
  *
@@ -22,7 +23,7 @@ final class Tap {
   private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
 
   /** The objects around a copy's bytes. */
-  private static final int COPY_OVERHEAD_BYTES = 128;
+  private static final int COPY_OVERHEAD_BYTES = 160;
 
   /** Room is given back in lumps, so that the threads seldom write to the same counter. */
   private static final int RETURN_BYTES = 16 << 10;
@@ -30,10 +31,12 @@ final class Tap {
   private final boolean transactional;
   private final long memoryBytes;
   private final AtomicLong roomForCopies;
+  private final AtomicReference<Peek> peek = new AtomicReference<>();
   private volatile String topic;
   private volatile int transaction;
 
   // Guarded by this.
+  private Terms terms;
   private Digester digester;
   private final List<Draft> committed = new ArrayList<>();
   private long returnedBytes;
@@ -45,12 +48,19 @@ final class Tap {
     roomForCopies = new AtomicLong(memoryBytes / 2);
   }
 
-  void begin(Terms terms) {
-    Digester made = new Digester(terms, memoryBytes / 8);
+  /** A tap serves one job for life, since copies in flight were sized on its terms. */
+  void begin(Terms given) {
+    Digester made = new Digester(given, memoryBytes / 8);
     synchronized (this) {
+      if (terms != null && !terms.equals(given)) {
+        throw new IllegalStateException(
+            "The job has been replaced. Restart this producer to tap it.");
+      }
+      terms = given;
       digester = made;
     }
-    topic = terms.topic();
+    peek.set(new Peek(given));
+    topic = given.topic();
   }
 
   synchronized void follow(int shard, Plan plan) {
@@ -75,7 +85,15 @@ final class Tap {
       roomForCopies.addAndGet(bytes);
       return null;
     }
-    return Copy.of(key, value);
+    Copy copy = Copy.of(key, value);
+    // The bytes are in this core's cache now, and will not be when they are acknowledged. If
+    // another thread has the peek, it is left until then all the same.
+    Peek borrowed = peek.getAndSet(null);
+    if (borrowed != null) {
+      borrowed.findSizes(copy);
+      peek.setRelease(borrowed);
+    }
+    return copy;
   }
 
   private static long weight(long keyLength, long valueLength) {

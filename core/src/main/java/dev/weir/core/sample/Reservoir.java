@@ -20,6 +20,7 @@ public final class Reservoir {
   private float boost;
   private double sizeSoFar;
   private double eventsSoFar;
+  private double markedSize;
 
   /**
    * Takes a plan's word.
@@ -47,9 +48,13 @@ public final class Reservoir {
     return size * capacity * (share < 1 ? share : 1) / (filled + 1);
   }
 
-  /** Undoes the last {@link #fill}, exactly, since sizes are whole numbers. */
-  void unfill(double size) {
-    sizeSoFar -= size;
+  /** Call before a {@link #fill} that may have to be undone. */
+  void mark() {
+    markedSize = sizeSoFar;
+  }
+
+  void unfill() {
+    sizeSoFar = markedSize;
     eventsSoFar--;
   }
 

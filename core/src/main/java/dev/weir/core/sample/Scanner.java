@@ -174,13 +174,16 @@ public final class Scanner {
     for (int channel = 1; channel < sizes.length; channel++) {
       event.setNumber(fieldOfChannel[channel], at.size(channel));
     }
+    for (Reservoir reservoir : cell.reservoirs) {
+      reservoir.mark();
+    }
     double keep = fillReservoirs(cell, effort);
     if (Stage.rank(decodeStream, at.offset()) > keep) {
       shed(cell, true, keep);
       return true;
     }
-    for (int channel = 0; channel < sizes.length; channel++) {
-      cell.reservoirs[channel].unfill(sizes[channel]);
+    for (Reservoir reservoir : cell.reservoirs) {
+      reservoir.unfill();
     }
     if (strata() > entered) {
       strata.withdrawLast();

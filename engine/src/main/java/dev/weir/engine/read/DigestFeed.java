@@ -24,8 +24,8 @@ import org.apache.kafka.common.Node;
  */
 final class DigestFeed {
 
-  private static final long PAUSE_MS = 60;
-  private static final long PAUSE_AT_CLOSE_MS = 15;
+  private static final long PAUSE_MS = 100;
+  private static final long PAUSE_AT_CLOSE_MS = 25;
   private static final long CLOSE_LASTS_MS = 300;
 
   private record Asked(Cursor cursor, int leaderEpoch, long windowMs) {}

@@ -30,7 +30,7 @@ public final class DigestFollower implements Worker.Task {
   private static final Duration POLL = Duration.ofMillis(250);
 
   /** Lets digests gather, so that many taps do not mean many fetches. */
-  private static final long PAUSE_MS = 25;
+  private static final long PAUSE_MS = 45;
 
   private final Context context;
   private final Lanes lanes;
