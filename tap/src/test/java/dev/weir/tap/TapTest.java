@@ -1,0 +1,229 @@
+package dev.weir.tap;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.digest.Digest;
+import dev.weir.core.digest.Draft;
+import dev.weir.core.digest.Terms;
+import dev.weir.core.job.Field;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+/** Runs without Jackson, the SQL parser or commons-math, as a tap in an application would. */
+class TapTest {
+
+  private static final Terms TERMS = terms(1);
+  private static final long MEMORY = 1 << 20;
+  private static final byte[] KEY = "c1".getBytes(UTF_8);
+
+  private static Terms terms(long seed) {
+    List<Field> fields = List.of(Field.text("campaign"), Field.integer("cost", 0, 1000));
+    return new Terms(seed, "in", 10_000, fields, List.of(0), Optional.of('|'), List.of(1), true, 2, 1 / 64f);
+  }
+
+  private static Tap tap(boolean transactional) {
+    Tap tap = new Tap(transactional, MEMORY);
+    tap.begin(TERMS);
+    return tap;
+  }
+
+  private static byte[] value(int cost) {
+    return ("{\"cost\":" + cost + ",\"ad\":{\"cost\":999},\"campaign\":\"c1\"}").getBytes(UTF_8);
+  }
+
+  private static RecordMetadata saved(long offset, long timeMs, byte[] key, byte[] value) {
+    return new RecordMetadata(new TopicPartition("in", 3), offset, 0, timeMs, key.length, value.length);
+  }
+
+  private static void send(Tap tap, long from, long to, long timeMs) {
+    for (long offset = from; offset < to; offset++) {
+      Receipt receipt = new Receipt(tap, null);
+      receipt.keep(KEY, value(7));
+      receipt.onCompletion(saved(offset, timeMs, KEY, value(7)), null);
+    }
+  }
+
+  private static List<Digest> digests(Tap tap) {
+    return tap.take().stream().map(draft -> Digest.parse(draft.seal(), TERMS).orElseThrow()).toList();
+  }
+
+  private static List<String> ranges(Digest digest) {
+    return digest.runs().stream().map(run -> run.from() + "-" + run.to()).toList();
+  }
+
+  @Test
+  void aDigestHasTheKeyAndSizeOfEveryEventAsItWasWhenSent() {
+    Tap tap = tap(false);
+    for (int offset = 0; offset < 1000; offset++) {
+      byte[] value = value(offset);
+      Receipt receipt = new Receipt(tap, null);
+      receipt.keep(KEY, value);
+      Arrays.fill(value, (byte) '9');
+      receipt.onCompletion(saved(offset, 5, KEY, value), null);
+    }
+
+    Digest.Events at = digests(tap).get(0).runs().get(0).events(0, Long.MAX_VALUE);
+    int wholes = 0;
+    for (int offset = 0; offset < 1000; offset++) {
+      assertThat(at.next()).isTrue();
+      assertThat(slice(at, at.keyStart(), at.keyLength())).isEqualTo(KEY);
+      if (at.isWhole()) {
+        assertThat(slice(at, at.valueStart(), at.valueLength())).isEqualTo(value(offset));
+        wholes++;
+      } else {
+        assertThat(at.size(1)).isEqualTo(offset);
+      }
+    }
+    assertThat(at.next()).isFalse();
+    assertThat(wholes).isBetween(5, 60);
+  }
+
+  private static byte[] slice(Digest.Events at, int start, int length) {
+    return Arrays.copyOfRange(at.buffer(), start, start + length);
+  }
+
+  @Test
+  void digestsSplitAtWindowsAndLeaveOutOtherProducersOffsets() {
+    Tap tap = tap(false);
+    send(tap, 0, 500, 9_998);
+    send(tap, 700, 900, 9_999);
+    send(tap, 900, 1400, 10_000);
+
+    assertThat(digests(tap).stream().map(TapTest::ranges))
+        .containsExactly(List.of("0-500", "700-900"), List.of("900-1400"));
+  }
+
+  @Test
+  void whatWasNotSavedAsCopiedIsLeftOutAndTheApplicationStillHears() {
+    Tap tap = tap(false);
+    List<Exception> heard = new ArrayList<>();
+    Exception failure = new TimeoutException();
+    send(tap, 0, 500, 5);
+    for (var metadata : List.of(saved(500, 5, KEY, value(7)), saved(-1, 5, KEY, value(7)), saved(500, 5, KEY, value(77)))) {
+      Receipt receipt = new Receipt(tap, (saved, error) -> heard.add(error));
+      receipt.keep(KEY, value(7));
+      receipt.onCompletion(metadata, heard.isEmpty() ? failure : null);
+    }
+
+    assertThat(heard).containsExactly(failure, null, null);
+    assertThat(ranges(digests(tap).get(0))).containsExactly("0-500");
+  }
+
+  @Test
+  void aTransactionIsDigestedOnlyAfterItsCommit() {
+    Tap tap = tap(true);
+    send(tap, 0, 500, 5);
+    Receipt straggler = new Receipt(tap, null);
+    straggler.keep(KEY, value(7));
+    tap.endTransaction(false);
+    straggler.onCompletion(saved(500, 5, KEY, value(7)), null);
+    send(tap, 502, 1000, 6);
+    assertThat(tap.take()).isEmpty();
+
+    tap.endTransaction(true);
+
+    assertThat(digests(tap).stream().map(TapTest::ranges)).containsExactly(List.of("502-1000"));
+  }
+
+  @Test
+  void copiesStopAtTheLimitAndResumeWhenThereIsRoom() {
+    Tap tap = tap(false);
+    List<Copy> held = Stream.generate(() -> tap.copy(KEY, new byte[1000])).limit(MEMORY).takeWhile(copy -> copy != null).toList();
+
+    assertThat(held.size() * 1000L).isBetween(MEMORY / 4, MEMORY / 2);
+    tap.abandon(held.get(0));
+    assertThat(tap.copy(KEY, new byte[1000])).isNotNull();
+  }
+
+  @Test
+  void draftsStopGrowingWhenNobodyTakesThem() {
+    Tap tap = tap(false);
+    send(tap, 0, 500_000, 5);
+
+    assertThat(tap.take().stream().mapToLong(Draft::bytes).sum()).isBetween(1L, MEMORY / 4);
+  }
+
+  @Test
+  void outputGrowsByLittleMoreThanOutlinesInABurst() {
+    Tap tap = tap(false);
+    send(tap, 0, 1000, 5);
+    tap.take();
+    send(tap, 1000, 21_000, 6);
+
+    assertThat(tap.take().get(0).seal().length).isLessThan(20_000 * 2 + 1000);
+  }
+
+  @Test
+  void aFloodOfNewKeysIsNotWorthSending() {
+    Tap tap = tap(false);
+    for (int offset = 0; offset < 2000; offset++) {
+      byte[] key = ("c" + offset).getBytes(UTF_8);
+      tap.settle(tap.copy(key, value(7)), tap.transaction(), saved(offset, 5, key, value(7)));
+    }
+
+    assertThat(tap.take()).isEmpty();
+  }
+
+  @Test
+  void damagedDigestsAndThoseOfOtherJobsAreRefused() {
+    byte[] sound = sealed();
+    assertThat(Digest.parse(sound, TERMS)).isPresent();
+    assertThat(Digest.parse(sound, terms(2))).isEmpty();
+    assertThat(Digest.parse(null, TERMS)).isEmpty();
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= 1;
+      assertThat(Digest.parse(flipped, TERMS)).isEmpty();
+      assertThat(Digest.parse(Arrays.copyOf(sound, at), TERMS)).isEmpty();
+    }
+  }
+
+  @Test
+  void nonsenseUnderAGoodChecksumIsRefusedOrSafeToRead() {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] sound = sealed();
+    int refused = 0;
+    for (int trial = 0; trial < 20_000; trial++) {
+      byte[] bytes = sound.clone();
+      for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+        int at = random.nextInt(random.nextBoolean() ? 24 : bytes.length);
+        Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(1, 10)), (byte) random.nextInt());
+      }
+      CRC32C crc = new CRC32C();
+      crc.update(bytes, 0, bytes.length - 4);
+      ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(bytes.length - 4, (int) crc.getValue());
+      Optional<Digest> parsed = Digest.parse(bytes, TERMS);
+      refused += parsed.isEmpty() ? 1 : 0;
+      parsed.ifPresent(digest -> digest.runs().forEach(TapTest::assertInBounds));
+    }
+    assertThat(refused).isBetween(1000, 19_000);
+  }
+
+  private static void assertInBounds(Digest.Run run) {
+    for (Digest.Events at = run.events(run.from(), run.to()); at.next(); ) {
+      int end = Math.max(at.keyStart() + at.keyLength(), at.valueStart() + at.valueLength());
+      if (end + 32 > at.buffer().length || at.size(1) < 0 || at.size(1) > 1000) {
+        throw new AssertionError("Out of bounds at offset " + at.offset());
+      }
+    }
+  }
+
+  private static byte[] sealed() {
+    Tap tap = tap(false);
+    send(tap, 0, 100, 5);
+    send(tap, 200, 300, 6);
+    return tap.take().get(0).seal();
+  }
+}
