@@ -45,7 +45,8 @@ class SettingsTest {
 
   @Test
   void itsOwnClientsInheritTheWayToTheBrokersAndNothingElse() {
-    Map<String, Object> more = Map.of("security.protocol", "SSL", "transactional.id", "t", "client.id", "app");
+    Map<String, Object> more =
+        Map.of("security.protocol", "SSL", "transactional.id", "t", "client.id", "app");
 
     assertThat(new Settings(config(more)).client(Map.of()))
         .containsKeys("bootstrap.servers", "security.protocol")

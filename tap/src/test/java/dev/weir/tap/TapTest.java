@@ -30,7 +30,8 @@ class TapTest {
 
   private static Terms terms(long seed) {
     List<Field> fields = List.of(Field.text("campaign"), Field.integer("cost", 0, 1000));
-    return new Terms(seed, "in", 10_000, fields, List.of(0), Optional.of('|'), List.of(1), true, 2, 1 / 64f);
+    return new Terms(
+        seed, "in", 10_000, fields, List.of(0), Optional.of('|'), List.of(1), true, 2, 1 / 64f);
   }
 
   private static Tap tap(boolean transactional) {
@@ -44,7 +45,8 @@ class TapTest {
   }
 
   private static RecordMetadata saved(long offset, long timeMs, byte[] key, byte[] value) {
-    return new RecordMetadata(new TopicPartition("in", 3), offset, 0, timeMs, key.length, value.length);
+    return new RecordMetadata(
+        new TopicPartition("in", 3), offset, 0, timeMs, key.length, value.length);
   }
 
   private static void send(Tap tap, long from, long to, long timeMs) {
@@ -56,7 +58,9 @@ class TapTest {
   }
 
   private static List<Digest> digests(Tap tap) {
-    return tap.take().stream().map(draft -> Digest.parse(draft.seal(), TERMS).orElseThrow()).toList();
+    return tap.take().stream()
+        .map(draft -> Digest.parse(draft.seal(), TERMS).orElseThrow())
+        .toList();
   }
 
   private static List<String> ranges(Digest digest) {
@@ -111,7 +115,11 @@ class TapTest {
     List<Exception> heard = new ArrayList<>();
     Exception failure = new TimeoutException();
     send(tap, 0, 500, 5);
-    for (var metadata : List.of(saved(500, 5, KEY, value(7)), saved(-1, 5, KEY, value(7)), saved(500, 5, KEY, value(77)))) {
+    for (var metadata :
+        List.of(
+            saved(500, 5, KEY, value(7)),
+            saved(-1, 5, KEY, value(7)),
+            saved(500, 5, KEY, value(77)))) {
       Receipt receipt = new Receipt(tap, (saved, error) -> heard.add(error));
       receipt.keep(KEY, value(7));
       receipt.onCompletion(metadata, heard.isEmpty() ? failure : null);
@@ -140,7 +148,11 @@ class TapTest {
   @Test
   void copiesStopAtTheLimitAndResumeWhenThereIsRoom() {
     Tap tap = tap(false);
-    List<Copy> held = Stream.generate(() -> tap.copy(KEY, new byte[1000])).limit(MEMORY).takeWhile(copy -> copy != null).toList();
+    List<Copy> held =
+        Stream.generate(() -> tap.copy(KEY, new byte[1000]))
+            .limit(MEMORY)
+            .takeWhile(copy -> copy != null)
+            .toList();
 
     assertThat(held.size() * 1000L).isBetween(MEMORY / 4, MEMORY / 2);
     tap.abandon(held.get(0));
@@ -199,11 +211,14 @@ class TapTest {
       byte[] bytes = sound.clone();
       for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
         int at = random.nextInt(random.nextBoolean() ? 24 : bytes.length);
-        Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(1, 10)), (byte) random.nextInt());
+        Arrays.fill(
+            bytes, at, Math.min(bytes.length, at + random.nextInt(1, 10)), (byte) random.nextInt());
       }
       CRC32C crc = new CRC32C();
       crc.update(bytes, 0, bytes.length - 4);
-      ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(bytes.length - 4, (int) crc.getValue());
+      ByteBuffer.wrap(bytes)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .putInt(bytes.length - 4, (int) crc.getValue());
       Optional<Digest> parsed = Digest.parse(bytes, TERMS);
       refused += parsed.isEmpty() ? 1 : 0;
       parsed.ifPresent(digest -> digest.runs().forEach(TapTest::assertInBounds));
