@@ -46,17 +46,17 @@ final class Line implements AutoCloseable {
 
   Line(Settings settings) {
     this.settings = settings;
+    consumer = consumer(5000);
+  }
+
+  private KafkaConsumer<byte[], byte[]> consumer(int fetchWaitMs) {
     Map<String, Object> own =
         Map.of(
-            "allow.auto.create.topics",
-            false,
-            "auto.offset.reset",
-            "earliest",
-            "fetch.max.wait.ms",
-            5000);
-    consumer =
-        new KafkaConsumer<>(
-            settings.client(own), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+            "allow.auto.create.topics", false,
+            "auto.offset.reset", "earliest",
+            "fetch.max.wait.ms", fetchWaitMs);
+    return new KafkaConsumer<>(
+        settings.client(own), new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
   /** Gets ready to publish, and gives the job's terms. Empty if no job is there yet. */
@@ -88,15 +88,17 @@ final class Line implements AutoCloseable {
         .toList();
   }
 
+  /** With a consumer of its own, since a fetch that waits holds up all else on its connection. */
   private Terms readTerms() {
     TopicPartition job = new TopicPartition(settings.topic("job"), 0);
-    consumer.assign(List.of(job));
-    consumer.seek(job, 0);
-    for (var charter : consumer.poll(PATIENCE)) {
-      return Optional.ofNullable(charter.headers().lastHeader(Terms.HEADER))
-          .map(Header::value)
-          .flatMap(Terms::parse)
-          .orElseThrow(() -> new KafkaException("The job is run by another version of Weir"));
+    try (var once = consumer(10)) {
+      once.assign(List.of(job));
+      for (var charter : once.poll(PATIENCE)) {
+        return Optional.ofNullable(charter.headers().lastHeader(Terms.HEADER))
+            .map(Header::value)
+            .flatMap(Terms::parse)
+            .orElseThrow(() -> new KafkaException("The job is run by another version of Weir"));
+      }
     }
     throw new KafkaException("Nothing could be read from " + job.topic());
   }

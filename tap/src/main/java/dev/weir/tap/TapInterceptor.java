@@ -44,6 +44,10 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
   }
 
   private final Map<Identity, Copy> unanswered = new ConcurrentHashMap<>();
+
+  /** A send that fails early comes back with other headers, so its copy waits until room runs out. */
+  private volatile boolean mayHaveLeaked;
+
   private Tap tap;
   private Courier courier;
 
@@ -86,6 +90,10 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
     Copy copy =
         tap.watches(record.topic()) ? tap.copy(bytes(record.key()), bytes(record.value())) : null;
     if (copy == null) {
+      if (mayHaveLeaked && tap.watches(record.topic())) {
+        mayHaveLeaked = false;
+        unanswered.keySet().forEach(this::abandon);
+      }
       return record;
     }
     // A record of its own, since an application may send the same one many times.
@@ -107,10 +115,20 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
 
   @Override
   public void onAcknowledgement(RecordMetadata metadata, Exception error, Headers headers) {
+    if (error != null) {
+      mayHaveLeaked = true;
+      abandon(new Identity(headers));
+      return;
+    }
     Copy copy = unanswered.remove(new Identity(headers));
-    if (copy != null && error == null) {
+    if (copy != null) {
       tap.settle(copy, tap.transaction(), metadata);
-    } else if (copy != null) {
+    }
+  }
+
+  private void abandon(Identity identity) {
+    Copy copy = unanswered.remove(identity);
+    if (copy != null) {
       tap.abandon(copy);
     }
   }
