@@ -52,9 +52,12 @@ final class Line implements AutoCloseable {
   private KafkaConsumer<byte[], byte[]> consumer(int fetchWaitMs) {
     Map<String, Object> own =
         Map.of(
-            "allow.auto.create.topics", false,
-            "auto.offset.reset", "earliest",
-            "fetch.max.wait.ms", fetchWaitMs);
+            "allow.auto.create.topics",
+            false,
+            "auto.offset.reset",
+            "earliest",
+            "fetch.max.wait.ms",
+            fetchWaitMs);
     return new KafkaConsumer<>(
         settings.client(own), new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }

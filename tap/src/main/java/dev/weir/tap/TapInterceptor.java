@@ -45,7 +45,9 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
 
   private final Map<Identity, Copy> unanswered = new ConcurrentHashMap<>();
 
-  /** A send that fails early comes back with other headers, so its copy waits until room runs out. */
+  /**
+   * A send that fails early comes back with other headers, so its copy waits until room runs out.
+   */
   private volatile boolean mayHaveLeaked;
 
   private Tap tap;

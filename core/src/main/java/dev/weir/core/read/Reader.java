@@ -89,6 +89,7 @@ public final class Reader {
   private final Controller controller;
   private final Schedule schedule;
   private final Costs costs = new Costs();
+  private final Work work;
   private final Rehearsal rehearsal;
   private final Digests digests;
   private final Cursor.Owner owner = new Owner();
@@ -102,15 +103,9 @@ public final class Reader {
   private Controller.Load load = new Controller.Load(0, 1, 0, 0, 0, 0);
   private long tickedMs;
   private long tickedCpuNs;
-  private long eventsAtTick;
-  private long scanCpuNs;
   private long lateReadMs;
   private long leastBehindMs;
   private long groundLostMs;
-  private long events;
-  private long opened;
-  private long digested;
-  private long decoded;
   private long stragglers;
 
   public Reader(Setup setup) {
@@ -120,6 +115,7 @@ public final class Reader {
     allocation = new Plans(setup.scanning().layout(), setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
     digests = new Digests(schedule);
+    work = new Work(costs, setup.cpuNs());
   }
 
   /** Takes on a partition, from where its last owner got to. */
@@ -202,11 +198,14 @@ public final class Reader {
     Budget budget =
         isLive ? controller.budget() : controller.budgetForBacklog(lateBacklog(), groundLostMs);
     lateReadMs = isLive ? lateReadMs : nowMs;
-    long openedBefore = opened;
     boolean tapped = isLive && !budget.decodesAll() && !digests.isEmpty();
-    read(cursor, budget, () -> take(cursor, blocks, budget, tapped, nowMs));
-    if (budget.decodesAll()) {
-      rehearse(blocks.get(0), opened - openedBefore);
+    long scanned = work.read(cursor, budget, () -> take(cursor, blocks, budget, tapped, nowMs));
+    Block first = blocks.get(0);
+    if (budget.decodesAll()
+        && !setup.keepsOrder()
+        && rehearsal.isDue(scanned)
+        && first.events() > 0) {
+      work.rehearse(() -> rehearsal.run(first));
     }
   }
 
@@ -220,7 +219,7 @@ public final class Reader {
       if (!cursor.take(rest, budget, nowMs)) {
         break;
       }
-      events += rest.events();
+      work.passed(rest.events());
       if (cursor.scanner().rowBytes() > FLUSH_ROW_BYTES) {
         cursor.flush();
       }
@@ -245,44 +244,9 @@ public final class Reader {
     Budget budget = controller.budget();
     boolean expected = !budget.decodesAll() && digests.areExpected(cursor);
     if (expected && digests.canAdvance(cursor)) {
-      read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
+      work.read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
     }
     return expected;
-  }
-
-  /** Counts what a cursor reads, and learns what that costs. */
-  private void read(Cursor cursor, Budget budget, Runnable reading) {
-    Scanner scanner = cursor.scanner();
-    long openedSoFar = scanner.eventsEverOpened();
-    long decodedSoFar = scanner.eventsEverDecoded();
-    long digestedSoFar = cursor.digested();
-    long startNs = setup.cpuNs().getAsLong();
-    reading.run();
-    long spentNs = setup.cpuNs().getAsLong() - startNs;
-    long newlyOpened = scanner.eventsEverOpened() - openedSoFar;
-    long newlyDigested = cursor.digested() - digestedSoFar;
-    long newlyDecoded = scanner.eventsEverDecoded() - decodedSoFar;
-    scanCpuNs += spentNs;
-    events += newlyDigested;
-    opened += newlyOpened;
-    digested += newlyDigested;
-    decoded += newlyDecoded;
-    if (budget.decodesAll()) {
-      costs.decodedAll(newlyOpened, spentNs);
-    } else {
-      costs.sampled(newlyOpened, spentNs, newlyDigested > 0);
-      costs.decoded(newlyOpened, newlyDecoded, budget.effort());
-    }
-  }
-
-  private void rehearse(Block block, long eventsRead) {
-    if (!setup.keepsOrder() && rehearsal.isDue(eventsRead) && block.events() > 0) {
-      long startNs = setup.cpuNs().getAsLong();
-      int scanned = rehearsal.run(block);
-      long spentNs = setup.cpuNs().getAsLong() - startNs;
-      scanCpuNs += spentNs;
-      costs.sampled(scanned, spentNs);
-    }
   }
 
   private long lateBacklog() {
@@ -317,7 +281,7 @@ public final class Reader {
     late.values().forEach(cursor -> flushIfDue(cursor, nowMs));
     measureGroundLost(nowMs);
     long cpuNs = setup.cpuNs().getAsLong();
-    costs.fetched(events - eventsAtTick, Math.max(0, cpuNs - tickedCpuNs - scanCpuNs));
+    work.tick(cpuNs - tickedCpuNs);
     long untilCloseMs =
         Math.min(closeMs - nowMs, schedule.windowMs() - Math.floorMod(nowMs, schedule.windowMs()));
     long elapsedMs = Math.max(0, nowMs - tickedMs);
@@ -325,8 +289,6 @@ public final class Reader {
     controller.tick(load, costs);
     tickedMs = nowMs;
     tickedCpuNs = cpuNs;
-    eventsAtTick = events;
-    scanCpuNs = 0;
   }
 
   /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */
@@ -380,10 +342,10 @@ public final class Reader {
   public Stats stats() {
 
     return new Stats(
-        events,
-        opened,
-        digested,
-        decoded,
+        work.events(),
+        work.opened(),
+        work.digested(),
+        work.decoded(),
         stragglers,
         controller.budget(),
         load.eventsPerSecond(),
