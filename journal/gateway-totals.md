@@ -45,4 +45,4 @@ width of 917% for a publisher with half of the spend gave it away. It is now 19%
 asserts a width.
 
 Parts that often have no row remain loose: a median of 900% with 16 rows for each stratum. With the
-default 256, the demo's largest publisher was ±14% over a minute and its fiftieth about ±80%.
+default 256, the demo's largest publisher was ±14% over a minute and one of its smallest ±84%.
