@@ -49,8 +49,8 @@ final class Striker {
       long atMs = earliestMs + Math.floorMod(step.phaseMs() - earliestMs, WINDOW_MS);
       Wait.untilTime(atMs - AIM_MS);
       Optional<Host> victim = candidates(step).filter(inTrouble::add).findFirst();
+      Wait.untilTime(atMs);
       if (victim.isPresent() || step.target() == Target.CLUSTER) {
-        Wait.untilTime(atMs);
         try {
           return carryOut(step, victim);
         } finally {
