@@ -26,6 +26,11 @@ public interface Controller {
   /** For live windows. */
   Budget budget();
 
+  /** For blocks stamped after the close that the last tick was told of. */
+  default Budget budgetAfterClose() {
+    return budget();
+  }
+
   /**
    * For windows that are late already.
    *

@@ -67,6 +67,7 @@ public final class Governor implements Controller {
 
   private static final double LONGEST_TRUST_S = 30;
 
+  private static final double ARRIVALS_FIT = 0.9;
   private static final double BUSY = 0.6;
   private static final double MOST_DEBT_S = 4;
   private static final double EXACT_BACKLOG_S = 20;
@@ -94,6 +95,9 @@ public final class Governor implements Controller {
 
   @Override
   public void tick(Load now, Costs measured) {
+    boolean closed =
+        now.untilCloseMs() > Math.max(0, load.untilCloseMs()) + load.elapsedMs() + now.elapsedMs();
+    budget = closed ? budgetAfterClose() : budget;
     load = now;
     costs = measured;
     costs.pass(load.elapsedMs(), budget.decodesAll());
@@ -128,7 +132,7 @@ public final class Governor implements Controller {
     double recoverableS =
         lagAtCloseS + LAG_PER_SECOND_LEFT * Math.max(0, load.untilCloseMs() / 1e3);
     boolean sheddingBlocks = budget.blockKeep() < 1;
-    if (sheddingBlocks || (isCpuBound() && blockKeep(recoverableS) < 1)) {
+    if (sheddingBlocks || (isCpuBound() && affordableNs(recoverableS) < leanNs())) {
       // Exact counts are lost now whatever happens, so the rest goes to being prompt.
       double leftS = Math.max(0, lagAtCloseS + load.untilCloseMs() / 1e3);
       double keep = blockKeep(Math.min(leftS, lagAtCloseS * SHEDDING_BLOCKS_LAG));
@@ -154,6 +158,13 @@ public final class Governor implements Controller {
         affordableNs(lagAtCloseS * AFFORDABLE_EFFORT_LAG) - costs.fetchNs() - costs.scanNs();
     double share = costs.decodedShare() + spareNs / (DECODE_OF_EXACT * costs.exactNs());
     return Math.max(share, DEAR_DECODE_SHARE) / costs.decodeShare();
+  }
+
+  /** What an event costs once every decode that is worth cutting has been cut. */
+  private double leanNs() {
+    double cut = Math.max(0, costs.decodedShare() - CHEAP_DECODE_SHARE);
+    double savedNs = Math.min(costs.scanNs() / 2, cut * DECODE_OF_EXACT * costs.exactNs());
+    return costs.fetchNs() + costs.scanNs() - savedNs;
   }
 
   /** If not, a backlog means that the brokers are slow, and shedding would not shorten it. */
@@ -182,6 +193,13 @@ public final class Governor implements Controller {
   @Override
   public Budget budget() {
     return budget;
+  }
+
+  /** Blocks shed to clear one window's backlog are no reason to spoil the next window too. */
+  @Override
+  public Budget budgetAfterClose() {
+    boolean arrivalsFit = load.eventsPerSecond() * leanNs() / 1e9 < ARRIVALS_FIT * load.cores();
+    return budget.blockKeep() < 1 && arrivalsFit ? Budget.ON_TARGET : budget;
   }
 
   @Override

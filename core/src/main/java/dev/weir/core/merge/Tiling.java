@@ -35,6 +35,11 @@ public record Tiling(List<Partial> partials, long gaps, boolean bounded, boolean
   /** Weighted interval scheduling; there are about ten candidates, so it is done plainly. */
   public static Tiling of(Collection<Partial> candidates) {
     List<Partial> sorted = candidates.stream().sorted(IN_LOG_ORDER).toList();
+    for (Partial partial : sorted) {
+      if (partial.span().voidsWindow()) {
+        return chosen(List.of(partial), true);
+      }
+    }
     long[] worth = new long[sorted.size()];
     int[] previous = new int[sorted.size()];
     int best = -1;

@@ -232,13 +232,13 @@ public final class Cursor {
     return opens && from == position;
   }
 
-  /** Starts the window again, because the log no longer holds what was read from it. */
+  /** Withdraws the window's partials, because the log no longer holds all that went into them. */
   public void truncated(long nowMs) {
-    lossy = true;
     blindUntilMs = nowMs;
-    finish(span(false), false);
-    moveTo(Checkpoint.startOf(windowMs));
     visibleEnd = -1;
+    moveTo(Checkpoint.startOf(windowMs));
+    owner.begin(scanner, windowMs, 0);
+    finish(new Span(owner.newSpanId(), windowMs, partition, 0, 0, true, true, true), true);
   }
 
   private void close(boolean byProof) {

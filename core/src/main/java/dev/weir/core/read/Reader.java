@@ -191,14 +191,28 @@ public final class Reader {
 
   /** Reads consecutive blocks, the first of which holds the cursor's position. */
   public void deliver(Cursor cursor, List<? extends Block> blocks, long nowMs) {
+    if (live.get(cursor.partition()) != cursor) {
+      lateReadMs = blocks.isEmpty() ? lateReadMs : nowMs;
+      deliver(cursor, blocks, controller.budgetForBacklog(lateBacklog(), groundLostMs), nowMs);
+      return;
+    }
+    int split = controller.budgetAfterClose().equals(controller.budget()) ? blocks.size() : 0;
+    while (split < blocks.size()
+        && blocks.get(split).timestampMs() < tickedMs + load.untilCloseMs()) {
+      split++;
+    }
+    deliver(cursor, blocks.subList(0, split), controller.budget(), nowMs);
+    if (split == 0 || cursor.position() == blocks.get(split - 1).nextOffset()) {
+      deliver(cursor, blocks.subList(split, blocks.size()), controller.budgetAfterClose(), nowMs);
+    }
+  }
+
+  private void deliver(Cursor cursor, List<? extends Block> blocks, Budget budget, long nowMs) {
     if (blocks.isEmpty()) {
       return;
     }
-    boolean isLive = live.get(cursor.partition()) == cursor;
-    Budget budget =
-        isLive ? controller.budget() : controller.budgetForBacklog(lateBacklog(), groundLostMs);
-    lateReadMs = isLive ? lateReadMs : nowMs;
-    boolean tapped = isLive && !budget.decodesAll() && !digests.isEmpty();
+    boolean tapped =
+        live.get(cursor.partition()) == cursor && !budget.decodesAll() && !digests.isEmpty();
     long scanned = work.read(cursor, budget, () -> take(cursor, blocks, budget, tapped, nowMs));
     Block first = blocks.get(0);
     if (budget.decodesAll()

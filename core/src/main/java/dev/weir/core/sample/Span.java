@@ -21,6 +21,11 @@ public record Span(
     boolean closes,
     boolean lossy) {
 
+  /** Whether it says that nothing is known of the window, whatever other spans claim. */
+  public boolean voidsWindow() {
+    return lossy && opens && closes && from == to;
+  }
+
   public void write(Out out) {
     out.word(id).number(windowMs).number(partition).number(from).number(to);
     out.flag(opens).flag(closes).flag(lossy);

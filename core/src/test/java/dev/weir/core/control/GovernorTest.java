@@ -61,6 +61,23 @@ class GovernorTest {
   }
 
   @Test
+  void blocksShedToClearABacklogDoNotSpoilTheNextWindow() {
+    run(2_000_000, 8);
+    backlog += 20_000_000;
+    run(2_000_000, 1);
+
+    assertThat(governor.budget().blockKeep()).isLessThan(1);
+    assertThat(governor.budgetAfterClose()).isEqualTo(Budget.ON_TARGET);
+  }
+
+  @Test
+  void aLastingOverloadShedsBlocksStraightThroughTheClose() {
+    run(10_000_000, 10);
+
+    assertThat(governor.budgetAfterClose().blockKeep()).isLessThan(1);
+  }
+
+  @Test
   void exactAnswersComeBackSoonAfterABurstAndStay() {
     run(10_000_000, 20);
     run(500_000, 5);

@@ -162,6 +162,7 @@ class ReaderTest {
     read(block(0, 4, window(0)), block(4, 12, window(1)), block(12, 13, window(2)));
 
     assertUnknown(0);
+    assertThat(result(0).events()).as("at most what the log still holds").isLessThanOrEqualTo(4);
     assertExact(1, 4, 12);
   }
 
