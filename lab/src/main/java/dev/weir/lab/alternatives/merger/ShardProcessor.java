@@ -151,9 +151,15 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
 
   private void publish(long windowMs) {
     Merger.Draft draft = merger.draft(windowMs);
+    // Streams allows no last look at the clock before it commits, so look after the slow part.
     Decision decision = merger.decide(draft, System.currentTimeMillis());
-    ResultJson.records(layout.job(), charter.shards(), draft.result(), decision.late())
-        .forEach(result -> send(topics.results(), null, result));
+    List<byte[]> results = render(draft, decision);
+    Decision latest = merger.decide(draft, System.currentTimeMillis());
+    if (!latest.equals(decision)) {
+      decision = latest;
+      results = render(draft, decision);
+    }
+    results.forEach(result -> send(topics.results(), null, result));
     send(topics.decisions(), Topics.resultKey(), decision.toBytes());
     if (!announced) {
       announced = true;
@@ -165,6 +171,10 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
     save(ledger);
     send(topics.plan(), new byte[1], merger.plan().toBytes());
     context.commit();
+  }
+
+  private List<byte[]> render(Merger.Draft draft, Decision decision) {
+    return ResultJson.records(layout.job(), charter.shards(), draft.result(), decision.late());
   }
 
   private void save(Ledger ledger) {
