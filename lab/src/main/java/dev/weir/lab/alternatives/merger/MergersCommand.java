@@ -49,7 +49,7 @@ public final class MergersCommand implements Callable<Integer> {
       names = "--designs",
       split = ",",
       paramLabel = "DESIGN",
-      defaultValue = "fencing,classic,streams",
+      defaultValue = "fencing,streams",
       description = "Fencing is Weir's. Classic, hasty and streams are settings of Kafka Streams.")
   private List<Design> designs;
 
