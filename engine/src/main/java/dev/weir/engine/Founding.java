@@ -19,7 +19,6 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
@@ -27,7 +26,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -40,7 +38,6 @@ final class Founding {
 
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
-  private static final int REACH_TIMEOUT_MS = 20_000;
   private static final int PARTITIONS_PER_SHARD = 25;
   private static final int SESSION_TIMEOUT_MS = 1500;
   private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
@@ -58,28 +55,10 @@ final class Founding {
     this.admin = admin;
     this.job = job;
     topics = new Topics(job.namespace());
-    reachBrokers();
+    kafka.reachBrokers(admin);
     partitions = awaitInput();
     checkInput();
-    brokers = reachBrokers();
-  }
-
-  private List<Integer> reachBrokers() {
-    try {
-      var cluster = admin.describeCluster(new DescribeClusterOptions().timeoutMs(REACH_TIMEOUT_MS));
-      return await(cluster.nodes()).stream().map(org.apache.kafka.common.Node::id).toList();
-    } catch (AuthenticationException e) {
-      throw new SetupException(
-          "Kafka at %s refused this client (%s). Check the TLS and SASL settings in --kafka-config."
-              .formatted(kafka.bootstrap(), e.getMessage()),
-          e);
-    } catch (RetriableException e) {
-      throw new SetupException(
-          ("No Kafka broker answers at %s. Check --bootstrap, that the broker is running, and"
-                  + " --kafka-config if it needs TLS or SASL.")
-              .formatted(kafka.bootstrap()),
-          e);
-    }
+    brokers = kafka.reachBrokers(admin);
   }
 
   private int awaitInput() {

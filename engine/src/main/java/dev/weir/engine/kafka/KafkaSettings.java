@@ -7,12 +7,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -34,6 +41,8 @@ public final class KafkaSettings {
           "reconnect.backoff.max.ms", 300,
           "metric.reporters", "",
           "enable.metrics.push", false);
+
+  private static final int REACH_TIMEOUT_MS = 15_000;
 
   private final String bootstrap;
   private final Map<String, Object> fromUser = new HashMap<>();
@@ -71,7 +80,37 @@ public final class KafkaSettings {
   }
 
   public Admin admin() {
-    return Admin.create(with(Map.of("request.timeout.ms", 5000, "default.api.timeout.ms", 15_000)));
+    try {
+      return Admin.create(
+          with(Map.of("request.timeout.ms", 5000, "default.api.timeout.ms", 15_000)));
+    } catch (KafkaException e) {
+      Throwable reason = e.getCause() == null ? e : e.getCause();
+      throw new SetupException(
+          "Cannot make a Kafka client for %s (%s). Check --bootstrap and --kafka-config."
+              .formatted(bootstrap, reason.getMessage()),
+          e);
+    }
+  }
+
+  /** The ids of the live brokers. If none answers, says what to put right. */
+  public List<Integer> reachBrokers(Admin admin) {
+    try {
+      var cluster = admin.describeCluster(new DescribeClusterOptions().timeoutMs(REACH_TIMEOUT_MS));
+      return cluster.nodes().get().stream().map(Node::id).toList();
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof AuthenticationException refusal) {
+        throw new SetupException(
+            "Cannot authenticate with Kafka at %s (%s). Check the TLS and SASL settings in --kafka-config."
+                .formatted(bootstrap, refusal.getMessage()),
+            e);
+      }
+      throw new SetupException(
+          "Cannot reach Kafka at %s. Check --bootstrap, and pass --kafka-config if it needs TLS or SASL."
+              .formatted(bootstrap),
+          e);
+    }
   }
 
   public KafkaProducer<byte[], byte[]> producer(Map<String, ?> required) {
