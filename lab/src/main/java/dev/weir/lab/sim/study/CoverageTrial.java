@@ -76,9 +76,10 @@ final class CoverageTrial {
 
   CoverageTrial run(int windows) {
     for (int index = 0; index < windows; index++) {
-      Population window = Population.of(producers, index, EVERY_QUERY);
+      Population window = null;
       for (Way way : ways) {
         if (way.shedding().samples(index)) {
+ window = window == null ? Population.of(producers, index, EVERY_QUERY) : window;
           Pipeline.Budgets budgets = way.shedding().budgets(way.budgetSeed());
           List<Result.Answer> answers = way.pipeline().run(window, budgets).result().answers();
           judge(way, answers.get(answers.size() - 1), window);
