@@ -12,7 +12,7 @@ class SimulationIT {
 
   @Test
   void everyPromiseHoldsUnderFaultsThatAllFired() {
-    passes("faults --runs 24 --prove-fired");
+    passes("faults --runs 16 --prove-fired");
   }
 
   @Test

@@ -35,7 +35,10 @@ public enum Fault {
   /** A trap is sprung within a window, or not at all. */
   private static final long TRAP_MS = 11_000;
 
-  private final long longestMs;
+  /** A longer pause takes the standby too, so that the publisher wakes late and not yet fenced. */
+private static final long FREEZES_ALL_MS = 2_000;
+
+private final long longestMs;
 
   Fault(long longestMs) {
     this.longestMs = longestMs;
@@ -107,8 +110,8 @@ public enum Fault {
           () -> {
             cluster.nodes().forEach(Node::clearTraps);
             if (this == PAUSE_WHILE_PUBLISHING) {
-              node.pausedUntilMs = cluster.nowMs() + forMs;
-            } else {
+              List<Node> frozen = forMs > FREEZES_ALL_MS ? cluster.nodes() : List.of(node);
+ frozen.forEach(each -> each.pausedUntilMs = cluster.nowMs() + forMs); } else {
               node.deafUntilMs = cluster.nowMs() + forMs;
             }
           });

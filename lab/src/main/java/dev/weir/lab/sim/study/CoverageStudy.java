@@ -139,27 +139,43 @@ public final class CoverageStudy extends Study {
 
   private void printDrift(List<CoverageTrial> trials) {
     Table table =
-        new Table(List.of("stages", "bias in total spend", "standard errors", "in the worst scenario", "standard errors", "where"));
+        new Table(
+            List.of(
+                "stages",
+                "bias in total spend",
+                "standard errors",
+                "in the worst scenario",
+                "standard errors",
+                "where"));
     for (Shedding shedding : sheddings) {
- Drift all = new Drift();
- trials.forEach(trial -> all.add(trial.drifts().get(shedding)));
- demandNoise(all, "all scenarios together, " + shedding);
+      Drift all = new Drift();
+      trials.forEach(trial -> all.add(trial.drifts().get(shedding)));
+      demandNoise(all, "all scenarios together, " + shedding);
       trials.forEach(t -> demandNoise(t.drifts().get(shedding), t.name() + ", " + shedding));
       CoverageTrial worst =
           trials.stream()
               .max(Comparator.comparingDouble(t -> Math.abs(t.drifts().get(shedding).sigmas())))
               .orElseThrow();
       Drift drift = worst.drifts().get(shedding);
-      table.add(shedding, percent(all.bias(), 4), "%.1f".formatted(all.sigmas()), percent(drift.bias(), 4), "%.1f".formatted(drift.sigmas()), worst.name());
+      table.add(
+          shedding,
+          percent(all.bias(), 4),
+          "%.1f".formatted(all.sigmas()),
+          percent(drift.bias(), 4),
+          "%.1f".formatted(drift.sigmas()),
+          worst.name());
     }
     print(table);
   }
 
   private void demandNoise(Drift drift, String where) {
- demand(drift.isNoise(), "spend is biased by %s (%.1f standard errors) in %s".formatted(percent(drift.bias(), 4), drift.sigmas(), where));
-}
+    demand(
+        drift.isNoise(),
+        "spend is biased by %s (%.1f standard errors) in %s"
+            .formatted(percent(drift.bias(), 4), drift.sigmas(), where));
+  }
 
-private static List<Slice> having(long answers, Slices slices, int stated, Flag flag) {
+  private static List<Slice> having(long answers, Slices slices, int stated, Flag flag) {
     return slices.all().stream()
         .filter(slice -> slice.key().confidence() == stated && slice.key().flag() == flag)
         .filter(slice -> slice.answers() >= answers)

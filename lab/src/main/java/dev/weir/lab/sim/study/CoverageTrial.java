@@ -79,7 +79,7 @@ final class CoverageTrial {
       Population window = null;
       for (Way way : ways) {
         if (way.shedding().samples(index)) {
- window = window == null ? Population.of(producers, index, EVERY_QUERY) : window;
+          window = window == null ? Population.of(producers, index, EVERY_QUERY) : window;
           Pipeline.Budgets budgets = way.shedding().budgets(way.budgetSeed());
           List<Result.Answer> answers = way.pipeline().run(window, budgets).result().answers();
           judge(way, answers.get(answers.size() - 1), window);

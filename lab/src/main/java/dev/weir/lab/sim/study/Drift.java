@@ -3,7 +3,10 @@ package dev.weir.lab.sim.study;
 /** The error in total spend, added over windows as a pacing bot would add it. */
 final class Drift {
 
-  /** Unbiased errors pass this with a chance of at most one in 10,000, and usually far less. Fewer than 21 windows never can, so scenarios are judged together too. */
+  /**
+   * Unbiased errors pass this with a chance of at most one in 10,000, and usually far less. Fewer
+   * than 21 windows never can, so scenarios are judged together too.
+   */
   private static final double MOST_SIGMAS = 4.5;
 
   private double truth;
@@ -16,9 +19,13 @@ final class Drift {
     squares += (estimate - exact) * (estimate - exact);
   }
 
-  void add(Drift other) { truth += other.truth; error += other.error; squares += other.squares; }
+  void add(Drift other) {
+    truth += other.truth;
+    error += other.error;
+    squares += other.squares;
+  }
 
-double bias() {
+  double bias() {
     return error == 0 ? 0 : error / truth;
   }
 

@@ -27,8 +27,8 @@ enum Mutation {
       "faults --runs 3"),
   SCALED_UP_OVER_A_LOST_PARTIAL(
       "merge/Answering",
-      "sampled.bound(top, alone).plusAtMost(worstCase(top))",
-      "sampled.bound(top, alone).times(sums.events() / (double) sums.counts().events())",
+      ".plusAtMost(worstCase(source))",
+      ".times(sums.events() / (double) sums.counts().events())",
       "faults --runs 3"),
   PLAIN_T_INTERVAL(
       "estimate/Confidence",
