@@ -36,9 +36,9 @@ public enum Fault {
   private static final long TRAP_MS = 11_000;
 
   /** A longer pause takes the standby too, so that the publisher wakes late and not yet fenced. */
-private static final long FREEZES_ALL_MS = 2_000;
+  private static final long FREEZES_ALL_MS = 2_000;
 
-private final long longestMs;
+  private final long longestMs;
 
   Fault(long longestMs) {
     this.longestMs = longestMs;
@@ -111,7 +111,8 @@ private final long longestMs;
             cluster.nodes().forEach(Node::clearTraps);
             if (this == PAUSE_WHILE_PUBLISHING) {
               List<Node> frozen = forMs > FREEZES_ALL_MS ? cluster.nodes() : List.of(node);
- frozen.forEach(each -> each.pausedUntilMs = cluster.nowMs() + forMs); } else {
+              frozen.forEach(each -> each.pausedUntilMs = cluster.nowMs() + forMs);
+            } else {
               node.deafUntilMs = cluster.nowMs() + forMs;
             }
           });
