@@ -15,6 +15,8 @@ public record Schedule(long windowMs, long deadlineMs) {
   /** The stated margin: a commit takes time, and nobody knows beforehand how much. */
   public static final long LATE_MARGIN_MS = 100;
 
+  private static final long SETTLING_IN_MS = 4000;
+
   public Schedule(Job job) {
     this(job.windowMs(), job.deadlineMs());
   }
@@ -43,6 +45,15 @@ public record Schedule(long windowMs, long deadlineMs) {
 
   public boolean isLate(long window, long queryDeadlineMs, long nowMs) {
     return nowMs > endMs(window) + queryDeadlineMs - LATE_MARGIN_MS;
+  }
+
+  /**
+   * When a reader may let go of a partition that was given to another just now. Near a close it
+   * sees the window out first, since its successor may be cold, and overlaps cost only CPU.
+   */
+  public long handoverMs(long nowMs) {
+    long window = liveWindow(nowMs);
+    return endMs(window) - nowMs < SETTLING_IN_MS ? takeoverMs(window) : nowMs;
   }
 
   /** The oldest window that could still be published on time. */

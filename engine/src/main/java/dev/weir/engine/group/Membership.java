@@ -1,6 +1,7 @@
 package dev.weir.engine.group;
 
 import dev.weir.core.control.Plans;
+import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
@@ -65,6 +66,7 @@ public final class Membership implements Worker.Task {
   private Placement.Share share = new Placement.Share(List.of(), Map.of());
   private int generation = -1;
   private boolean applied = true;
+  private long releaseAtMs = Long.MAX_VALUE;
   private boolean committing;
   private final AtomicLong assignments = new AtomicLong();
 
@@ -156,6 +158,7 @@ public final class Membership implements Worker.Task {
     share = newShare;
     generation = newGeneration;
     applied = false;
+    releaseAtMs = new Schedule(context.layout().job()).handoverMs(context.clock().nowMs());
     assignments.incrementAndGet();
   }
 
@@ -174,6 +177,7 @@ public final class Membership implements Worker.Task {
       if (!applied) {
         apply();
       }
+      release();
       commit();
       evenOut();
     } catch (RetriableException | WakeupException e) {
@@ -184,11 +188,7 @@ public final class Membership implements Worker.Task {
   private void apply() {
     seats.take(share.seats());
     Set<Integer> gained = new HashSet<>(share.partitions());
-    for (int partition : lanes.partitions()) {
-      if (!gained.remove(partition)) {
-        lanes.release(partition);
-      }
-    }
+    gained.removeAll(lanes.partitions());
     Set<TopicPartition> asked =
         gained.stream().map(p -> new TopicPartition(topic(), p)).collect(Collectors.toSet());
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
@@ -202,6 +202,16 @@ public final class Membership implements Worker.Task {
               .orElse(Checkpoint.startOf(context.charter().firstWindowMs())));
     }
     applied = true;
+  }
+
+  /** Lets go of the partitions that have been given to others. */
+  private void release() {
+    if (context.clock().nowMs() >= releaseAtMs) {
+      releaseAtMs = Long.MAX_VALUE;
+      lanes.partitions().stream()
+          .filter(p -> !share.partitions().contains(p))
+          .forEach(lanes::release);
+    }
   }
 
   /** One at a time. Any checkpoint is safe to resume from, so a lost one only costs reading. */

@@ -1,0 +1,21 @@
+package dev.weir.core.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HandoverTest {
+
+  private final Schedule schedule = new Schedule(10_000, 2000);
+
+  @Test
+  void aPartitionIsLetGoAtOnceInTheMiddleOfAWindow() {
+    assertThat(schedule.handoverMs(23_000)).isEqualTo(23_000);
+  }
+
+  @Test
+  void aPartitionIsKeptThroughACloseThatIsNearOrNotYetSettled() {
+    assertThat(schedule.handoverMs(27_000)).isEqualTo(schedule.takeoverMs(20_000));
+    assertThat(schedule.handoverMs(30_400)).isEqualTo(schedule.takeoverMs(20_000));
+  }
+}
