@@ -22,8 +22,8 @@ public enum Fault {
   DEAF(1000, 20_000, Need.LINKS),
   /** It hears, and nothing that it sends arrives. */
   MUTE(1000, 20_000, Need.LINKS),
-  /** Cut off from one broker, and from nobody else. */
-  SPLIT(3000, 20_000, Need.LINKS),
+  /** Cut off from one broker, for over a window, in which a node has a word with each. */
+  SPLIT(11_000, 20_000, Need.LINKS),
   /** 2% to 20% of its packets are lost. */
   LOSS(5000, 20_000, Need.LINKS),
   /** What it is sent waits in a queue, for up to half a second. */
