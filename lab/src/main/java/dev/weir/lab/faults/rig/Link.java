@@ -65,7 +65,7 @@ public final class Link implements AutoCloseable {
   }
 
   private String subnet() {
-    return "10.77." + number;
+    return "10.201." + number;
   }
 
   /** The words that run a command behind this link. */
