@@ -39,7 +39,7 @@ Every scenario, measure, size and set of stages has more than 40,000 answers in 
 than 10,000 *unflagged* ones: five scenarios at 95%, the counts and click rate, which are seldom
 inexact unless flagged, and the peek off. Broken producers and shed blocks leave none. No smaller
 slice of 100 answers or more was under its stated rate either. No exact answer was wrong, and
-`unlisted` held in all 3,274 cases in which some group had no row.
+`unlisted` held in all 3,314 cases in which some group had no row.
 
 With shed blocks, a window's answers share their luck, so those rows are less evidence than their
 counts suggest. They cover so well because they are very wide.
@@ -67,7 +67,7 @@ it was not judged at all.
 
 ## Found: a flood took the real groups' rows
 
-Under `flood`, estimates added up to 65% less than the spend. The bounds held, but the merger had
+Under `flood`, with room for 2,048 strata, estimates added up to 65% less than the spend. The bounds held, but the merger had
 given all its room to one-off keys from the first partition, so the real campaigns in the others had
 no rows. The last quarter of the room is now kept for strata with several events. `FloodTest` finds
 95% of the spend listed; the rest is the flood's own. Upper bounds still widen by all that overflowed.
