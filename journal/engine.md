@@ -24,6 +24,10 @@ protocol and 45 s on the new. The classic one also lets Weir bring its own assig
 by load. With hashed keys, a few partitions carry 60% of the events, and one overloaded reader
 widens every group's bound.
 
+**A handover near a close.** The old owner at first let go at once. A cold node that joined 50 ms
+before a close then left that window missing input, though no node had failed. Within four seconds of
+a close the old owner now sees the window out.
+
 ## Replay records inputs, not outcomes
 
 Recording each stratum's threshold whenever it changes would take tens of entries for each stratum
@@ -46,6 +50,10 @@ The publisher sends and flushes every record, reads the clock again, and only th
 late marks have changed, it aborts and writes the window again. What is left is the commit request
 itself: a publisher frozen there is fenced by its standby, and a broker that stalls there can delay
 an unmarked result, which the gateway then serves as late by the marker's time.
+
+That clock at first was the node's own. A fault run on a virtual machine that was suspended for 22 s
+published a result unmarked, since the monotonic clock does not count a suspension. The check now also
+takes the log's stamp on the records that were just written.
 
 After fencing, the new publisher must know all that the old one committed. Reading the ledger to its
 end offset is not enough, since a deposed broker can give a stale one. So it first commits a claim to

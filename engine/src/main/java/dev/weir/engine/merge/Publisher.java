@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -78,8 +78,12 @@ final class Publisher implements AutoCloseable {
     Future<RecordMetadata> claim =
         send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), context.node().getBytes(UTF_8));
     producer.commitTransaction();
+    return saved(claim).offset();
+  }
+
+  private static RecordMetadata saved(Future<RecordMetadata> record) {
     try {
-      return claim.get().offset();
+      return record.get();
     } catch (ExecutionException e) {
       throw new KafkaException(e.getCause());
     } catch (InterruptedException e) {
@@ -91,18 +95,19 @@ final class Publisher implements AutoCloseable {
    * Writes a result, its decision and the new ledger, all or nothing.
    *
    * @param stillTrue asked when everything is on the brokers and only the commit is left, so that a
-   *     pause anywhere before that cannot leave a late result unmarked
+   *     pause anywhere before that cannot leave a late result unmarked. It is given the log's stamp
+   *     on the last record.
    * @return false if that said no, and nothing was published
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  boolean publish(
-      List<byte[]> records, Decision decision, Ledger ledger, BooleanSupplier stillTrue) {
+  boolean publish(List<byte[]> records, Decision decision, Ledger ledger, LongPredicate stillTrue) {
     producer.beginTransaction();
     send(topics.decisions(), Topics.resultKey(), decision.toBytes());
     send(topics.ledger(), LEDGER_KEY.getBytes(UTF_8), ledger.toBytes());
-    records.forEach(record -> send(topics.results(), null, record));
+    List<Future<RecordMetadata>> sent =
+        records.stream().map(record -> send(topics.results(), null, record)).toList();
     producer.flush();
-    if (!stillTrue.getAsBoolean()) {
+    if (!stillTrue.test(saved(sent.get(sent.size() - 1)).timestamp())) {
       producer.abortTransaction();
       return false;
     }

@@ -63,6 +63,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private long truceUntilMs;
   private int trucesInARow;
   private long steppedMs;
+  private long stampedMs;
 
   private long warnedMs;
 
@@ -150,7 +151,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     log.holdPartials(due.isPresent() && merger.isFull());
     if (due.isPresent()) {
       Merger.Draft draft = merger.draft(due.get());
-      render(draft, merger.decide(draft, nowMs)); // A standby too: then it is ready, and warm.
+      render(draft, decide(draft)); // A standby too: then it is ready, and warm.
       if (holdsClaim) {
         publish(draft);
         return 0;
@@ -174,6 +175,11 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, nowMs() - startMs);
   }
 
+  /** A suspended machine's clock stands still until it is next set, but the log's does not. */
+  private Decision decide(Merger.Draft draft) {
+    return merger.decide(draft, Math.max(nowMs(), stampedMs));
+  }
+
   private List<byte[]> render(Merger.Draft draft, Decision decision) {
     if (rendered == null || !rendered.decision().equals(decision)) {
       List<byte[]> records =
@@ -188,17 +194,18 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private void publish(Merger.Draft draft) {
     long startMs = nowMs();
     long windowMs = draft.result().windowMs();
-    Decision decision = merger.decide(draft, startMs);
+    Decision decision = decide(draft);
     Ledger ledger = merger.ledgerWith(windowMs);
     boolean published =
         publisher.publish(
             render(draft, decision),
             decision,
             ledger,
-            () -> {
+            stampMs -> {
+              stampedMs = stampMs;
               // If Kafka was stalled, so were the readers, and what is missing may be on its way.
               boolean hasty = !draft.isWhole() && nowMs() - startMs > STALL_MS;
-              return !hasty && merger.decide(draft, nowMs()).late().equals(decision.late());
+              return !hasty && decide(draft).late().equals(decision.late());
             });
     if (published) {
       meters.published(draft.result(), decision, nowMs() - schedule.endMs(windowMs));
@@ -216,6 +223,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     rowsKeptShare = merger.rowsKeptShare();
     rendered = null;
     trucesInARow = 0;
+    stampedMs = 0;
   }
 
   /** Doubles while nothing gets published, since a slow Kafka may need longer than was allowed. */
