@@ -103,3 +103,5 @@ jumped half a minute ahead of its monotonic clock, as when a virtual machine is 
 first run before the step, and in this one 10 s after the burst, where the plot ends. The log's clock
 jumped with it, and the node published one window about 30 s late without marking it, before its next
 reading of the brokers' clocks took effect.
+The publisher now also judges by the log's stamp on its own records ([engine.md](engine.md)); this
+study was not run again after that.

@@ -55,10 +55,14 @@ Of 338 ns an event in a sampled burst:
 | Decoding the 4% that are drawn | 6% |
 | All other threads, the JIT and GC included | 3% |
 
-`--exact` cost about 460 ns in the same bursts. So sampling saves only a third: decompression is the
-floor, and the hand-written decoder is fast. That is why a node with 60% of what `--exact` needs
-cannot scan the whole reference burst. Slowing the exact path would meet that figure and help
-nobody. Only [the tap](tap.md) gets under the floor.
+`--exact` cost about 460 ns in the same bursts. So sampling saves only about a third: decompression
+is the floor, and the hand-written decoder is fast. That is why 60% of what `--exact` needs is right
+at the edge of what a node needs to scan the whole burst. Slowing the exact path would meet that
+figure and help nobody. Only [the tap](tap.md) gets under the floor.
+
+**Wrong guess.** I took these figures to a 32-core machine that ran Flink at the same time, and gave
+Weir 0.5 to 0.8 CPU. There `--exact` cost 1,100 ns an event, and no budget was good. Costs for each
+event vary twofold with what shares the processor, so only ratios within a run mean much.
 
 Tried against the floor, and dropped:
 
