@@ -56,7 +56,7 @@ public final class BenchCommand {
               split = ",",
               paramLabel = "SYSTEM",
               converter = Contender.Converter.class,
-              defaultValue = "weir:0.6,weir:0.8,weir:1,weir:1.25,weir:1.5,weir:2,exact:4",
+              defaultValue = "weir:1.3,weir:1.6,weir:2,exact:4",
               description = {SYSTEMS, "Default: ${DEFAULT-VALUE}."})
           List<Contender> systems,
       @Option(names = "--runs", paramLabel = "N", defaultValue = "1", description = "Default: 1.")
@@ -126,7 +126,7 @@ public final class BenchCommand {
       @Option(
               names = "--svg",
               paramLabel = "FILE",
-              defaultValue = "docs/load.svg",
+              defaultValue = "docs/images/load.svg",
               description = "Default: ${DEFAULT-VALUE}.")
           Path svg)
       throws IOException, InterruptedException {
