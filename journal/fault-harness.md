@@ -1,0 +1,54 @@
+# Breaking a real cluster
+
+**Problem.** The promises are about what happens when machines fail at peak. The simulator runs the
+core's logic under faults, but not Kafka, its clients, the JVM or the kernel. That takes real
+processes, and a run must prove both that its faults fired and that its load forced shedding.
+
+## Choices
+
+**Faults are aimed at roles, not hosts.** A step says "the publisher, 0.3 s before a close", and the
+host is looked up 0.7 s beforehand from the ledger, the status topic and Kafka's admin API. The seed
+fixes the order, phases and lengths. It cannot fix the window, since a step waits until the last
+victim is back. Two thirds of the phases are within a second of a close.
+
+**Each fault brings its own evidence**: an exit code, the kernel's process state, a packet counter,
+the victim's own idea of the time. That caught three faults that did nothing. A narrow link delayed
+no packet while the input was silent, so the idle profile drops packets instead. A 4 s split from one
+broker met no packet, so a split now outlasts a window. And a step whose target was in trouble
+already used up all its tries in one millisecond.
+
+**The log cannot be kept to the end.** A run at peak writes about 90 MB a second over three replicas.
+So `verify`'s census and `replay` run just behind the live window, the input behind them is deleted,
+and all results are audited against the saved truth at the end. The price: an acknowledged event is
+checked once, 10 s or more after it was written. The gain: the retention fault can take the truth
+*before* it deletes, so bounds over lost input are held to real values, which `verify` alone must
+skip. The census and replay cost about 6 µs an event, more than the four nodes together. On one
+thread the census fell behind, and left 8 GB of log.
+
+**Network.** Each host has an anonymous network namespace, and the harness routes between them from
+one of its own, so a drop is silent at both ends and nothing is left behind. The kernel had no netem,
+so delay is a narrow link with a long queue, which starves bandwidth too.
+
+**A full disk** is a file size limit of 0 on the running process. It needs no root and no mount.
+Writes fail with another error than a full disk gives, and Kafka halts on either.
+
+**CPU.** Nodes are limited by `--cpus`, not by a cgroup. At scale 0.005 a node must have about a
+sixth of a core before it sheds, and on such a quota a JVM would take over a minute to start. So the
+shedding is real, but nodes are throttled only by each other and by the brokers on the same cores.
+With 0.12 they shed 93% of a burst, blocks included; with 0.16, 53 to 64%; with 0.4, nothing.
+
+## Wrong guesses
+
+- "Back" was first read from the first sign of life. A killed broker was then back in 0.2 s, since
+  the metadata had not yet changed, and a woken zombie in 0.1 s, still reporting partitions that it
+  had lost. Now a broker must answer for itself and be in sync twice running, and a node's partitions
+  must be nobody else's.
+- Deleting checked input up to an idle partition's end makes it look as if retention had taken unread
+  events, to `verify` and to nodes alike. One record is now spared.
+- `verify` judges lateness by the stamp of the broker that leads the results. With that broker's
+  clock 3 s fast, it failed three results that had reached the client within 0.91 s. So in a run
+  that moves a broker's clock, the client's true clock judges instead, and no unmarked delay is
+  excused, not even one inside the commit. That rule was changed after a failure, which is why it is
+  recorded here.
+
+What the runs found is in [the audit](audit.md).
