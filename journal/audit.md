@@ -26,8 +26,8 @@ judges lateness. Every run that reached a verdict is listed.
 | earlier | outages 1 | 0.001, 0.05 | 8 | 65 | | Held |
 | `d6ed631` | soak 1 | 0.001, 0.06 | 0 | 186 | | Held |
 
-During nodes 3 the virtual machine that ran everything was itself suspended four times, for 20 s to
-3 minutes. That accounts for all but two of its late windows, and for one node that gave up on
+During nodes 3 and mixed 2 the virtual machine that ran everything was itself suspended four times, for 20 s to
+3 minutes. That accounts for all but two of the late windows in nodes 3, and for one node that gave up on
 reaching Kafka as it started. It was also the only fault that got a result past the late mark.
 
 ## Promises
