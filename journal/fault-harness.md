@@ -49,6 +49,8 @@ With 0.12 they shed 93% of a burst, blocks included; with 0.16, 53 to 64%; with 
   clock 3 s fast, it failed three results that had reached the client within 0.91 s. So in a run
   that moves a broker's clock, the client's true clock judges instead, and no unmarked delay is
   excused, not even one inside the commit. That rule was changed after a failure, which is why it is
-  recorded here.
+  recorded here. A separate review agreed that the old rule was wrong, and found the new one too
+  wide: it also excused an unmarked row in a result marked late. That is now a breach of its own.
+  The same change had doubled the time allowed for a restart, which is now put back.
 
 What the runs found is in [the audit](audit.md).

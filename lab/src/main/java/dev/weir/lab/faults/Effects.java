@@ -83,8 +83,8 @@ final class Effects {
   }
 
   boolean awaitBack(long sinceMs, List<Host> hosts) {
-    return Wait.until(
-        RECOVERY_PATIENCE, () -> hosts.stream().allMatch(host -> roles.isBack(host, sinceMs)));
+    Duration left = RECOVERY_PATIENCE.minusMillis(System.currentTimeMillis() - sinceMs);
+    return Wait.until(left, () -> hosts.stream().allMatch(host -> roles.isBack(host, sinceMs)));
   }
 
   private static String kill(Host victim) {

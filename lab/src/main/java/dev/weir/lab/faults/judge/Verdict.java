@@ -161,6 +161,7 @@ public final class Verdict {
           ROW_COUNT,
           REPEATED_GROUP,
           NOT_ATOMIC,
+          UNMARKED_ROW,
           UNMARKED_LATE ->
           3;
       case EVENT_COUNT, DEGRADED_FLAG, UNFLAGGED_WIDTH, MISSING_FLAG, UNFLAGGED_INVALID -> 4;

@@ -21,6 +21,7 @@ public enum Breach {
   MISSING_FLAG("'missing_input' and 'events_missing' do not agree."),
   UNFLAGGED_INVALID("Invalid events were seen, and not flagged 'invalid_input'."),
   UNMARKED_LATE("A result was written after its deadline, and not marked late."),
+  UNMARKED_ROW("A result is marked late, and one of its rows is not."),
   LOST_EVENT("An event that the log acknowledged is gone or changed.");
 
   private final String meaning;

@@ -76,8 +76,9 @@ final class ShardChecks {
           shard.deliveries.stream().mapToLong(Delivery::appendedMs).max().orElseThrow();
       if (writtenMs > answer.deadlineMs() && anyRecord(shard, heading -> !heading.late())) {
         report(Breach.UNMARKED_LATE, shard, (writtenMs - answer.deadlineMs()) + " ms over");
-      } else if (shard.isMarkedLate() && anyRecord(shard, heading -> !heading.late())) {
-        report(Breach.UNMARKED_LATE, shard, "its window record is marked, and a row is not");
+      }
+      if (shard.isMarkedLate() && anyRecord(shard, heading -> !heading.late())) {
+        report(Breach.UNMARKED_ROW, shard, "its window record is marked, and a row is not");
       }
     }
   }

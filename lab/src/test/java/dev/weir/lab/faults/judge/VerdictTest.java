@@ -74,6 +74,13 @@ class VerdictTest {
   }
 
   @Test
+  void aWrongClockDoesNotExcuseAnUnmarkedRowInALateResult() {
+    strikes.add(new Strike(Fault.CLOCK_AHEAD, Target.BROKER, "broker-0", 0, 1, 2, true, ""));
+    violations.add(new Report.Violation(Breach.UNMARKED_ROW, 1, List.of()));
+    assertThat(broken()).isNotEmpty();
+  }
+
+  @Test
   void whenABrokersClockIsWrongLatenessIsJudgedByTheClientsClock() {
     strikes.add(new Strike(Fault.CLOCK_AHEAD, Target.BROKER, "broker-0", 0, 1, 2, true, ""));
     violations.add(new Report.Violation(Breach.UNMARKED_LATE, 1, List.of()));

@@ -150,7 +150,7 @@ class AuditTest {
             Breach.UNFLAGGED_INVALID,
             run -> addInvalid(run).put("events_invalid", 1)),
         new Lie("written late", Breach.UNMARKED_LATE, run -> run.first().appendedMs = 2_001),
-        new Lie("late with unmarked rows", Breach.UNMARKED_LATE, r -> second(r).put("late", true)));
+        new Lie("late with unmarked rows", Breach.UNMARKED_ROW, r -> second(r).put("late", true)));
   }
 
   @ParameterizedTest
