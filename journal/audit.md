@@ -11,6 +11,7 @@ judges lateness. Every run that reached a verdict is listed.
 |---|---|---|--:|--:|--:|---|
 | `4b25883` | mixed 4 | 0.005, 0.13 | 25 | 27 | | Promises held. **Missed** the goal of shedding: no whole window came at the burst's rate |
 | `4b25883` | brokers 2 | 0.005, 0.4 | 8 | 20 | | Held |
+| `4b25883` | clocks 3, after the judge was tightened | 0.001, 0.1 | 20 | 33 | | Held, on an idler machine. That does not explain clocks 2 |
 | `4b25883` | clocks 2 | 0.001, 0.1 | 14 | 32 | | **Failed**: one unmarked result reached the client 62 ms late, and this profile excuses none |
 | `b1ee1e4` | nodes 4, 5 | 0.005, 0.15 | 88 | 186 | 80%, 74% | Promises held. **Missed** 99% on time: 175 of 177 |
 | `b1ee1e4` | mixed 3 | 0.005, 0.13 | 113 | 90 | 88% | Held |

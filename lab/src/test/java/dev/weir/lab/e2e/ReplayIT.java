@@ -23,15 +23,19 @@ class ReplayIT {
       // A twentieth of a core cannot decode this load on any machine.
       Child node = site.startNode("--cpus", 0.05);
       site.awaitWindows(windows -> !windows.isEmpty());
-      Site.succeed(
-          site.start(
-              "generate",
-              "--topic=" + site.input(),
-              "--scenario=steady,mixed-keys",
-              "--rate=100000",
-              "--duration=8",
-              "--max-lag=60"));
-      List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
+      // A cold node may open no block at all, so the load goes on until one has been sampled.
+      List<WindowSummary> windows = List.of();
+      for (int round = 0; round < 6 && windows.stream().noneMatch(ReplayIT::wasSampled); round++) {
+        Site.succeed(
+            site.start(
+                "generate",
+                "--topic=" + site.input(),
+                "--scenario=steady,mixed-keys",
+                "--rate=100000",
+                "--duration=8",
+                "--max-lag=60"));
+        windows = site.awaitWindowsPast(System.currentTimeMillis());
+      }
       node.stop(Duration.ofSeconds(30));
       List<String> original = records(site, site.topics().results());
       try (Admin admin = site.kafka().admin()) {
@@ -40,10 +44,13 @@ class ReplayIT {
 
       site.run("replay", "--into", site.input() + "_again");
 
-      assertThat(windows)
-          .anyMatch(w -> 0 < w.eventsDecoded() && w.eventsDecoded() < w.events() / 2);
+      assertThat(windows).anyMatch(ReplayIT::wasSampled);
       assertThat(records(site, site.input() + "_again")).isEqualTo(original);
     }
+  }
+
+  private static boolean wasSampled(WindowSummary window) {
+    return 0 < window.eventsDecoded() && window.eventsDecoded() < window.events() / 2;
   }
 
   private static List<String> records(Site site, String topic) {
