@@ -47,6 +47,7 @@ public final class Toy {
             List.of(query),
             1,
             16,
+            16,
             true));
   }
 

@@ -58,6 +58,7 @@ public final class JobFile {
         "strata",
         "namespace",
         "shards",
+        "labels_per_stratum",
         "rows_per_stratum",
         "peek");
     String topic = topicName(file.require("topic", "impressions"));
@@ -88,6 +89,7 @@ public final class JobFile {
             windowMs,
             List.copyOf(queries),
             file.find("shards").map(shards -> shards.count(1024)).orElse(0),
+            file.find("labels_per_stratum").map(labels -> labels.count(1_000_000)).orElse(256),
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
             file.find("peek").map(Setting::flag).orElse(true));
     for (int field : job.summedFields()) {

@@ -59,6 +59,7 @@ class JobFileTest {
                 List.of(pacing),
                 0,
                 256,
+                256,
                 true));
   }
 

@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * One sum of a breakdown query, estimated from the rows that survived all three stages. Nothing is
  * known here of the events that were shed, not even which subgroup they were in, so each row simply
- * stands for 1/p of its kind and bounds are much wider than a {@link Tally}'s.
+ * stands for 1/p of its kind and bounds are wider than a {@link Tally}'s.
  */
 public final class RowTally {
 
@@ -18,14 +18,14 @@ public final class RowTally {
   /**
    * Adds a row.
    *
-   * @param keep the row's keep probability over all stages
+   * @param worth what the row stands for, over all stages
+   * @param ownVariance its share of the variance, but for the luck of its block
    * @param block names the row's block; rows of a block were kept or shed together at intake
    */
-  public void add(double x, double keep, long block, double blockKeep) {
-    double worth = x / keep;
+  public void add(double x, double worth, double ownVariance, long block, double blockKeep) {
     value += x;
     estimate += worth;
-    variance += worth * worth * (blockKeep - keep);
+    variance += ownVariance;
     if (blockKeep < 1) {
       if (blockWorth.isEmpty()) {
         blockWorth = new HashMap<>();
@@ -34,6 +34,11 @@ public final class RowTally {
       blockWorth.put(block, before + worth);
       variance += (1 - blockKeep) * worth * (2 * before + worth);
     }
+  }
+
+  /** What the rows themselves add up to. */
+  public double value() {
+    return value;
   }
 
   public double estimate() {

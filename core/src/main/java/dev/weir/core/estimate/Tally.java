@@ -191,6 +191,10 @@ public final class Tally {
     return decodedSize + shedSize;
   }
 
+  public double decodedValue() {
+    return value;
+  }
+
   public double decodedSize() {
     return decodedSize;
   }

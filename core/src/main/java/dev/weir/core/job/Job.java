@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * @param strata the fields that make a stratum, none optional; in key order if there is a key
  * @param keySeparator the ASCII character between the parts of a key, if the job reads keys
  * @param shards how many mergers share the groups, or 0 to choose from the input's partitions
- * @param rowsPerStratum the capacity of the reservoirs that answer breakdown queries
+ * @param labelsPerStratum how many values of its fields a breakdown sums in each stratum
+ * @param rowsPerStratum how many rows it samples among those with other values
  * @param peek if false, a summed field's size is always its cap
  */
 public record Job(
@@ -26,6 +27,7 @@ public record Job(
     long windowMs,
     List<Query> queries,
     int shards,
+    int labelsPerStratum,
     int rowsPerStratum,
     boolean peek) {
 

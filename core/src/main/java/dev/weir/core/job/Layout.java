@@ -4,10 +4,8 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -31,9 +29,12 @@ public final class Layout {
   /**
    * Where an aggregate comes from: a term, added over the strata that pass a condition.
    *
-   * @param rowTest for a breakdown query, the index in {@link #rowTests()} of what a row must pass
+   * @param division for a breakdown query, the index in {@link #divisions()} of its rows
    */
-  public record Source(int term, int channel, Condition strata, int rowTest) {}
+  public record Source(int term, int channel, Condition strata, int division) {}
+
+  /** A term that a breakdown divides by fields outside the stratum. Each has its own rows. */
+  public record Division(int term, List<Integer> fields) {}
 
   /**
    * A query and its distinct sources. Source 0 counts its events, and so says if a group exists.
@@ -44,10 +45,8 @@ public final class Layout {
   private final Job job;
   private final List<Integer> summedFields;
   private final List<Term> terms = new ArrayList<>();
-  private final List<Condition> rowTests = new ArrayList<>();
-  private final Set<Integer> rowChannels = new LinkedHashSet<>();
+  private final List<Division> divisions = new ArrayList<>();
   private final List<Output> outputs;
-  private final List<Integer> rowFields;
   private final List<Integer> shardFields;
 
   public Layout(Job job) {
@@ -57,16 +56,6 @@ public final class Layout {
       terms.add(new Term(channel, Condition.ALWAYS, channel == 0));
     }
     outputs = job.queries().stream().map(this::compile).toList();
-    if (rowTests.size() > Long.SIZE) {
-      throw new SetupException(
-          "Breakdown queries may use 64 different filters in all. Move some to another job.");
-    }
-    rowFields =
-        job.queries().stream()
-            .flatMap(query -> query.groupBy().stream())
-            .filter(field -> !job.strata().contains(field))
-            .distinct()
-            .toList();
     shardFields =
         job.strata().stream()
             .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))
@@ -96,9 +85,10 @@ public final class Layout {
     Condition strata = new Condition.All(onStrata);
     Condition residual = new Condition.All(onEvents);
     if (job.isBreakdown(query)) {
-      rowChannels.add(channel);
-      int term = intern(terms, new Term(channel, Condition.ALWAYS, false));
-      return new Source(term, channel, strata, intern(rowTests, residual));
+      int term = intern(terms, new Term(channel, residual, false));
+      List<Integer> outside = new ArrayList<>(query.groupBy());
+      outside.removeAll(job.strata());
+      return new Source(term, channel, strata, intern(divisions, new Division(term, outside)));
     }
     Term term = new Term(channel, residual, channel == 0 && onEvents.isEmpty());
     return new Source(intern(terms, term), channel, strata, -1);
@@ -149,18 +139,8 @@ public final class Layout {
     return terms.stream().anyMatch(term -> term.channel() == 0 && !term.knownFromKey());
   }
 
-  /** Whether some breakdown query needs a reservoir of rows for a channel. */
-  public boolean keepsRows(int channel) {
-    return rowChannels.contains(channel);
-  }
-
-  /** The fields outside the stratum by which breakdown queries group. */
-  public List<Integer> rowFields() {
-    return rowFields;
-  }
-
-  public List<Condition> rowTests() {
-    return rowTests;
+  public List<Division> divisions() {
+    return divisions;
   }
 
   /** Hashes the fields by which every query groups, so that no group is split between shards. */

@@ -85,23 +85,32 @@ public final class Answering {
     Set<Reason> reasons = EnumSet.noneOf(Reason.class);
     reasons.addAll(ofWindow);
     rows.forEach(row -> reasons.addAll(row.reasons()));
-    if (!output.breakdown() && unlisted(0) > 0) {
+    if (!output.breakdown() && unseen(0) > 0) {
       reasons.add(Reason.ACCURACY);
     }
-    Map<String, Double> unlisted = new LinkedHashMap<>();
+    Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
       if (measure.denominator().isEmpty()) {
         int source = output.sourceOf().get(measure.numerator());
-        unlisted.put(measure.name(), measure.scale() * unlisted(source));
+        unlisted.put(measure.name(), unlisted(source, measure.scale()));
       }
     }
     return new Result.Answer(query, rows, unlisted, reasons);
   }
 
+  private Result.Unlisted unlisted(int source, double scale) {
+    double together = unseen(source);
+    double each = together;
+    if (output.breakdown()) {
+      together += sums.breakdown(output).unassigned(source);
+      each += sums.breakdown(output).largestUnlisted(source);
+    }
+    return new Result.Unlisted(scale * together, scale * each);
+  }
+
   /** A worst case, not an estimate, so it holds for all unlisted groups at once. */
-  private double unlisted(int source) {
-    double unassigned = output.breakdown() ? sums.breakdown(output).unassigned(source) : 0;
-    return unassigned + unopened.events() * cap(source) + worstCase(source);
+  private double unseen(int source) {
+    return unopened.events() * cap(source) + worstCase(source);
   }
 
   private void addRow(List<String> key, Sampled sampled, boolean plannedTooSmall) {

@@ -3,16 +3,17 @@ package dev.weir.core.merge;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.Confidence;
 import dev.weir.core.estimate.RowTally;
+import dev.weir.core.estimate.Tally;
 import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.WindowSums.Group;
 import dev.weir.core.sample.RowReservoir;
-import dev.weir.core.sample.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** A breakdown query's groups, divided into parts by the labels of their strata's rows. */
 final class Breakdown {
@@ -65,17 +66,26 @@ final class Breakdown {
     }
   }
 
+  /** Small enough that {@link #largestUnlisted} can be read as certain. */
+  private static final double CHANCE_OF_ESCAPE = 1e-9;
+
   private final Layout layout;
   private final Layout.Output output;
   private final Unopened unopened;
   private final List<Part> parts = new ArrayList<>();
   private final double[] unassigned;
+  private final double[] largestUnlisted;
+  private final int groupCount;
+  private double eventsDecoded;
+  private double eventsKept;
 
   Breakdown(Layout layout, Layout.Output output, List<Group> groups, Unopened unopened) {
     this.layout = layout;
     this.output = output;
     this.unopened = unopened;
     unassigned = new double[output.sources().size()];
+    largestUnlisted = new double[unassigned.length];
+    groupCount = groups.size();
     groups.forEach(this::divide);
   }
 
@@ -88,47 +98,72 @@ final class Breakdown {
     return unassigned[source];
   }
 
-  private void divide(Group group) {
-    Map<List<String>, Part> byKey = new LinkedHashMap<>();
-    Shed[] shed = new Shed[output.sources().size()];
-    for (int s = 0; s < shed.length; s++) {
-      Layout.Source source = output.sources().get(s);
-      double cap = layout.cap(source.channel());
-      double rowless = group.tallies().get(s).most();
-      // A shed event's own size is not its whole reach here, since nothing stands in for it.
-      double reach = 2 * group.tallies().get(s).largestReach() / unopened.leastKeep();
-      reach = Math.max(reach, unopened.reach() * cap);
-      for (StratumSums stratum : group.strata().get(s)) {
-        RowReservoir reservoir = stratum.rows(source.channel());
-        reach = Math.max(reach, reservoir.threshold());
-        for (RowReservoir.Row row : reservoir.rows()) {
-          rowless -= (double) row.value();
-          if ((row.passes() >>> source.rowTest() & 1) == 1) {
-            List<String> key = keyOf(group, row);
-            double value = (double) row.value();
-            if (key.contains(RowReservoir.UNNAMED)) {
-              unassigned[s] += value;
-            } else {
-              Part part = byKey.computeIfAbsent(key, k -> new Part(k, group, shed));
-              double keep = Stage.keep(value, row.weight(), reservoir.threshold());
-              part.tallies[s].add(value, keep, row.block(), row.blockKeep());
-            }
-          }
-        }
-      }
-      unassigned[s] += rowless;
-      shed[s] = new Shed(reach, rowless + unopened.events() * cap);
-    }
-    parts.addAll(byKey.values());
+  /** The most that any one part without a row can have among the scanned events. */
+  double largestUnlisted(int source) {
+    return largestUnlisted[source];
   }
 
-  private List<String> keyOf(Group group, RowReservoir.Row row) {
+  double keptShare() {
+    return eventsDecoded == 0 ? 1 : eventsKept / eventsDecoded;
+  }
+
+  private void divide(Group group) {
+    Map<List<String>, Part> byLabels = new LinkedHashMap<>();
+    Shed[] shed = new Shed[output.sources().size()];
+    for (int s = 0; s < shed.length; s++) {
+      shed[s] =
+          assignRows(group, s, byLabels, labels -> new Part(keyOf(group, labels), group, shed));
+    }
+    parts.addAll(byLabels.values());
+  }
+
+  private Shed assignRows(
+      Group group, int s, Map<List<String>, Part> byLabels, Function<List<String>, Part> newPart) {
+    Layout.Source source = output.sources().get(s);
+    Tally whole = group.tallies().get(s);
+    double cap = layout.cap(source.channel());
+    // A shed event's own size is not its whole reach here, since nothing stands in for it.
+    double reach =
+        Math.max(2 * whole.largestReach() / unopened.leastKeep(), unopened.reach() * cap);
+    RowTally unnamed = new RowTally();
+    for (StratumSums stratum : group.strata().get(s)) {
+      RowReservoir reservoir = stratum.rows(source.division());
+      reach = Math.max(reach, reservoir.threshold());
+      reservoir.addTo(
+          labels ->
+              labels.isEmpty() ? unnamed : byLabels.computeIfAbsent(labels, newPart).tallies[s]);
+    }
+    double kept = unnamed.value();
+    for (Part part : byLabels.values()) {
+      kept += part.tallies[s].value();
+    }
+    double rowless = Math.max(0, whole.most() - kept);
+    unassigned[s] += unnamed.value() + rowless;
+    double escaped =
+        unnamed.value() > 0 ? rowless : Math.min(rowless, mostToEscape(rowless, reach));
+    largestUnlisted[s] = Math.max(largestUnlisted[s], unnamed.value() + escaped);
+    if (s == 0) {
+      eventsDecoded += whole.decodedValue();
+      eventsKept += kept;
+    }
+    return new Shed(reach, rowless + unopened.events() * cap);
+  }
+
+  /**
+   * A part worth T leaves no row with probability at most e^(−T/reach), and a group has at most
+   * rowless/reach parts that are worth more than the reach.
+   */
+  private double mostToEscape(double rowless, double reach) {
+    return reach == 0
+        ? rowless
+        : reach * StrictMath.log(groupCount * Math.max(1, rowless / reach) / CHANCE_OF_ESCAPE);
+  }
+
+  private List<String> keyOf(Group group, List<String> labels) {
     List<String> key = new ArrayList<>(group.key());
-    for (int i = 0; i < key.size(); i++) {
-      int label = layout.rowFields().indexOf(output.query().groupBy().get(i));
-      if (label >= 0) {
-        key.set(i, row.labels().get(label));
-      }
+    List<Integer> fields = layout.divisions().get(output.sources().get(0).division()).fields();
+    for (int i = 0; i < fields.size(); i++) {
+      key.set(output.query().groupBy().indexOf(fields.get(i)), labels.get(i));
     }
     return key;
   }

@@ -34,11 +34,13 @@ public record Result(
   /**
    * One query's part of the result.
    *
-   * @param unlisted for each measure that is not a ratio, the most that all groups without a row
-   *     can add up to
+   * @param unlisted for each measure that is not a ratio
    */
   public record Answer(
-      Query query, List<Row> rows, Map<String, Double> unlisted, Set<Reason> reasons) {}
+      Query query, List<Row> rows, Map<String, Unlisted> unlisted, Set<Reason> reasons) {}
+
+  /** The most that the groups without a row can have: all together, and each alone. */
+  public record Unlisted(double together, double each) {}
 
   /** A value, which may be null, for each GROUP BY field, and a bound for each measure. */
   public record Row(List<String> group, List<Bound> measures, Set<Reason> reasons) {}

@@ -6,12 +6,10 @@ import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.RowReservoir;
 import dev.weir.core.wire.In;
 import java.util.Arrays;
-import java.util.Objects;
 
 /** One stratum's sums for a window, over all partitions. */
 public final class StratumSums {
 
-  private final Layout layout;
   private final Stratum stratum;
   private final Tally[] tallies;
   private final RowReservoir[] rows;
@@ -20,21 +18,16 @@ public final class StratumSums {
   private double eventsBeforePartition;
   private double mostEventsInPartition;
 
-  StratumSums(Layout layout, Stratum stratum, int rowCapacity) {
-    this.layout = layout;
+  StratumSums(Layout layout, Stratum stratum, RowReservoir.Capacity rowCapacity) {
     this.stratum = stratum;
     tallies = new Tally[layout.terms().size()];
     Arrays.setAll(tallies, term -> new Tally());
-    rows = new RowReservoir[layout.channels()];
-    Arrays.setAll(rows, c -> layout.keepsRows(c) ? new RowReservoir(rowCapacity) : null);
+    rows = new RowReservoir[layout.divisions().size()];
+    Arrays.setAll(rows, division -> new RowReservoir(rowCapacity));
   }
 
-  /**
-   * Adds a reader's cell. Call with one partition's cells after another's.
-   *
-   * @return the rows that it held
-   */
-  int add(In cell, int fromPartition) {
+  /** Adds a reader's cell. Call with one partition's cells after another's. */
+  void add(In cell, int fromPartition) {
     if (fromPartition != partition) {
       partition = fromPartition;
       eventsBeforePartition = events();
@@ -43,11 +36,9 @@ public final class StratumSums {
       tally.add(cell);
     }
     mostEventsInPartition = Math.max(mostEventsInPartition, events() - eventsBeforePartition);
-    int offered = 0;
     for (RowReservoir reservoir : rows) {
-      offered += reservoir == null ? 0 : reservoir.add(cell, layout.rowFields().size());
+      reservoir.add(cell);
     }
-    return offered;
   }
 
   public Stratum stratum() {
@@ -58,20 +49,20 @@ public final class StratumSums {
     return tallies[term];
   }
 
-  RowReservoir rows(int channel) {
-    return rows[channel];
+  RowReservoir rows(int division) {
+    return rows[division];
   }
 
   int rowsHeld() {
     int held = 0;
     for (RowReservoir reservoir : rows) {
-      held += reservoir == null ? 0 : reservoir.size();
+      held += reservoir.size();
     }
     return held;
   }
 
-  void shrinkRowsTo(int capacity) {
-    Arrays.stream(rows).filter(Objects::nonNull).forEach(each -> each.shrinkTo(capacity));
+  void shrinkRowsTo(RowReservoir.Capacity capacity) {
+    Arrays.stream(rows).forEach(each -> each.shrinkTo(capacity));
   }
 
   /** Its events in opened blocks. */

@@ -7,6 +7,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Counts;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.RowReservoir.Capacity;
 import dev.weir.core.wire.In;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,9 +37,6 @@ public final class WindowSums {
   /** A row, with the result that it may become, takes about a quarter of a stratum's memory. */
   private static final int ROWS_PER_ROOM = 4;
 
-  /** Priority sampling has no finite variance with fewer. */
-  private static final int FEWEST_ROWS = 2;
-
   private static final int SEVERAL_EVENTS = 3;
 
   private final Layout layout;
@@ -51,9 +49,8 @@ public final class WindowSums {
   private long invalidHere;
   private long gaps;
   private boolean gapsAreAll = true;
-  private long rowsOffered;
   private long rowsHeld;
-  private int rowCapacity;
+  private Capacity rowCapacity;
 
   /**
    * Adds up the partials.
@@ -63,8 +60,8 @@ public final class WindowSums {
    */
   public WindowSums(Layout layout, List<Tiling> tilings, int room) {
     this.layout = layout;
-    rowCapacity = layout.job().rowsPerStratum();
-    overflow = new StratumSums(layout, Stratum.OVERFLOW, FEWEST_ROWS);
+    rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
+    overflow = new StratumSums(layout, Stratum.OVERFLOW, Capacity.LEAST);
     partitionEvents = new long[tilings.size()];
     for (Tiling tiling : tilings) {
       gaps += tiling.gaps();
@@ -89,9 +86,9 @@ public final class WindowSums {
         strata.put(stratum, sums);
       }
       rowsHeld -= sums.rowsHeld();
-      rowsOffered += sums.add(in, partition);
+      sums.add(in, partition);
       rowsHeld += sums.rowsHeld();
-      while (rowsHeld > (long) ROWS_PER_ROOM * room && rowCapacity > FEWEST_ROWS) {
+      while (rowsHeld > (long) ROWS_PER_ROOM * room && !rowCapacity.equals(Capacity.LEAST)) {
         halveReservoirs();
       }
     }
@@ -111,7 +108,7 @@ public final class WindowSums {
   }
 
   private void halveReservoirs() {
-    rowCapacity = Math.max(FEWEST_ROWS, rowCapacity / 2);
+    rowCapacity = rowCapacity.halved();
     rowsHeld = overflow.rowsHeld();
     for (StratumSums sums : strata.values()) {
       sums.shrinkRowsTo(rowCapacity);
@@ -192,8 +189,12 @@ public final class WindowSums {
     return missing + overflow.tally(channel).most() / unopened().leastKeep();
   }
 
-  /** The share of the rows sent by readers that the reservoirs kept. */
+  /** The share of the decoded events that breakdowns have in their sums and samples. */
   double rowsKeptShare() {
-    return rowsOffered == 0 ? 1 : (double) rowsHeld / rowsOffered;
+    return layout.outputs().stream()
+        .filter(Layout.Output::breakdown)
+        .mapToDouble(output -> breakdown(output).keptShare())
+        .average()
+        .orElse(1);
   }
 }

@@ -33,7 +33,7 @@ final class Cell {
     Arrays.setAll(reservoirs, channel -> new Reservoir());
     tallies = new Tally[layout.terms().size()];
     Arrays.setAll(tallies, term -> new Tally());
-    rows = new RowReservoir[layout.channels()];
+    rows = new RowReservoir[layout.divisions().size()];
   }
 
   /** Writes its share of a partial, as the merger's {@code StratumSums} reads it. */
@@ -43,9 +43,7 @@ final class Cell {
       tally.write(out);
     }
     for (RowReservoir reservoir : rows) {
-      if (reservoir != null) {
-        reservoir.write(out);
-      }
+      reservoir.write(out);
     }
   }
 

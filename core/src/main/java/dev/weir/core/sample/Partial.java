@@ -10,7 +10,7 @@ import java.util.Optional;
  */
 public final class Partial {
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private final Span span;
   private final Counts counts;
@@ -59,7 +59,7 @@ public final class Partial {
     return strata;
   }
 
-  /** For each stratum: its name, a tally for each term, and a row reservoir where one is kept. */
+  /** For each stratum: its name, a tally for each term, and rows for each division. */
   public In sums() {
     return new In(sums);
   }

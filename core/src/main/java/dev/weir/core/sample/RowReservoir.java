@@ -1,119 +1,141 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.estimate.RowTally;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 
 /**
- * Stage 3: a bounded sample of one stratum's decoded rows, for breakdowns by other fields.
+ * Stage 3: one stratum's decoded rows for one breakdown sum, in bounded room.
  *
- * <p>This is priority sampling (Duffield, Lund and Thorup, 2007). A row's priority is its weight
- * over its rank; the highest priorities stay, and the threshold is the highest that was turned
- * away. It evicts, so every survivor's keep probability comes from the final threshold. Reservoirs
- * merge by taking the highest threshold.
+ * <p>Rows with the first labels to arrive are summed, label by label, so where labels are few this
+ * stage sheds nothing. The rest are sampled by priority (Duffield, Lund and Thorup, 2007): a row's
+ * priority is its weight over its rank, the highest priorities stay, and the threshold is the
+ * highest that was turned away. It evicts, so every survivor's keep probability comes from the
+ * final threshold. Reservoirs merge by taking the highest threshold.
+ *
+ * <p>Ranks have no say in what is summed, so a sum that loses its place is sampled like any row.
  */
 public final class RowReservoir {
 
-  /**
-   * A decoded event, cut down to what breakdown queries read.
-   *
-   * @param value what it adds to the reservoir's channel; above 0
-   * @param weight what that stands for after intake and decode
-   * @param passes a bit for each of the layout's row tests
-   * @param labels the values of the layout's row fields, with nulls
-   */
-  public record Row(
-      double priority,
-      long value,
-      double weight,
-      long block,
-      double blockKeep,
-      long passes,
-      List<String> labels) {}
+  /** How many labels are summed, and how many other rows are sampled. */
+  public record Capacity(int labels, int rows) {
 
-  /** Stands for a label too long to keep; its group is unlisted. No legal text is empty. */
-  public static final String UNNAMED = "";
+    /** Priority sampling has no finite variance with fewer rows. */
+    public static final Capacity LEAST = new Capacity(0, 2);
+
+    public Capacity halved() {
+      return new Capacity(labels / 2, Math.max(LEAST.rows, rows / 2));
+    }
+  }
 
   private static final Comparator<Row> BY_PRIORITY = Comparator.comparingDouble(Row::priority);
 
-  private final PriorityQueue<Row> rows = new PriorityQueue<>(BY_PRIORITY);
-  private int capacity;
+  private final Map<Label, Row> sums = new LinkedHashMap<>();
+  private final PriorityQueue<Row> sample = new PriorityQueue<>(BY_PRIORITY);
+  private Capacity capacity;
   private double threshold;
 
-  public RowReservoir(int capacity) {
+  public RowReservoir(Capacity capacity) {
     this.capacity = capacity;
   }
 
-  /** Whether a row is worth building. If not, it has been turned away and that is accounted for. */
-  boolean admits(double priority) {
-    if (priority > threshold && rows.size() == capacity && priority <= rows.peek().priority()) {
-      threshold = priority;
-    }
-    return priority > threshold;
-  }
-
+  /** Copies what it keeps. Rows of a block that might have been shed share its luck: no sums. */
   void add(Row row) {
-    rows.add(row);
-    shrinkTo(capacity);
+    Row sum = row.blockKeep < 1 ? null : sums.get(row.label);
+    if (sum != null) {
+      sum.add(row);
+    } else if (row.blockKeep == 1 && sums.size() < capacity.labels()) {
+      Row first = row.copy();
+      sums.put(first.label, first);
+    } else {
+      draw(row);
+    }
   }
 
-  /** Leaves it as it would be had it always been this small. */
-  public void shrinkTo(int newCapacity) {
-    capacity = newCapacity;
-    while (rows.size() > capacity) {
-      threshold = Math.max(threshold, rows.remove().priority());
+  private void draw(Row row) {
+    double priority = row.priority();
+    if (sample.size() == capacity.rows() && priority <= sample.peek().priority()) {
+      threshold = Math.max(threshold, priority);
+    } else if (priority > threshold) {
+      sample.add(row.copy());
+      evict();
     }
+  }
+
+  private void evict() {
+    while (sample.size() > capacity.rows()) {
+      threshold = Math.max(threshold, sample.remove().priority());
+    }
+  }
+
+  /** The lightest sums join the sample, which is left as if it had always been this small. */
+  public void shrinkTo(Capacity smaller) {
+    capacity = smaller;
+    evict();
+    sums.values().stream()
+        .sorted(Comparator.comparingDouble(sum -> sum.weight))
+        .limit(Math.max(0, sums.size() - smaller.labels()))
+        .toList()
+        .forEach(sum -> draw(sums.remove(sum.label)));
   }
 
   public int size() {
-    return rows.size();
+    return sums.size() + sample.size();
   }
 
   public double threshold() {
     return threshold;
   }
 
-  /** The survivors, in an order that does not depend on how the queue is built. */
-  public List<Row> rows() {
-    return rows.stream().filter(row -> row.priority() > threshold).sorted(BY_PRIORITY).toList();
+  /**
+   * Adds every row to the tally for its labels: a value, which may be null, for each of the
+   * division's fields, or none if one was too long to keep.
+   */
+  public void addTo(Function<List<String>, RowTally> tallies) {
+    sums.values().forEach(sum -> sum.addTo(tallies.apply(sum.label.values()), 0));
+    survivors().forEach(row -> row.addTo(tallies.apply(row.label.values()), threshold));
+  }
+
+  /** In an order that does not depend on how the queue is built. */
+  private List<Row> survivors() {
+    List<Row> survivors = new ArrayList<>(sample);
+    survivors.removeIf(row -> row.priority() <= threshold);
+    survivors.sort(BY_PRIORITY);
+    return survivors;
   }
 
   void write(Out out) {
-    List<Row> survivors = rows();
-    out.real(threshold).number(survivors.size());
-    for (Row row : survivors) {
-      out.real(row.priority()).number(row.value()).real(row.weight()).number(row.passes());
-      out.flag(row.blockKeep() < 1);
-      if (row.blockKeep() < 1) {
-        out.word(row.block()).real(row.blockKeep());
-      }
-      row.labels().forEach(out::text);
+    out.real(threshold);
+    write(sums.values(), out);
+    write(survivors(), out);
+  }
+
+  private static void write(Collection<Row> rows, Out out) {
+    out.number(rows.size());
+    for (Row row : rows) {
+      row.write(out);
     }
   }
 
-  /** Merges a reservoir that {@link #write} wrote, and says how many rows it held. */
-  public int add(In in, int labelCount) {
+  /** Merges a reservoir that {@link #write} wrote. */
+  public void add(In in) {
     threshold = Math.max(threshold, in.real());
-    int count = in.integer();
-    for (int i = 0; i < count; i++) {
-      double priority = in.real();
-      long value = in.number();
-      double weight = in.real();
-      long passes = in.number();
-      boolean thinned = in.flag();
-      long block = thinned ? in.word() : 0;
-      double blockKeep = thinned ? in.real() : 1;
-      List<String> labels = new ArrayList<>(labelCount);
-      for (int label = 0; label < labelCount; label++) {
-        labels.add(in.text());
-      }
-      if (admits(priority)) {
-        add(new Row(priority, value, weight, block, blockKeep, passes, labels));
-      }
+    Row row = new Row();
+    for (int left = in.integer(); left > 0; left--) {
+      row.read(in);
+      add(row);
     }
-    return count;
+    for (int left = in.integer(); left > 0; left--) {
+      row.read(in);
+      draw(row);
+    }
   }
 }

@@ -2,28 +2,31 @@ package dev.weir.core.sample;
 
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Offers one partition's decoded events to their strata's {@link RowReservoir}s. */
 final class RowSampler {
-
-  /** Longer labels are dropped, so that a row is small whatever the event. */
-  private static final int LONGEST_LABEL = 256;
 
   private static final int ROW_BYTES = 40;
 
   private final Layout layout;
   private final long stream;
   private final int partition;
-  private long block;
-  private double blockKeep;
+  private final Layout.Term[] terms;
+  private final int[][] fields;
+  private final Row row = new Row();
   private long bytes;
 
   RowSampler(Layout layout, long seed, int partition) {
     this.layout = layout;
     this.partition = partition;
     stream = Stage.MERGE.stream(seed, partition);
+    var divisions = layout.divisions();
+    terms = divisions.stream().map(d -> layout.terms().get(d.term())).toArray(Layout.Term[]::new);
+    fields =
+        divisions.stream()
+            .map(d -> d.fields().stream().mapToInt(Integer::intValue).toArray())
+            .toArray(int[][]::new);
+    row.label = Label.withRoomFor(layout.job().fields().size());
   }
 
   void reset() {
@@ -31,55 +34,28 @@ final class RowSampler {
   }
 
   void beginBlock(long baseOffset, double keep) {
-    block = ((long) partition << 48) ^ baseOffset;
-    blockKeep = keep;
+    row.block = ((long) partition << 48) ^ baseOffset;
+    row.blockKeep = keep;
   }
 
   void offer(Cell cell, Event event, double decodeKeep, long offset) {
-    for (int channel = 0; channel < cell.rows.length; channel++) {
-      RowReservoir reservoir = cell.rows[channel];
-      long value = channel == 0 ? 1 : event.number(layout.fieldOf(channel));
-      if (reservoir == null || value == 0) {
-        continue;
-      }
-      double weight = Stage.weight((double) value, blockKeep, decodeKeep);
-      double priority = weight / Stage.rank(stream, offset);
-      if (reservoir.admits(priority)) {
-        List<String> labels = labels(event);
-        int before = reservoir.size();
-        reservoir.add(
-            new RowReservoir.Row(priority, value, weight, block, blockKeep, passes(event), labels));
-        bytes += (reservoir.size() - before) * bytesOf(labels);
+    for (int division = 0; division < terms.length; division++) {
+      int channel = terms[division].channel();
+      row.value = channel == 0 ? 1 : (double) event.number(layout.fieldOf(channel));
+      if (row.value > 0 && terms[division].residual().test(event)) {
+        row.label.spell(fields[division], event);
+        row.rank = Stage.rank(stream, offset);
+        row.weight = Stage.weight(row.value, row.blockKeep, decodeKeep);
+        row.variance = row.weight * row.weight * (1 - decodeKeep);
+        RowReservoir reservoir = cell.rows[division];
+        long before = reservoir.size();
+        reservoir.add(row);
+        bytes += (reservoir.size() - before) * (ROW_BYTES + row.label.length());
       }
     }
   }
 
   long bytes() {
     return bytes;
-  }
-
-  private static long bytesOf(List<String> labels) {
-    long total = ROW_BYTES;
-    for (String label : labels) {
-      total += label == null ? 0 : label.length();
-    }
-    return total;
-  }
-
-  private List<String> labels(Event event) {
-    List<String> labels = new ArrayList<>(layout.rowFields().size());
-    for (int field : layout.rowFields()) {
-      String text = event.text(field);
-      labels.add(text != null && text.length() > LONGEST_LABEL ? RowReservoir.UNNAMED : text);
-    }
-    return labels;
-  }
-
-  private long passes(Event event) {
-    long passes = 0;
-    for (int test = 0; test < layout.rowTests().size(); test++) {
-      passes |= layout.rowTests().get(test).test(event) ? 1L << test : 0;
-    }
-    return passes;
   }
 }

@@ -77,7 +77,7 @@ public final class Scanner {
     terms = layout.terms().toArray(Layout.Term[]::new);
     fieldOfChannel =
         IntStream.range(0, layout.channels()).map(c -> c == 0 ? -1 : layout.fieldOf(c)).toArray();
-    testsFields = terms.length > layout.channels() || !layout.rowTests().isEmpty();
+    testsFields = terms.length > layout.channels();
     event = new Event(layout.job().fields().size());
     sizes = new double[layout.channels()];
     sizes[0] = 1;

@@ -137,7 +137,6 @@ final class Strata {
 
   private Cell enter(Cell cell) {
     recordedBeforeLast = record.size();
-    int rows = (int) Math.ceil(layout.job().rowsPerStratum() * Math.min(1, effort));
     for (int channel = 0; channel < layout.channels(); channel++) {
       Reservoir reservoir = cell.reservoirs[channel];
       if (recorded != null) {
@@ -149,14 +148,19 @@ final class Strata {
         allocation.size(reservoir, cell.stratum, cell.shard, channel, cell.keyed);
       }
       reservoir.write(record);
-      if (layout.keepsRows(channel)) {
-        cell.rows[channel] = new RowReservoir(Math.max(FEWEST_ROWS, rows));
-      }
+    }
+    for (int division = 0; division < cell.rows.length; division++) {
+      cell.rows[division] = new RowReservoir(rowCapacity());
     }
     cell.windowMs = windowMs;
     cell.inPartial = true;
     entered.add(cell);
     return cell;
+  }
+
+  private RowReservoir.Capacity rowCapacity() {
+    int rows = (int) Math.ceil(layout.job().rowsPerStratum() * Math.min(1, effort));
+    return new RowReservoir.Capacity(layout.job().labelsPerStratum(), Math.max(FEWEST_ROWS, rows));
   }
 
   /** Takes the cell that has just entered out again, because its event was not taken after all. */

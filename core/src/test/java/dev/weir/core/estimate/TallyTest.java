@@ -102,7 +102,7 @@ class TallyTest {
   @Test
   void rowsAreExactWhenNoEventIsWithoutOne() {
     RowTally rows = new RowTally();
-    rows.add(10, 0.5, 0, 1);
+    rows.add(10, 20, 200, 0, 1);
 
     assertThat(rows.bound(SURE, 20, 0)).isEqualTo(Bound.exact(10));
     assertThat(rows.bound(SURE, 20, 1).isExact()).isFalse();
@@ -121,8 +121,8 @@ class TallyTest {
     RowTally clumped = new RowTally();
     RowTally spread = new RowTally();
     for (int row = 0; row < 100; row++) {
-      clumped.add(1, 0.1, 0, 0.1);
-      spread.add(1, 0.1, row, 0.1);
+      clumped.add(1, 10, 0, 0, 0.1);
+      spread.add(1, 10, 0, row, 0.1);
     }
 
     assertThat(clumped.bound(SURE, 0, 1e6).high() - 1000)

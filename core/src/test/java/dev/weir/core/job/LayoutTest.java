@@ -2,7 +2,6 @@ package dev.weir.core.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.HashSet;
@@ -61,20 +60,10 @@ class LayoutTest {
         layout(query(List.of(SITE), SUM), query(List.of(SITE, DEVICE), Aggregate.count(IS_HIT)));
 
     assertThat(layout.outputs()).extracting(Layout.Output::breakdown).containsExactly(false, true);
-    assertThat(layout.rowFields()).containsExactly(DEVICE);
-    assertThat(layout.keepsRows(0)).isTrue();
-    assertThat(layout.keepsRows(1)).isFalse();
-  }
-
-  @Test
-  void moreBreakdownFiltersThanARowHasBitsAreRefused() {
-    Aggregate[] counts =
-        IntStream.range(0, Long.SIZE)
-            .mapToObj(n -> Aggregate.count(new Condition.Between(BYTES, n, n, false)))
-            .toArray(Aggregate[]::new);
-
-    assertThatThrownBy(() -> layout(query(List.of(DEVICE), counts)))
-        .isInstanceOf(SetupException.class);
+    assertThat(layout.divisions())
+        .singleElement()
+        .satisfies(division -> assertThat(division.fields()).containsExactly(DEVICE))
+        .satisfies(division -> assertThat(layout.terms().get(division.term()).channel()).isZero());
   }
 
   @Test
@@ -128,6 +117,7 @@ class LayoutTest {
             10_000,
             List.of(queries),
             0,
+            16,
             16,
             true));
   }

@@ -22,7 +22,8 @@ class StratumTest {
     set(0, "zürich|🌊");
     event.setNumber(2, number);
     Event copy = new Event(FIELDS.size());
-    Job job = new Job("n", "t", FIELDS, List.of(2, 0), Optional.empty(), 1, List.of(), 1, 1, true);
+    Job job =
+        new Job("n", "t", FIELDS, List.of(2, 0), Optional.empty(), 1, List.of(), 1, 1, 1, true);
 
     stratum(2, 0).copyTo(job, copy);
 

@@ -69,7 +69,8 @@ class MergerTest {
     assertThat(sum(0)).isEqualTo(new Bound(seen, seen, seen + 3 * Toy.CAP));
     assertThat(result(0).events()).isEqualTo(20);
     assertThat(result(0).eventsMissing()).hasValue(3);
-    assertThat(answer(0).unlisted()).containsEntry("sum", 3.0 * Toy.CAP);
+    assertThat(answer(0).unlisted())
+        .containsEntry("sum", new Result.Unlisted(3.0 * Toy.CAP, 3.0 * Toy.CAP));
     assertThat(answer(0).reasons()).contains(Result.Reason.MISSING_INPUT);
   }
 

@@ -1,13 +1,19 @@
 package dev.weir.core.sample;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.weir.core.estimate.RowTally;
+import dev.weir.core.job.Event;
+import dev.weir.core.sample.RowReservoir.Capacity;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -15,33 +21,64 @@ import org.junit.jupiter.api.Test;
 
 class RowReservoirTest {
 
-  private static final int CAPACITY = 8;
+  private static final int ROWS = 8;
 
   @Property(tries = 200)
   void survivorsAreTheHighestPrioritiesHoweverTheRowsWereSplitMergedAndShrunk(@ForAll long seed) {
     Random random = new Random(seed);
-    List<RowReservoir.Row> all = new ArrayList<>();
-    RowReservoir merged = new RowReservoir(4 * CAPACITY);
+    List<Row> all = new ArrayList<>();
+    RowReservoir merged = new RowReservoir(new Capacity(0, 4 * ROWS));
     for (int partial = random.nextInt(5); partial > 0; partial--) {
-      RowReservoir own = new RowReservoir(CAPACITY + random.nextInt(20));
+      RowReservoir own = new RowReservoir(new Capacity(0, ROWS + random.nextInt(20)));
       for (int left = random.nextInt(30); left > 0; left--) {
-        RowReservoir.Row row = row(random);
+        Row row = row(all.size(), 1 + random.nextInt(9), random);
         all.add(row);
-        if (own.admits(row.priority())) {
-          own.add(row);
-        }
+        own.add(row);
       }
-      Out out = new Out();
-      own.write(out);
-      merged.add(new In(out.toBytes()), 2);
+      send(own, merged);
     }
-    merged.shrinkTo(CAPACITY);
+    merged.shrinkTo(new Capacity(0, ROWS));
 
-    all.sort(Comparator.comparingDouble(RowReservoir.Row::priority));
-    int turnedAway = Math.max(0, all.size() - CAPACITY);
-    assertThat(merged.rows()).isEqualTo(all.subList(turnedAway, all.size()));
+    all.sort(Comparator.comparingDouble(Row::priority));
+    int turnedAway = Math.max(0, all.size() - ROWS);
+    assertThat(tallies(merged).keySet())
+        .containsExactlyInAnyOrderElementsOf(
+            all.stream().skip(turnedAway).map(row -> row.label.values()).toList());
     assertThat(merged.threshold())
         .isEqualTo(turnedAway == 0 ? 0 : all.get(turnedAway - 1).priority());
+  }
+
+  @Test
+  void fewLabelsAreSummedExactlyHoweverManyRowsThereAre() {
+    Random random = new Random(1);
+    RowReservoir merged = new RowReservoir(new Capacity(3, ROWS));
+    for (int partial = 0; partial < 10; partial++) {
+      RowReservoir own = new RowReservoir(new Capacity(3, ROWS));
+      for (int event = 0; event < 3000; event++) {
+        own.add(row(event % 3, 7, random));
+      }
+      send(own, merged);
+    }
+
+    assertThat(merged.size()).isEqualTo(3);
+    assertThat(tallies(merged).values()).extracting(RowTally::estimate).containsOnly(70_000.0);
+  }
+
+  @Test
+  void sumsThatLoseTheirPlacesAreStillEstimatedWithoutBias() {
+    Random random = new Random(1);
+    int runs = 20_000;
+    double estimates = 0;
+    for (int run = 0; run < runs; run++) {
+      RowReservoir reservoir = new RowReservoir(new Capacity(12, ROWS));
+      for (int event = 0; event < 100; event++) {
+        reservoir.add(row(event % 20, 1 + event % 20, random));
+      }
+      reservoir.shrinkTo(new Capacity(2, ROWS / 2));
+      estimates += tallies(reservoir).getOrDefault(labels(4), new RowTally()).estimate();
+    }
+
+    assertThat(estimates / runs).isCloseTo(5 * 5, withinPercentage(6));
   }
 
   @Test
@@ -52,15 +89,31 @@ class RowReservoirTest {
     assertThat(Stage.keep(10, weight, 1000)).isEqualTo(0.01);
   }
 
-  private static RowReservoir.Row row(Random random) {
-    boolean thinned = random.nextBoolean();
-    return new RowReservoir.Row(
-        1 / (1 - random.nextDouble()),
-        1 + random.nextInt(9),
-        random.nextDouble(),
-        thinned ? random.nextLong() : 0,
-        thinned ? 0.5 : 1,
-        random.nextLong(),
-        Arrays.asList(null, "é" + random.nextInt()));
+  private static void send(RowReservoir from, RowReservoir to) {
+    Out out = new Out();
+    from.write(out);
+    to.add(new In(out.toBytes()));
+  }
+
+  private static Map<List<String>, RowTally> tallies(RowReservoir reservoir) {
+    Map<List<String>, RowTally> tallies = new HashMap<>();
+    reservoir.addTo(labels -> tallies.computeIfAbsent(labels, any -> new RowTally()));
+    return tallies;
+  }
+
+  private static List<String> labels(int number) {
+    return Arrays.asList(null, Integer.toString(number));
+  }
+
+  private static Row row(int label, int value, Random random) {
+    Event event = new Event(2);
+    event.setNumber(1, label);
+    Row row = new Row();
+    row.label = Label.withRoomFor(2);
+    row.label.spell(new int[] {0, 1}, event);
+    row.rank = 1 - random.nextDouble();
+    row.value = value;
+    row.weight = value;
+    return row;
   }
 }

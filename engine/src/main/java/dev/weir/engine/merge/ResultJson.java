@@ -112,7 +112,11 @@ public final class ResultJson {
     for (var measure : answer.unlisted().entrySet()) {
       json.writeObjectFieldStart(measure.getKey());
       number("low", 0);
-      number("high", measure.getValue());
+      Result.Unlisted most = measure.getValue();
+      number("high", most.together());
+      if (most.each() < most.together()) {
+        number("each", most.each());
+      }
       json.writeEndObject();
     }
     json.writeEndObject();

@@ -21,13 +21,24 @@ public record Summary(
     List<String> reasons,
     boolean late) {
 
-  /** The most that a group without a row can have; null if there is no such limit. */
-  public record Ceiling(Double high) {}
+  /**
+   * The most that the groups without a row can have.
+   *
+   * @param high all together; null if there is no such limit
+   * @param each any one of them; null if that is no less
+   */
+  public record Ceiling(Double high, Double each) {}
 
   /** The most that the groups without a row can add up to in a sum or a count. */
   public double unlisted(String measure) {
     Ceiling ceiling = unlisted.get(measure);
     return ceiling == null || ceiling.high() == null ? Double.POSITIVE_INFINITY : ceiling.high();
+  }
+
+  /** The most that any one of them can have. */
+  double eachUnlisted(String measure) {
+    Ceiling ceiling = unlisted.get(measure);
+    return ceiling == null || ceiling.each() == null ? unlisted(measure) : ceiling.each();
   }
 
   boolean listsEveryGroup() {

@@ -36,7 +36,7 @@ public record Window(Query query, List<Result> shards) {
   public double unlisted(String measure) {
     double most = 0;
     for (Result result : shards) {
-      most = Math.max(most, result.summary().unlisted(measure));
+      most = Math.max(most, result.summary().eachUnlisted(measure));
     }
     return most;
   }

@@ -61,7 +61,7 @@ class AnswersTest {
           .flatExtracting(Result::answers)
           .allSatisfy(
               answer -> {
-                assertThat(answer.unlisted().values()).containsOnly(0.0);
+                assertThat(answer.unlisted().values()).containsOnly(new Result.Unlisted(0, 0));
                 assertThat(answer.reasons())
                     .isEqualTo(invalid == 0 ? Set.of() : Set.of(Result.Reason.INVALID_INPUT));
               });
@@ -120,9 +120,40 @@ class AnswersTest {
 
     Collection<List<Bound>> rows = rows(results, LAYOUT.job().queries().get(2)).values();
     assertThat(rows).hasSizeBetween(room, results.size() * 4 * room);
-    assertThat(results.stream().mapToDouble(r -> r.answers().get(2).unlisted().get("events")).sum())
+    assertThat(
+            results.stream()
+                .mapToDouble(r -> r.answers().get(2).unlisted().get("events").together())
+                .sum())
         .isGreaterThanOrEqualTo(sales.size() - rows.size());
     assertHonest(results, sales, Bound::isExact);
+  }
+
+  @Test
+  void aBreakdownByFewValuesIsExactHoweverManyEventsThereAre() {
+    List<Sale> sales =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> new Sale("shop", 0, false, n % 1000, 60, "d" + n % 2, Form.KEYED))
+            .toList();
+    List<Result> results = new Pipeline(Sales.layout(16), random).window(sales, () -> Budget.EXACT);
+
+    assertThat(rows(results, LAYOUT.job().queries().get(2)).values())
+        .hasSize(2)
+        .allMatch(bounds -> bounds.stream().allMatch(Bound::isExact));
+    assertHonest(results, sales, bound -> true);
+  }
+
+  @Test
+  void noOneUnlistedPartCanBeMuchOfWhatASampleLeftOut() {
+    List<Sale> sales =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> new Sale("shop", 0, false, 9, 60, "d" + n % 4000, Form.KEYED))
+            .toList();
+
+    assertThat(pipeline.window(sales, () -> Budget.EXACT))
+        .map(result -> result.answers().get(2).unlisted().get("events"))
+        .filteredOn(most -> most.together() > 0)
+        .singleElement()
+        .satisfies(most -> assertThat(most.each()).isBetween(5.0, most.together() / 20));
   }
 
   @Test
@@ -145,7 +176,7 @@ class AnswersTest {
 
     assertThat(pipeline.window(sales, () -> Budget.EXACT))
         .extracting(result -> result.answers().get(2))
-        .filteredOn(answer -> answer.unlisted().get("events") > 0)
+        .filteredOn(answer -> answer.unlisted().get("events").together() > 0)
         .singleElement()
         .satisfies(answer -> assertThat(answer.rows()).isEmpty());
   }
@@ -220,7 +251,9 @@ class AnswersTest {
       Map<String, Double> unlisted = new HashMap<>();
       for (Result result : results) {
         Result.Answer answer = result.answers().get(q);
-        answer.unlisted().forEach((name, most) -> unlisted.merge(name, most, Double::sum));
+        answer
+            .unlisted()
+            .forEach((name, most) -> unlisted.merge(name, most.together(), Double::sum));
         answer
             .rows()
             .forEach(row -> assertHonest(query, row, truths.remove(row.group()), mustHold));

@@ -18,6 +18,7 @@ final class Sales {
       """
       topic: sales
       key: shop|tier|kind
+      labels_per_stratum: 2
       rows_per_stratum: %s
       fields:
         shop: {type: text}

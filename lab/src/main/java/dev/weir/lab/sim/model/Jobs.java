@@ -73,13 +73,19 @@ public final class Jobs {
     return JobFile.parse(SCHEMA + filteredQuery(confidence));
   }
 
-  /** The contract's job and, as its last query, a breakdown by device. */
+  /** The contract's job and, as its last query, a breakdown that sums every device. */
+  public static Job summedBreakdown(int confidence) {
+    return JobFile.parse(
+        SCHEMA + pacingQuery(confidence) + breakdownQuery(confidence, BREAKDOWN_TARGET));
+  }
+
+  /** The same with room to sum only one device, so that rows of the others are sampled. */
   public static Job breakdown(int confidence) {
     return breakdown(confidence, BREAKDOWN_TARGET);
   }
 
   public static Job breakdown(int confidence, int target) {
-    return JobFile.parse(SCHEMA + pacingQuery(confidence) + breakdownQuery(confidence, target));
+    return JobFile.parse(SCHEMA + pacingQuery(confidence) + breakdownQuery(confidence, target) + "labels_per_stratum: 1\n");
   }
 
   /** Has a query of each name that the others use. */

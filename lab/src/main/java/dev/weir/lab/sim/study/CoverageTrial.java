@@ -124,10 +124,12 @@ final class CoverageTrial {
     }
     for (int m = 0; m < query.measures().size(); m++) {
       int measure = m;
-      Double most = answer.unlisted().get(query.measures().get(m).name());
+      Result.Unlisted most = answer.unlisted().get(query.measures().get(m).name());
       if (most != null && !unlisted.isEmpty()) {
-        double sum = unlisted.values().stream().mapToDouble(t -> t.value(query, measure)).sum();
-        count(way, Cut.UNLISTED, way.shedding().toString(), Flag.ALL, sum <= most);
+        var values =
+            unlisted.values().stream().mapToDouble(t -> t.value(query, measure)).summaryStatistics();
+        boolean held = values.getSum() <= most.together() && values.getMax() <= most.each();
+        count(way, Cut.UNLISTED, way.shedding().toString(), Flag.ALL, held);
       }
     }
   }

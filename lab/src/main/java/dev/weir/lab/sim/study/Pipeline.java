@@ -43,7 +43,7 @@ final class Pipeline {
     Layout layout = new Layout(job);
     var setup = new Scanner.Setup(layout, new PackedDecoder(job), seed, 1, (p, o, why) -> {});
     scanners = IntStream.range(0, partitions).mapToObj(p -> new Scanner(setup, p)).toList();
-    int room = layout.rowFields().isEmpty() ? ROOM : ROOM_FOR_ROWS;
+    int room = layout.divisions().isEmpty() ? ROOM : ROOM_FOR_ROWS;
     var settings = new Merger.Settings(0, false, room, Long.MAX_VALUE / 4);
     merger = new Merger(layout, settings, Ledger.startingAt(Jobs.START_MS), partitions, 0);
     plans = new Plans(layout, 1);

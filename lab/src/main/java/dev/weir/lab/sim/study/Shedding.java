@@ -17,6 +17,7 @@ public enum Shedding {
   INTAKE_DECODE(Jobs::pacing, true, true),
   MERGE(Jobs::breakdown, false, false),
   DECODE_MERGE(Jobs::breakdown, false, true),
+  DECODE_SUMMED(Jobs::summedBreakdown, false, true),
   ALL_THREE(Jobs::breakdown, true, true);
 
   /** Those just under 1 put bounds at the edge of the target, where luck decides the flag. */
