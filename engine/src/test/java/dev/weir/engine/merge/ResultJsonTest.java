@@ -25,7 +25,8 @@ class ResultJsonTest {
   private static final long WINDOW_MS = 1_800_000_000_000L;
   private static final double OPEN = Double.POSITIVE_INFINITY;
   private static final Result.Unlisted NONE = new Result.Unlisted(0, 0);
-  private static final Map<String, Result.Unlisted> NONE_UNLISTED = Map.of("spend", NONE, "impressions", NONE, "clicks", NONE);
+  private static final Map<String, Result.Unlisted> NONE_UNLISTED =
+      Map.of("spend", NONE, "impressions", NONE, "clicks", NONE);
 
   @Test
   void aResultIsItsRowsAndThenItsWindowAsClientsArePromised() {
@@ -74,7 +75,11 @@ class ResultJsonTest {
     Set<Result.Reason> reasons = EnumSet.allOf(Result.Reason.class);
     Result.Row row = new Result.Row(List.of("c", "r"), bounds, reasons);
     Result.Answer answer =
-        new Result.Answer(PACING.queries().get(0), List.of(row), Map.of("spend", new Result.Unlisted(OPEN, OPEN)), reasons);
+        new Result.Answer(
+            PACING.queries().get(0),
+            List.of(row),
+            Map.of("spend", new Result.Unlisted(OPEN, OPEN)),
+            reasons);
     Result result = new Result(WINDOW_MS, 0, 1, 1, 0, OptionalLong.empty(), 0, List.of(answer));
 
     List<JsonNode> records = records(PACING, 1, result, true);

@@ -28,6 +28,9 @@ public final class Follower implements AutoCloseable {
   /** Long enough to ride out a change of leader. */
   private static final long STALE_MS = 5000;
 
+  /** For this long after a window, the CPU is left to its subscribers. */
+  private static final long DELIVERY_MS = 600;
+
   private final KafkaSettings kafka;
   private final Topics topics;
   private final Store store;
@@ -44,6 +47,7 @@ public final class Follower implements AutoCloseable {
   private Start start;
   private Loader loader;
   private long[] positions;
+  private long lastWindowAtMs;
 
   /** Where following began, the time for which that was found, and whether anything is older. */
   private static final class Start {
@@ -84,7 +88,7 @@ public final class Follower implements AutoCloseable {
       if (start == null) {
         start = new Start(new Landmarks(admin, topics.results(), store.shards()));
         positions = start.offsets.clone();
-        loader = new Loader(store, groups, positions, onWindow);
+        loader = new Loader(store, groups, positions, this::announce);
       }
       long sinceMs = System.currentTimeMillis() - Cluster.TIMELINE_MS;
       statusPosition = new Landmarks(admin, topics.status(), 1).at(sinceMs);
@@ -101,8 +105,16 @@ public final class Follower implements AutoCloseable {
           completeAsOfMs = results.completeAsOfMs();
         }
         statuses.poll(partition -> true, 0);
+        if (System.currentTimeMillis() - lastWindowAtMs > DELIVERY_MS) {
+          store.tidy();
+        }
       }
     }
+  }
+
+  private void announce() {
+    lastWindowAtMs = System.currentTimeMillis();
+    onWindow.run();
   }
 
   private void caughtUp() {

@@ -30,6 +30,7 @@ final class History {
   private final NavigableMap<Long, Result[]> byWindow = new TreeMap<>();
   private final List<NavigableMap<Long, Result>> byOffset = new ArrayList<>();
   private final NavigableMap<Long, Rollup[]> byPeriod = new TreeMap<>();
+  private final List<Result> notRolledUp = new ArrayList<>();
   private Window latest;
   private long newestCommitMs;
   private long resultBytes;
@@ -74,10 +75,20 @@ final class History {
     if (window.isPresent() && (latest == null || result.startMs() > latest.startMs())) {
       latest = window.get();
     }
-    rollUp(result);
+    notRolledUp.add(result);
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     expire();
     return window.isPresent();
+  }
+
+  /** Brings the rollups up to date. It is put off so that subscribers need not wait for it. */
+  void rollUp() {
+    notRolledUp.forEach(this::rollUp);
+    notRolledUp.clear();
+    while (!byPeriod.isEmpty()
+        && byPeriod.firstKey() < byPeriod.lastKey() - rollupHorizonMs(windowMs)) {
+      forgetOldestPeriod();
+    }
   }
 
   private void rollUp(Result result) {
@@ -107,10 +118,6 @@ final class History {
     while (oldestResult().filter(result -> result.committedMs() < keepFromMs).isPresent()) {
       forget(oldestResult().orElseThrow());
     }
-    while (!byPeriod.isEmpty()
-        && byPeriod.firstKey() < byPeriod.lastKey() - rollupHorizonMs(windowMs)) {
-      forgetOldestPeriod();
-    }
   }
 
   /** Forgets something old, keeping about a third of the bytes for rollups. False if it cannot. */
@@ -133,6 +140,9 @@ final class History {
   }
 
   private void forget(Result result) {
+    if (notRolledUp.contains(result)) {
+      rollUp();
+    }
     int shard = result.shard();
     byOffset.get(shard).remove(result.offset());
     Result[] parts = byWindow.get(result.startMs());

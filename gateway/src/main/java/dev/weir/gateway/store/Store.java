@@ -70,6 +70,17 @@ public final class Store {
   public synchronized boolean add(Result result) {
     boolean completed = histories.get(result.summary().query()).add(result);
     head = head.with(result.shard(), Math.max(head.offset(result.shard()), result.offset()));
+    fitBudget();
+    return completed;
+  }
+
+  /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
+  public synchronized void tidy() {
+    histories.values().forEach(History::rollUp);
+    fitBudget();
+  }
+
+  private void fitBudget() {
     boolean shrunk = true;
     while (shrunk && bytes() > budgetBytes) {
       shrunk =
@@ -77,7 +88,6 @@ public final class Store {
               .sorted(Comparator.comparingLong(this::weight).reversed())
               .anyMatch(query -> history(query).shrink());
     }
-    return completed;
   }
 
   private long weight(Query query) {
@@ -129,6 +139,7 @@ public final class Store {
   /** What covers a range whose ends are window boundaries. */
   public synchronized Span span(Query query, long fromMs, long toMs) {
     requireLoaded(fromMs);
+    tidy();
     History history = history(query);
     long oldestMs = history.latest().map(Window::endMs).orElse(toMs) - horizonMs();
     if (fromMs < oldestMs) {

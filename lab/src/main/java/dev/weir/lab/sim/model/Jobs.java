@@ -85,7 +85,11 @@ public final class Jobs {
   }
 
   public static Job breakdown(int confidence, int target) {
-    return JobFile.parse(SCHEMA + pacingQuery(confidence) + breakdownQuery(confidence, target) + "labels_per_stratum: 1\n");
+    return JobFile.parse(
+        SCHEMA
+            + pacingQuery(confidence)
+            + breakdownQuery(confidence, target)
+            + "labels_per_stratum: 1\n");
   }
 
   /** Has a query of each name that the others use. */

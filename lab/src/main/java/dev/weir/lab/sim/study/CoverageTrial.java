@@ -127,7 +127,9 @@ final class CoverageTrial {
       Result.Unlisted most = answer.unlisted().get(query.measures().get(m).name());
       if (most != null && !unlisted.isEmpty()) {
         var values =
-            unlisted.values().stream().mapToDouble(t -> t.value(query, measure)).summaryStatistics();
+            unlisted.values().stream()
+                .mapToDouble(t -> t.value(query, measure))
+                .summaryStatistics();
         boolean held = values.getSum() <= most.together() && values.getMax() <= most.each();
         count(way, Cut.UNLISTED, way.shedding().toString(), Flag.ALL, held);
       }
