@@ -137,10 +137,10 @@ public final class Node implements AutoCloseable {
   }
 
   private void work(Context context, Options options, int sessionTimeoutMs) {
-    CpuShares cpu = new CpuShares(options.cpus());
+    CpuLimit cpu = new CpuLimit(options.cpus());
     PlanFollower plans = new PlanFollower(context);
     closers.push(context.start("plans", plans)::close);
-    Lanes lanes = new Lanes(context, cpu, cpu.cpus(), plans);
+    Lanes lanes = new Lanes(context, cpu, plans);
     Seats seats = new Seats(context);
     Membership.Offer offer =
         new Membership.Offer(

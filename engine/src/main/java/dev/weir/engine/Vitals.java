@@ -23,11 +23,11 @@ final class Vitals implements Worker.Task {
 
   private static final long STEP_MS = 1000;
   private static final int STEPS_PER_REPORT = 2;
-  private static final int STEPS_PER_RECHECK = 10;
+  private static final int STEPS_PER_RECHECK = 3;
 
   private final Context context;
   private final List<String> roles;
-  private final CpuShares cpu;
+  private final CpuLimit cpu;
   private final Lanes lanes;
   private final Seats seats;
   private final Membership membership;
@@ -43,7 +43,7 @@ final class Vitals implements Worker.Task {
   Vitals(
       Context context,
       List<String> roles,
-      CpuShares cpu,
+      CpuLimit cpu,
       Lanes lanes,
       Seats seats,
       Membership membership) {
@@ -88,6 +88,7 @@ final class Vitals implements Worker.Task {
   public void step() {
     Worker.rest(STEP_MS);
     cpu.measure();
+    lanes.balance();
     if (++steps % STEPS_PER_RECHECK == 0) {
       cpu.recheck();
     }
@@ -157,7 +158,7 @@ final class Vitals implements Worker.Task {
   private double capacity(ToDoubleFunction<Reader.Stats> costNs) {
     double weights = sum(lane -> 1 + lane.eventsPerSecond());
     double weighted = sum(lane -> (1 + lane.eventsPerSecond()) * costNs.applyAsDouble(lane));
-    double cores = Math.min(cpu.forLanes(), lanes.stats().size());
+    double cores = Math.min(cpu.forLanes().cores(), lanes.stats().size());
     return weighted == 0 ? 0 : cores * 1e9 * weights / weighted;
   }
 

@@ -6,38 +6,61 @@ import dev.weir.core.sample.Budget;
 public interface Controller {
 
   /**
-   * What a reader knows at a tick. All of it is local.
+   * The CPU at a tick.
    *
-   * @param cores the CPU that the reader may use
-   * @param cpuNs the CPU that it used since the last tick
-   * @param backlogEvents the events that the log holds for live windows and it has not read
-   * @param untilCloseMs to the end of the oldest live window that it is reading; negative after it
+   * @param cores what it can count on
+   * @param usedCores what it has just been using
+   * @param debtCpuS what it has used beyond a limit that nothing enforces
    */
-  record Load(
-      long elapsedMs,
-      double cores,
-      long cpuNs,
-      double eventsPerSecond,
-      long backlogEvents,
-      long untilCloseMs) {}
+  record Cpu(double cores, double usedCores, double debtCpuS) {}
 
-  void tick(Load load, Costs costs);
-
-  /** For live windows. */
-  Budget budget();
-
-  /** For blocks stamped after the close that the last tick was told of. */
-  default Budget budgetAfterClose() {
-    return budget();
+  /**
+   * The input of windows that can still be on time.
+   *
+   * @param backlogEvents what the log holds of it, unread
+   * @param closeMs the end of the oldest such window that is being read
+   */
+  record Live(double eventsPerSecond, long backlogEvents, long closeMs) {
+    Live plus(Live other) {
+      return new Live(
+          eventsPerSecond + other.eventsPerSecond,
+          backlogEvents + other.backlogEvents,
+          Math.min(closeMs, other.closeMs));
+    }
   }
 
   /**
-   * For windows that are late already.
+   * The input of windows that are late already.
    *
-   * @param events how many are left to read
-   * @param groundLostMs how much further behind the present they are than they have been
+   * @param groundLostMs how much further behind the present its reading is than it has been
    */
-  Budget budgetForBacklog(long events, long groundLostMs);
+  record Late(long backlogEvents, long groundLostMs) {
+    public static final Late NONE = new Late(0, 0);
+
+    Late plus(Late other) {
+      return new Late(
+          backlogEvents + other.backlogEvents, Math.max(groundLostMs, other.groundLostMs));
+    }
+  }
+
+  /** What is known at a tick. All of it is local, but for whether a plan has ever come. */
+  record Load(long nowMs, Cpu cpu, Live live, Late late, boolean planned) {
+    public static final Load NONE =
+        new Load(0, new Cpu(1, 0, 0), new Live(0, 0, 0), Late.NONE, false);
+  }
+
+  void tick(Load load, Costs costs);
+
+  /** For the oldest live window. */
+  Budget budget();
+
+  /** For the live window that starts then. */
+  default Budget budgetFor(long windowMs) {
+    return budget();
+  }
+
+  /** For windows that are late already. */
+  Budget budgetForBacklog();
 
   /** False while the reader is so far over its CPU that it must stop. */
   boolean mayRead();

@@ -1,8 +1,8 @@
 package dev.weir.core.control;
 
 /**
- * What an event has lately cost a reader, in CPU nanoseconds. Each figure is a ratio of fading
- * sums, so a busy second outweighs any number of idle ones.
+ * What an event has lately cost a node's readers, in CPU nanoseconds. Each figure is a ratio of
+ * fading sums, so a busy second outweighs any number of idle ones. For any thread.
  */
 public final class Costs {
 
@@ -14,63 +14,76 @@ public final class Costs {
   /** A slow reader would take many seconds to see that many events. */
   private static final double SCAN_HALF_LIFE_MS = 300;
 
+  private static final double USUAL_HALF_LIFE_MS = 20_000;
+
   private final Ratio fetch = new Ratio(40, 5000);
   private final Ratio exact = new Ratio(700, 1000);
   private final Ratio scan = new Ratio(250, 200);
   private final Ratio logScan = new Ratio(250, 5000);
   private final Ratio decodesWanted = new Ratio(1, 200);
   private final Ratio decodesMade = new Ratio(0, 200);
+  private double usualScanNs = scan.value();
 
   /** Getting an event here, whether or not its block is opened. */
-  public double fetchNs() {
+  public synchronized double fetchNs() {
     return fetch.value();
   }
 
   /** Opening and decoding it. While sampling, the last figure that was measured. */
-  public double exactNs() {
+  public synchronized double exactNs() {
     return exact.value();
   }
 
   /** Opening it, counting it, peeking at it, and its share of the sample's decodes. */
-  public double scanNs() {
+  public synchronized double scanNs() {
     return scan.value();
   }
 
-  /** The same with no help from digests, which is what says something of the exact cost. */
-  double logScanNs() {
+  /** The same over a long time, so that a spell of cold code hardly shows. */
+  synchronized double usualScanNs() {
+    return usualScanNs;
+  }
+
+  /** About what one decode adds to a scan. The floor is for when a scan decodes nearly all. */
+  synchronized double decodeNs() {
+    return Math.max(exactNs() - scanNs(), exactNs() / 2);
+  }
+
+  /** A scan's cost with no help from digests, which is what says something of the exact cost. */
+  synchronized double logScanNs() {
     return logScan.value();
   }
 
   /** About the share of scanned events that full effort would decode just now. */
-  public double decodeShare() {
+  public synchronized double decodeShare() {
     return decodesWanted.value();
   }
 
   /** The share of scanned events that were decoded, and so are paid for in {@link #scanNs}. */
-  public double decodedShare() {
+  public synchronized double decodedShare() {
     return decodesMade.value();
   }
 
   /** Notes what a live sample took, at the effort that it was given. */
-  public void decoded(long events, long decodes, double effort) {
+  public synchronized void decoded(long events, long decodes, double effort) {
     decodesWanted.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
     decodesWanted.add(events, Math.round(decodes / effort));
     decodesMade.add(0, decodes);
   }
 
-  public void fetched(long events, long cpuNs) {
+  public synchronized void fetched(long events, long cpuNs) {
     fetch.add(events, cpuNs);
   }
 
-  public void decodedAll(long events, long cpuNs) {
+  public synchronized void decodedAll(long events, long cpuNs) {
     exact.add(events, cpuNs);
   }
 
-  public void sampled(long events, long cpuNs) {
+  public synchronized void sampled(long events, long cpuNs) {
     sampled(events, cpuNs, false);
   }
 
-  public void sampled(long events, long cpuNs, boolean withDigests) {
+  public synchronized void sampled(long events, long cpuNs, boolean withDigests) {
     double kept = Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS);
     if (!withDigests) {
       logScan.fade(kept);
@@ -82,9 +95,10 @@ public final class Costs {
     decodesMade.add(events, 0);
   }
 
-  void pass(long elapsedMs, boolean decodingAll) {
+  synchronized void pass(long elapsedMs, boolean decodingAll) {
     double kept = Math.pow(0.5, elapsedMs / HALF_LIFE_MS);
     fetch.fade(kept);
+    usualScanNs += (scanNs() - usualScanNs) * (1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS));
     if (decodingAll) {
       exact.fade(kept);
     } else {

@@ -4,57 +4,68 @@ import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Budget;
 
 /**
- * Weir's {@link Controller}. It computes what an event may cost, from the arrival rate, the
- * backlog, the CPU and the time left, and so answers a step in one tick. It has no integral term to
- * wind up and waits for no other machine.
+ * Weir's {@link Controller}. From the arrival rate, the backlog, the CPU and what an event costs it
+ * makes a {@link Forecast} of the lag, and so answers a step in one tick. It has no integral term
+ * to wind up and waits for no other machine.
  *
- * <p>It gives up accuracy down a ladder, cheapest first:
+ * <p>It gives up accuracy down a ladder, and the dearer a step, the more lag it bears first:
  *
  * <ol>
- *   <li>Decode everything, while that fits.
+ *   <li>Decode everything, while that keeps results prompt.
  *   <li>Decode only what the target needs. It does not spend the CPU that this frees on bounds
- *       tighter than anyone asked for: that is the headroom which keeps results prompt.
- *   <li>Shrink the reservoirs as the lag grows.
+ *       tighter than anyone asked for.
+ *   <li>Shrink the reservoirs: first early in a window, which is nearly free, and then throughout.
  *   <li>Shed blocks. One shed block costs the whole window its exact counts, so this waits until
- *       the lag could not otherwise be worked off by the close.
+ *       the window could not otherwise be on time.
  * </ol>
- *
- * <p>Where nothing enforces the CPU limit, work done beyond it is kept as a debt, which counts just
- * as the backlog that a quota would have left.
  */
 public final class Governor implements Controller {
 
   /** How far ahead the present arrival rate is trusted. */
   private static final double HORIZON_S = 0.5;
 
-  /** Each second before the close allows this much more lag, since there is time to recover. */
+  // Lags at which things happen, as shares of the lag that the schedule allows a reader.
+  private static final double SPARE_LAG = 0.15;
+  private static final double EXACT_LAG = 0.2;
+  private static final double LAG_WITH_BLOCKS_SHED = 0.35;
+  private static final double FULL_EFFORT_LAG = 0.6;
+  private static final double CUT_EFFORT_LAG = 1.1;
+  private static final double ALL_BLOCKS_LAG = 1.3;
+
+  /**
+   * Each second before the close allows this much more lag, since a spike may pass and cold code
+   * will warm. An overload that is beyond doubt gets no such patience.
+   */
   private static final double LAG_PER_SECOND_LEFT = 0.25;
 
-  // Lags at which things happen, as shares of the lag allowed at the close.
-  private static final double EXACT_LAG = 0.6;
-  private static final double AFFORDABLE_EFFORT_LAG = 0.75;
-  private static final double FULL_EFFORT_LAG = 0.4;
-  private static final double SHEDDING_BLOCKS_LAG = 0.4;
-  private static final double SPARE_LAG = 0.15;
+  /** The same for staying exact, so that a pause or a merge is not taken for a burst. */
+  private static final double EXACT_PATIENCE = 0.04;
+
+  private static final double PLAIN_OVERLOAD = 1.15;
+  private static final double STEADY_RATE_HALF_LIFE_MS = 1000;
+
+  /** Below this, a window that starts with little lag can end on time with all its blocks. */
+  private static final double LASTING_OVERLOAD = 1.08;
 
   /** Decoding fewer events than this would cost accuracy and save next to no time. */
   private static final double CHEAP_DECODE_SHARE = 0.03;
 
   /**
-   * Decoding more than this is worth giving up before much lag builds. It happens when keys are
-   * spread and there is no plan, so that each partition tries to meet the target alone.
+   * With no plan, each partition tries to meet the target alone. If that is dear, keys are most
+   * likely spread, and a small part of the effort in each will do.
    */
-  private static final double DEAR_DECODE_SHARE = 0.15;
+  private static final double UNPLANNED_EFFORT = 0.04;
 
-  /** About the part of an exact event's cost that shedding it saves. */
-  private static final double DECODE_OF_EXACT = 0.65;
+  private static final double DEAR_DECODE_SHARE = 0.5;
 
-  private static final double LEAST_EFFORT = 1e-3;
-  private static final double EFFORT_WITH_BLOCKS_SHED = 0.05;
+  private static final double EFFORT_WITH_BLOCKS_SHED = 0.02;
   private static final double LEAST_BLOCK_KEEP = 0.005;
 
+  /** While blocks are shed, lag is corrected over this long, so that the share kept is steady. */
+  private static final double BLOCK_HORIZON_S = 5;
+
   /** To go back to exact, it must fit with this much to spare for this long. */
-  private static final double RETURN_MARGIN = 1.1;
+  private static final double EXACT_MARGIN = 1.15;
 
   private static final long RETURN_AFTER_MS = 1000;
 
@@ -67,59 +78,77 @@ public final class Governor implements Controller {
 
   private static final double LONGEST_TRUST_S = 30;
 
-  private static final double ARRIVALS_FIT = 0.9;
   private static final double BUSY = 0.6;
-  private static final double MOST_DEBT_S = 4;
   private static final double EXACT_BACKLOG_S = 20;
 
-  /** Late windows may wait out a burst and keep their blocks. Beyond this, they must catch up. */
-  private static final long MOST_GROUND_LOST_MS = 60_000;
+  /** Late windows that have lost this much ground get a share of the CPU, and then shed blocks. */
+  private static final long GROUND_LOST_MS = 15_000;
 
-  private static final double BACKLOG_KEEP_HALF_LIFE_MS = 10_000;
+  private static final double BACKLOG_SHARE = 0.3;
+  private static final double BACKLOG_KEEP_HALF_LIFE_MS = 3000;
 
   private final boolean neverSheds;
-  private final double lagAtCloseS;
+  private final long windowLengthMs;
+  private final double readerLagS;
 
-  private Budget budget = Budget.EXACT;
-  private Load load = new Load(0, 1, 0, 0, 0, 0);
+  private Load load = Load.NONE;
   private Costs costs = new Costs();
-  private double debtCpuS;
+  private Forecast forecast = new Forecast(0, 0, 1, 0);
+  private Budget budget = Budget.EXACT;
+  private double steadyEventsPerSecond;
+
+  /** Windows that start before this have had blocks shed, or are about to. */
+  private long spoiledBeforeMs;
+
+  private boolean cutForWantOfPlan;
   private long fittedMs;
   private long sampledMs;
   private double exactBusyS;
 
   public Governor(Schedule schedule, boolean neverSheds) {
     this.neverSheds = neverSheds;
-    lagAtCloseS = schedule.readerLagMs() / 1e3;
+    windowLengthMs = schedule.windowMs();
+    readerLagS = schedule.readerLagMs() / 1e3;
   }
 
   @Override
   public void tick(Load now, Costs measured) {
-    boolean closed =
-        now.untilCloseMs() > Math.max(0, load.untilCloseMs()) + load.elapsedMs() + now.elapsedMs();
-    budget = closed ? budgetAfterClose() : budget;
+    long elapsedMs = load.nowMs() == 0 ? 0 : Math.max(0, now.nowMs() - load.nowMs());
     load = now;
     costs = measured;
-    costs.pass(load.elapsedMs(), budget.decodesAll());
-    debtCpuS += load.cpuNs() / 1e9 - load.cores() * load.elapsedMs() / 1e3;
-    debtCpuS = Math.max(0, Math.min(debtCpuS, 2 * MOST_DEBT_S * load.cores()));
-    budget = neverSheds || exactFits() ? Budget.EXACT : shed();
+    costs.pass(elapsedMs, budget.decodesAll());
+    Live live = load.live();
+    double share = load.late().groundLostMs() > GROUND_LOST_MS ? 1 - BACKLOG_SHARE : 1;
+    forecast =
+        new Forecast(
+            live.eventsPerSecond(),
+            (double) live.backlogEvents(),
+            share * load.cpu().cores(),
+            load.cpu().debtCpuS());
+    steadyEventsPerSecond +=
+        (live.eventsPerSecond() - steadyEventsPerSecond)
+            * (1 - Math.pow(0.5, elapsedMs / STEADY_RATE_HALF_LIFE_MS));
+    boolean exact = budget.decodesAll() ? staysExact(elapsedMs) : returnsToExact(elapsedMs);
+    cutForWantOfPlan &= !exact && !load.planned();
+    budget = neverSheds || exact ? Budget.EXACT : shed();
   }
 
-  private boolean exactFits() {
-    if (budget.decodesAll()) {
-      fittedMs = 0;
-      sampledMs = 0;
-      double busy = load.eventsPerSecond() * costs.exactNs() / 1e9 / load.cores();
-      exactBusyS += Math.min(1, busy) * load.elapsedMs() / 1e3;
-      double lagS = lagAtCloseS * EXACT_LAG;
-      return affordableNs(lagS) >= costs.fetchNs() + costs.exactNs();
-    }
-    sampledMs += load.elapsedMs();
+  /** It is prompt now, or will be by the close with room to spare. */
+  private boolean staysExact(long elapsedMs) {
+    fittedMs = 0;
+    sampledMs = 0;
+    exactBusyS += Math.min(1, forecast.utilisation(costs.exactNs())) * elapsedMs / 1e3;
+    double exactNs = costs.fetchNs() + costs.exactNs();
+    double aheadS = Math.max(HORIZON_S, untilCloseS());
+    return forecast.lagS(HORIZON_S, exactNs) <= readerLagS * EXACT_LAG + EXACT_PATIENCE * aheadS
+        || forecast.lagS(aheadS, EXACT_MARGIN * exactNs) <= readerLagS * EXACT_LAG;
+  }
+
+  private boolean returnsToExact(long elapsedMs) {
+    sampledMs += elapsedMs;
     double ceilingNs = trustsExactCost() ? Double.MAX_VALUE : EXACT_OVER_SCAN * costs.logScanNs();
-    double exactNs = Math.min(costs.exactNs(), ceilingNs);
-    boolean fits = affordableNs(0) >= RETURN_MARGIN * (costs.fetchNs() + exactNs);
-    fittedMs = fits ? fittedMs + load.elapsedMs() : 0;
+    double exactNs = costs.fetchNs() + Math.min(costs.exactNs(), ceilingNs);
+    fittedMs = forecast.lagS(HORIZON_S, EXACT_MARGIN * exactNs) <= 0 ? fittedMs + elapsedMs : 0;
     return fittedMs >= RETURN_AFTER_MS;
   }
 
@@ -129,65 +158,79 @@ public final class Governor implements Controller {
   }
 
   private Budget shed() {
-    double recoverableS =
-        lagAtCloseS + LAG_PER_SECOND_LEFT * Math.max(0, load.untilCloseMs() / 1e3);
-    boolean sheddingBlocks = budget.blockKeep() < 1;
-    if (sheddingBlocks || (isCpuBound() && affordableNs(recoverableS) < leanNs())) {
-      // Exact counts are lost now whatever happens, so the rest goes to being prompt.
-      double leftS = Math.max(0, lagAtCloseS + load.untilCloseMs() / 1e3);
-      double keep = blockKeep(Math.min(leftS, lagAtCloseS * SHEDDING_BLOCKS_LAG));
+    long closeMs = load.live().closeMs();
+    if (closeMs <= spoiledBeforeMs || (isCpuBound() && bearableNs(ALL_BLOCKS_LAG) < leanNs())) {
+      double keep = blockKeep();
+      boolean lasting = keep < 1 && forecast.utilisation(leanNs()) > LASTING_OVERLOAD;
+      spoiledBeforeMs = closeMs + (lasting ? windowLengthMs : 0);
       if (keep < 1) {
         return sheddingBlocks(keep);
       }
     }
-    double from = recoverableS * FULL_EFFORT_LAG;
-    double pressure = Math.max(0, Math.min(1, (lagS() - from) / (recoverableS - from)));
-    // Squared, so that it starts gently: most of the range is for when sizes are poor.
-    double effort = Math.min(affordableEffort(), Math.pow(LEAST_EFFORT, pressure * pressure));
-    return new Budget(1, Math.min(1, Math.max(effort, CHEAP_DECODE_SHARE / costs.decodeShare())));
+    return new Budget(1, effort());
   }
 
-  /** The effort whose decodes the CPU can pay for, as far as they are dear. */
-  private double affordableEffort() {
-    double waitS =
-        load.backlogEvents() / Math.max(1, load.eventsPerSecond()) + debtCpuS / load.cores();
-    if (waitS < lagAtCloseS * EXACT_LAG) {
-      return 1; // Reservoirs refill at each window's start, and that passes by itself.
-    }
-    double spareNs =
-        affordableNs(lagAtCloseS * AFFORDABLE_EFFORT_LAG) - costs.fetchNs() - costs.scanNs();
-    double share = costs.decodedShare() + spareNs / (DECODE_OF_EXACT * costs.exactNs());
-    return Math.max(share, DEAR_DECODE_SHARE) / costs.decodeShare();
+  /** What an event may cost before the lag would pass a mark at the close, with no hope left. */
+  private double bearableNs(double mark) {
+    double usualNs = Math.min(scanNs(), costs.fetchNs() + costs.usualScanNs());
+    boolean plain = steadyEventsPerSecond * usualNs / 1e9 > PLAIN_OVERLOAD * forecast.cores();
+    double patienceS = plain ? 0 : LAG_PER_SECOND_LEFT * Math.max(0, untilCloseS());
+    return Math.max(
+        forecast.affordableNs(untilCloseS(), readerLagS * mark),
+        forecast.affordableNs(HORIZON_S, readerLagS * mark + patienceS));
+  }
+
+  /**
+   * A threshold climbs through its window, and the bound rests on the highest. So an effort as low
+   * as the share of the window that has passed costs little, unless the burst ends soon after.
+   */
+  private double effort() {
+    double prompt = effortAt(forecast.affordableNs(HORIZON_S, readerLagS * FULL_EFFORT_LAG));
+    double passed = 1 - 1e3 * untilCloseS() / windowLengthMs;
+    cutForWantOfPlan |= !load.planned() && prompt < 1 && costs.decodedShare() > DEAR_DECODE_SHARE;
+    double wanted = cutForWantOfPlan ? UNPLANNED_EFFORT : Math.max(prompt, passed);
+    return Math.min(wanted, effortAt(bearableNs(CUT_EFFORT_LAG)));
+  }
+
+  /** The effort at which an event would cost so much. */
+  private double effortAt(double eventNs) {
+    double spareShare = (eventNs - scanNs()) / costs.decodeNs();
+    double share = Math.max(CHEAP_DECODE_SHARE, costs.decodedShare() + spareShare);
+    double effort = Math.max(share / costs.decodeShare(), spareShare < 0 ? 0 : budget.effort());
+    return Math.min(1, effort);
+  }
+
+  /** Exact counts are lost whatever happens, so the share kept is what leaves results prompt. */
+  private double blockKeep() {
+    double affordableNs =
+        Math.min(
+            forecast.affordableNs(BLOCK_HORIZON_S, readerLagS * LAG_WITH_BLOCKS_SHED),
+            forecast.affordableNs(untilCloseS(), readerLagS));
+    return (affordableNs - costs.fetchNs()) / (leanNs() - costs.fetchNs());
+  }
+
+  private static Budget sheddingBlocks(double keep) {
+    return new Budget(Math.max(LEAST_BLOCK_KEEP, keep), EFFORT_WITH_BLOCKS_SHED);
+  }
+
+  private double scanNs() {
+    return costs.fetchNs() + costs.scanNs();
   }
 
   /** What an event costs once every decode that is worth cutting has been cut. */
   private double leanNs() {
     double cut = Math.max(0, costs.decodedShare() - CHEAP_DECODE_SHARE);
-    double savedNs = Math.min(costs.scanNs() / 2, cut * DECODE_OF_EXACT * costs.exactNs());
-    return costs.fetchNs() + costs.scanNs() - savedNs;
+    return scanNs() - Math.min(costs.scanNs() / 2, cut * costs.decodeNs());
   }
 
   /** If not, a backlog means that the brokers are slow, and shedding would not shorten it. */
   private boolean isCpuBound() {
-    return load.cpuNs() / 1e6 >= BUSY * load.cores() * load.elapsedMs() || debtCpuS > 0;
+    return load.cpu().usedCores() >= BUSY * forecast.cores() || forecast.debtCpuS() > 0;
   }
 
-  /** The share of blocks that can be opened and leave no more than a given lag. */
-  private double blockKeep(double lagS) {
-    return (affordableNs(lagS) - costs.fetchNs()) / costs.scanNs();
-  }
-
-  /** What each event may cost if the lag is to be no more than this at the horizon. */
-  private double affordableNs(double lagS) {
-    double cpuS = load.cores() * (HORIZON_S + lagS) - debtCpuS;
-    double events = load.eventsPerSecond() * HORIZON_S + load.backlogEvents();
-    return 1e9 * cpuS / Math.max(1, events);
-  }
-
-  /** How long the backlog and the debt would take to clear if no more events came. */
-  private double lagS() {
-    double backlogCpuS = load.backlogEvents() * (costs.fetchNs() + costs.scanNs()) / 1e9;
-    return (backlogCpuS + debtCpuS) / load.cores();
+  /** Negative after the close. */
+  private double untilCloseS() {
+    return (load.live().closeMs() - load.nowMs()) / 1e3;
   }
 
   @Override
@@ -197,37 +240,34 @@ public final class Governor implements Controller {
 
   /** Blocks shed to clear one window's backlog are no reason to spoil the next window too. */
   @Override
-  public Budget budgetAfterClose() {
-    boolean arrivalsFit = load.eventsPerSecond() * leanNs() / 1e9 < ARRIVALS_FIT * load.cores();
-    return budget.blockKeep() < 1 && arrivalsFit ? Budget.ON_TARGET : budget;
+  public Budget budgetFor(long windowMs) {
+    return budget.blockKeep() < 1 && windowMs >= spoiledBeforeMs ? Budget.ON_TARGET : budget;
   }
 
   @Override
-  public Budget budgetForBacklog(long events, long groundLostMs) {
+  public Budget budgetForBacklog() {
     double exactNs = costs.fetchNs() + costs.exactNs();
-    double spareCores = load.cores() - load.eventsPerSecond() * exactNs / 1e9;
-    boolean soonDone = events * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores;
+    double spareCores = forecast.cores() * (1 - forecast.utilisation(exactNs));
+    boolean soonDone = load.late().backlogEvents() * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores;
     if (neverSheds || (budget.decodesAll() && soonDone)) {
       return Budget.EXACT;
     }
-    double keep = Math.pow(0.5, (groundLostMs - MOST_GROUND_LOST_MS) / BACKLOG_KEEP_HALF_LIFE_MS);
-    if (keep < budget.blockKeep()) {
-      return sheddingBlocks(keep);
-    }
-    return budget.decodesAll() ? Budget.ON_TARGET : budget;
-  }
-
-  private static Budget sheddingBlocks(double keep) {
-    return new Budget(Math.max(LEAST_BLOCK_KEEP, keep), EFFORT_WITH_BLOCKS_SHED);
+    double overdueMs = (double) (load.late().groundLostMs() - GROUND_LOST_MS);
+    double keep =
+        Math.min(budget.blockKeep(), Math.pow(0.5, overdueMs / BACKLOG_KEEP_HALF_LIFE_MS));
+    return keep < 1 ? sheddingBlocks(keep) : new Budget(1, Math.min(1, budget.effort()));
   }
 
   @Override
   public boolean mayRead() {
-    return debtCpuS < load.cores() * (neverSheds ? lagAtCloseS * EXACT_LAG : MOST_DEBT_S);
+    double mostS = neverSheds ? readerLagS * FULL_EFFORT_LAG : Pool.MOST_DEBT_S / 2;
+    return forecast.debtCpuS() < mostS * forecast.cores();
   }
 
   @Override
   public boolean hasSpare() {
-    return lagS() < lagAtCloseS * SPARE_LAG;
+    double eventNs = costs.fetchNs() + budget.blockKeep() * costs.scanNs();
+    double mark = budget.blockKeep() < 1 ? LAG_WITH_BLOCKS_SHED : SPARE_LAG;
+    return forecast.lagS(0, eventNs) < readerLagS * mark;
   }
 }

@@ -88,7 +88,7 @@ public final class Reader {
   private final Setup setup;
   private final Controller controller;
   private final Schedule schedule;
-  private final Costs costs = new Costs();
+  private final Costs costs;
   private final Work work;
   private final Rehearsal rehearsal;
   private final Digests digests;
@@ -100,16 +100,21 @@ public final class Reader {
   private long settledBeforeMs;
   private int room = 1 << 16;
 
-  private Controller.Load load = new Controller.Load(0, 1, 0, 0, 0, 0);
+  private Controller.Load load = Controller.Load.NONE;
   private long tickedMs;
   private long tickedCpuNs;
   private long lateReadMs;
   private long leastBehindMs;
-  private long groundLostMs;
   private long stragglers;
 
   public Reader(Setup setup) {
+    this(setup, new Costs());
+  }
+
+  /** One that learns what events cost together with others. */
+  public Reader(Setup setup, Costs costs) {
     this.setup = setup;
+    this.costs = costs;
     controller = setup.controller();
     schedule = new Schedule(setup.scanning().layout().job());
     allocation = new Plans(setup.scanning().layout(), setup.scanning().shards());
@@ -128,12 +133,27 @@ public final class Reader {
     }
   }
 
-  /** Gives up a partition, reporting what was read so that the next owner need not read it. */
-  public void release(int partition) {
+  /**
+   * Gives up a partition, reporting what was read so that the next owner need not read it.
+   *
+   * @return where that owner starts, once the report is saved; empty if it was not assigned
+   */
+  public Optional<Checkpoint> release(int partition) {
     Optional.ofNullable(live.get(partition)).ifPresent(Cursor::flush);
+    Optional<Checkpoint> next = Optional.ofNullable(live.get(partition)).map(this::checkpoint);
     live.remove(partition);
     late.remove(partition);
     digests.release(partition);
+    return next;
+  }
+
+  private Checkpoint checkpoint(Cursor current) {
+    Cursor behind = late.get(current.partition());
+    return current.checkpoint((behind != null && !behind.isDone() ? behind : current).windowMs());
+  }
+
+  public List<Cursor> liveCursors() {
+    return List.copyOf(live.values());
   }
 
   public Collection<Integer> partitions() {
@@ -191,26 +211,32 @@ public final class Reader {
 
   /** Reads consecutive blocks, the first of which holds the cursor's position. */
   public void deliver(Cursor cursor, List<? extends Block> blocks, long nowMs) {
-    if (live.get(cursor.partition()) != cursor) {
-      lateReadMs = blocks.isEmpty() ? lateReadMs : nowMs;
-      deliver(cursor, blocks, controller.budgetForBacklog(lateBacklog(), groundLostMs), nowMs);
-      return;
-    }
-    int split = controller.budgetAfterClose().equals(controller.budget()) ? blocks.size() : 0;
-    while (split < blocks.size()
-        && blocks.get(split).timestampMs() < tickedMs + load.untilCloseMs()) {
-      split++;
-    }
-    deliver(cursor, blocks.subList(0, split), controller.budget(), nowMs);
-    if (split == 0 || cursor.position() == blocks.get(split - 1).nextOffset()) {
-      deliver(cursor, blocks.subList(split, blocks.size()), controller.budgetAfterClose(), nowMs);
-    }
-  }
-
-  private void deliver(Cursor cursor, List<? extends Block> blocks, Budget budget, long nowMs) {
     if (blocks.isEmpty()) {
       return;
     }
+    if (live.get(cursor.partition()) != cursor) {
+      lateReadMs = nowMs;
+      deliver(cursor, blocks, controller.budgetForBacklog(), nowMs);
+      return;
+    }
+    long windowMs = windowOf(blocks.get(0).timestampMs());
+    int split = 1;
+    while (split < blocks.size() && windowOf(blocks.get(split).timestampMs()) == windowMs) {
+      split++;
+    }
+    deliver(cursor, blocks.subList(0, split), controller.budgetFor(windowMs), nowMs);
+    if (split < blocks.size() && cursor.position() == blocks.get(split - 1).nextOffset()) {
+      long lastWindowMs = windowOf(blocks.get(blocks.size() - 1).timestampMs());
+      deliver(
+          cursor, blocks.subList(split, blocks.size()), controller.budgetFor(lastWindowMs), nowMs);
+    }
+  }
+
+  private long windowOf(long timeMs) {
+    return timeMs - Math.floorMod(timeMs, schedule.windowMs());
+  }
+
+  private void deliver(Cursor cursor, List<? extends Block> blocks, Budget budget, long nowMs) {
     boolean tapped =
         live.get(cursor.partition()) == cursor && !budget.decodesAll() && !digests.isEmpty();
     long scanned = work.read(cursor, budget, () -> take(cursor, blocks, budget, tapped, nowMs));
@@ -255,16 +281,12 @@ public final class Reader {
    * Moves a live cursor on through digests. False if it is to read the log as if there were none.
    */
   public boolean followDigests(Cursor cursor, long nowMs) {
-    Budget budget = controller.budget();
+    Budget budget = controller.budgetFor(cursor.windowMs());
     boolean expected = !budget.decodesAll() && digests.areExpected(cursor);
     if (expected && digests.canAdvance(cursor)) {
       work.read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
     }
     return expected;
-  }
-
-  private long lateBacklog() {
-    return late.values().stream().mapToLong(Cursor::backlog).sum();
   }
 
   /**
@@ -283,7 +305,7 @@ public final class Reader {
     }
     double rate = 0;
     long backlog = 0;
-    long closeMs = Long.MAX_VALUE;
+    long closeMs = schedule.endMs(windowOf(nowMs));
     for (Cursor cursor : live.values()) {
       flushIfDue(cursor, nowMs);
       if (nowMs - cursor.heardMs() < STALE_MS && !cursor.isParked(nowMs)) {
@@ -293,28 +315,33 @@ public final class Reader {
       }
     }
     late.values().forEach(cursor -> flushIfDue(cursor, nowMs));
-    measureGroundLost(nowMs);
     long cpuNs = setup.cpuNs().getAsLong();
     work.tick(cpuNs - tickedCpuNs);
-    long untilCloseMs =
-        Math.min(closeMs - nowMs, schedule.windowMs() - Math.floorMod(nowMs, schedule.windowMs()));
-    long elapsedMs = Math.max(0, nowMs - tickedMs);
-    load = new Controller.Load(elapsedMs, cores, cpuNs - tickedCpuNs, rate, backlog, untilCloseMs);
+    double usedCores = (cpuNs - tickedCpuNs) / 1e6 / Math.max(TICK_MS, nowMs - tickedMs);
+    load =
+        new Controller.Load(
+            nowMs,
+            new Controller.Cpu(cores, usedCores, 0),
+            new Controller.Live(rate, backlog, closeMs),
+            measureLate(nowMs),
+            settledBeforeMs != 0);
     controller.tick(load, costs);
     tickedMs = nowMs;
     tickedCpuNs = cpuNs;
   }
 
   /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */
-  private void measureGroundLost(long nowMs) {
+  private Controller.Late measureLate(long nowMs) {
+    long backlog = 0;
     long behindMs = 0;
     for (Cursor cursor : late.values()) {
+      backlog += cursor.backlog();
       if (nowMs - cursor.heardMs() < STALE_MS) {
-        behindMs = Math.max(behindMs, nowMs - cursor.windowMs());
+        behindMs = Math.max(behindMs, nowMs - Math.max(cursor.windowMs(), cursor.readToMs()));
       }
     }
     leastBehindMs = leastBehindMs == 0 ? behindMs : Math.min(leastBehindMs, behindMs);
-    groundLostMs = behindMs - leastBehindMs;
+    return new Controller.Late(backlog, behindMs - leastBehindMs);
   }
 
   /** Leaves a hopeless window to the late cursor, and skips windows that are published already. */
@@ -353,8 +380,12 @@ public final class Reader {
     }
   }
 
-  public Stats stats() {
+  /** What the controller was told at the last tick. */
+  public Controller.Load load() {
+    return load;
+  }
 
+  public Stats stats() {
     return new Stats(
         work.events(),
         work.opened(),
@@ -362,8 +393,8 @@ public final class Reader {
         work.decoded(),
         stragglers,
         controller.budget(),
-        load.eventsPerSecond(),
-        load.backlogEvents(),
+        load.live().eventsPerSecond(),
+        load.live().backlogEvents(),
         costs.fetchNs() + costs.exactNs(),
         costs.fetchNs() + costs.scanNs());
   }
@@ -387,10 +418,7 @@ public final class Reader {
 
     @Override
     public void report(Cursor cursor, Scanner.Output output) {
-      Cursor current = live.get(cursor.partition());
-      Cursor behind = late.get(cursor.partition());
-      boolean owes = behind != null && !behind.isDone();
-      setup.outbox().send(output, current.checkpoint((owes ? behind : current).windowMs()));
+      setup.outbox().send(output, checkpoint(live.get(cursor.partition())));
     }
 
     @Override

@@ -2,152 +2,185 @@ package dev.weir.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.job.Schedule;
+import dev.weir.core.control.Controller.Late;
 import dev.weir.core.sample.Budget;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One core, on which an event costs 1,000 ns to decode, 250 ns to scan and 25 ns to fetch. */
 class GovernorTest {
 
-  private static final Schedule SCHEDULE = new Schedule(10_000, 2000);
-  private static final long FETCH_NS = 25;
-  private static final long SCAN_NS = 250;
-  private static final long EXACT_NS = 1000;
+  /** Takes 97% of the core to scan. */
+  private static final int BARELY_FITS = 3_790_000;
 
-  private final Costs costs = new Costs();
-  private final List<Budget> budgets = new ArrayList<>();
-  private Governor governor = new Governor(SCHEDULE, false);
-  private long nowMs;
-  private double backlog;
-  private double worstLagAtCloseS;
+  private final Governor governor = new Governor(Plant.SCHEDULE, false);
+  private final Plant plant = new Plant(governor);
 
   @Test
   void aLoadThatFitsIsAnsweredExactly() {
-    run(800_000, 30);
-
-    assertThat(budgets).containsOnly(Budget.EXACT);
+    assertThat(plant.run(1_400_000, 30)).containsOnly(Budget.EXACT);
   }
 
   @Test
-  void decodesAreShedBeforeBlocks() {
-    run(3_000_000, 30);
+  void aBacklogThatWillBeGoneByTheCloseIsReadExactly() {
+    plant.run(500_000, 15);
+    plant.backlog += 2_000_000;
 
-    assertThat(budgets).allMatch(budget -> budget.blockKeep() == 1);
-    assertThat(governor.budget().decodesAll()).isFalse();
-    assertThat(worstLagAtCloseS).isLessThan(SCHEDULE.readerLagMs() / 1e3);
+    assertThat(plant.run(500_000, 10)).containsOnly(Budget.EXACT);
+  }
+
+  @Test
+  void answersAStepWithinASecondAndReturnsWhenItEnds() {
+    plant.run(600_000, 10);
+
+    assertThat(plant.run(3_000_000, 20).subList(10, 200)).containsOnly(Budget.ON_TARGET);
+    assertThat(plant.run(600_000, 5).subList(20, 50)).containsOnly(Budget.EXACT);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5_000_000, 10_000_000, 30_000_000})
-  void blocksAreShedWhenNothingElseWouldMeetTheDeadline(int eventsPerSecond) {
-    run(500_000, 5);
-    run(eventsPerSecond, 30);
+  @ValueSource(doubles = {10, 15, 19, 19.8})
+  void aBurstThatBarelyFitsIsOnTargetAndPromptFromItsFirstWindow(double startS) {
+    plant.run(BARELY_FITS / 5.0, startS);
 
-    assertThat(governor.budget().blockKeep()).isLessThan(1);
-    assertThat(worstLagAtCloseS).isLessThan(SCHEDULE.readerLagMs() / 1e3);
+    assertThat(plant.run(BARELY_FITS, 30).subList(2, 300)).containsOnly(Budget.ON_TARGET);
+    assertThat(plant.worstLagAtCloseS).isLessThan(0.2);
+  }
+
+  @Test
+  void aSpellOfColdCodeAtTheStartOfABurstCostsNoBlocks() {
+    plant.run(700_000, 12);
+    plant.scanNs = 500;
+    List<Budget> cold = plant.run(3_400_000, 1.5);
+    plant.scanNs = 200;
+
+    assertThat(cold).allMatch(budget -> budget.blockKeep() == 1);
+    assertThat(plant.run(3_400_000, 20)).allMatch(budget -> budget.blockKeep() == 1);
   }
 
   @Test
   void aShortSpikeEarlyInAWindowKeepsItsCountsExact() {
-    run(500_000, 11);
-    run(6_000_000, 1);
-    run(500_000, 10);
+    plant.run(500_000, 11);
 
-    assertThat(budgets).allMatch(budget -> budget.blockKeep() == 1);
+    assertThat(plant.run(6_500_000, 1)).allMatch(budget -> budget.blockKeep() == 1);
+    assertThat(plant.run(500_000, 10)).allMatch(budget -> budget.blockKeep() == 1);
+  }
+
+  @Test
+  void doesNotKeepRetryingAnExactCostThatItMeasuredWarm() {
+    plant.decodeNs = 1_500;
+    plant.run(300_000, 20);
+
+    assertThat(plant.run(1_000_000, 20).subList(10, 200)).noneMatch(Budget::decodesAll);
+  }
+
+  @Test
+  void soonRetriesAnExactCostThatItMeasuredCold() {
+    plant.decodeNs = 5_000;
+    assertThat(plant.run(600_000, 1)).contains(Budget.ON_TARGET);
+
+    plant.decodeNs = 400;
+    assertThat(plant.run(600_000, 10).subList(50, 100)).containsOnly(Budget.EXACT);
+  }
+
+  @Test
+  void givesUpDearDecodesRatherThanBlocksOrTheDeadline() {
+    plant.decodeShare = 1;
+    plant.run(500_000, 10);
+
+    assertThat(plant.run(2_500_000, 30)).allMatch(budget -> budget.blockKeep() == 1);
+    assertThat(plant.worstLagAtCloseS).isLessThan(1);
+  }
+
+  @Test
+  void withNoPlanDearDecodesAreCutOnceAndStayCut() {
+    plant.decodeShare = 1;
+    plant.planned = false;
+    plant.run(500_000, 10);
+    List<Budget> settled = plant.run(2_500_000, 30).subList(10, 300);
+
+    assertThat(settled).containsOnly(settled.get(0));
+    assertThat(settled.get(0).blockKeep()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_500_000, 10_000_000, 20_000_000})
+  void blocksAreShedWhenNothingElseWouldMeetTheDeadline(int eventsPerSecond) {
+    plant.run(500_000, 15);
+    plant.run(eventsPerSecond, 30);
+
+    assertThat(governor.budget().blockKeep()).isLessThan(1);
+    assertThat(plant.worstLagAtCloseS).isLessThan(1);
+    assertThat(plant.worstBacklogS).isLessThan(1);
+  }
+
+  @Test
+  void holdsBlockKeepLevelThroughEachClose() {
+    plant.run(600_000, 10);
+    List<Budget> settled = plant.run(12_000_000, 29).subList(10, 290);
+    double last = settled.get(settled.size() - 1).blockKeep();
+
+    assertThat(last).isLessThan(0.5);
+    assertThat(settled).allMatch(budget -> Math.abs(budget.blockKeep() / last - 1) < 0.1);
+    assertThat(governor.budgetFor(plant.nextWindowMs()).blockKeep()).isLessThan(0.5);
   }
 
   @Test
   void blocksShedToClearABacklogDoNotSpoilTheNextWindow() {
-    run(2_000_000, 8);
-    backlog += 20_000_000;
-    run(2_000_000, 1);
+    plant.run(3_700_000, 8);
+    plant.backlog += 20_000_000;
+    plant.run(3_700_000, 1);
 
     assertThat(governor.budget().blockKeep()).isLessThan(1);
-    assertThat(governor.budgetAfterClose()).isEqualTo(Budget.ON_TARGET);
+    assertThat(governor.budgetFor(plant.nextWindowMs())).isEqualTo(Budget.ON_TARGET);
   }
 
   @Test
-  void aLastingOverloadShedsBlocksStraightThroughTheClose() {
-    run(10_000_000, 10);
+  void exactAnswersComeBackSoonAfterBlocksWereShedAndStay() {
+    plant.run(10_000_000, 20);
+    plant.run(500_000, 5);
 
-    assertThat(governor.budgetAfterClose().blockKeep()).isLessThan(1);
-  }
-
-  @Test
-  void exactAnswersComeBackSoonAfterABurstAndStay() {
-    run(10_000_000, 20);
-    run(500_000, 5);
-    budgets.clear();
-    run(500_000, 20);
-
-    assertThat(budgets).containsOnly(Budget.EXACT);
+    assertThat(plant.run(500_000, 20)).containsOnly(Budget.EXACT);
   }
 
   @Test
   void aHopelessLoadStillGivesEveryEventAChance() {
-    run(1_000_000_000, 20);
+    plant.run(1_000_000_000, 20);
 
     assertThat(governor.budget().blockKeep()).isStrictlyBetween(0.0, 0.05);
   }
 
   @Test
   void anExactJobFallsBehindInsteadOfShedding() {
-    governor = new Governor(SCHEDULE, true);
-    run(5_000_000, 10);
+    Governor exact = new Governor(Plant.SCHEDULE, true);
+    Plant overloaded = new Plant(exact);
+    overloaded.late = new Late(1_000_000_000, 600_000);
 
-    assertThat(budgets).containsOnly(Budget.EXACT);
-    assertThat(governor.budgetForBacklog(Long.MAX_VALUE / EXACT_NS, 0)).isEqualTo(Budget.EXACT);
+    assertThat(overloaded.run(5_000_000, 10)).containsOnly(Budget.EXACT);
+    assertThat(exact.budgetForBacklog()).isEqualTo(Budget.EXACT);
   }
 
   @Test
-  void aSmallBacklogIsReadExactlyAndAHugeOneIsSampled() {
-    run(500_000, 5);
+  void lateWindowsAreReadExactlyIfThatIsQuickAndShedBlocksOnlyOnceTheyHaveLostGround() {
+    assertThat(budgetFor(new Late(1_000_000, 600_000))).isEqualTo(Budget.EXACT);
+    assertThat(budgetFor(new Late(1_000_000_000, 10_000))).isEqualTo(Budget.ON_TARGET);
+    assertThat(budgetFor(new Late(1_000_000_000, 30_000)).blockKeep()).isLessThan(0.1);
+  }
 
+  @Test
+  void aLastingOverloadLeavesTimeForLateWindowsThatHaveLostGround() {
+    plant.run(8_000_000, 15);
+    double keepAlone = governor.budget().blockKeep();
+    plant.late = new Late(50_000_000, 20_000);
+    plant.run(8_000_000, 5);
+
+    assertThat(governor.budget().blockKeep()).isLessThan(0.8 * keepAlone);
     assertThat(governor.hasSpare()).isTrue();
-    assertThat(governor.budgetForBacklog(1_000_000, 0)).isEqualTo(Budget.EXACT);
-    assertThat(governor.budgetForBacklog(1_000_000_000, 0).decodesAll()).isFalse();
   }
 
-  @Test
-  void aReaderFarOverItsCpuRestsUntilTheDebtIsPaid() {
-    governor.tick(new Controller.Load(10_000, 0.1, 10_000_000_000L, 0, 0, 5000), costs);
-    assertThat(governor.mayRead()).isFalse();
-
-    governor.tick(new Controller.Load(10_000, 0.1, 0, 0, 0, 5000), costs);
-    assertThat(governor.mayRead()).isTrue();
-  }
-
-  /** Each tick, events arrive and the core reads as many as it can at the budget's price. */
-  private void run(double eventsPerSecond, int seconds) {
-    for (int tick = 0; tick < 10 * seconds; tick++) {
-      Budget budget = governor.budget();
-      long openNs = budget.decodesAll() ? EXACT_NS : SCAN_NS;
-      double eachNs = FETCH_NS + budget.blockKeep() * openNs;
-      backlog += eventsPerSecond / 10;
-      long read = (long) Math.min(backlog, 1e8 / eachNs);
-      long opened = (long) (read * budget.blockKeep());
-      backlog -= (double) read;
-      costs.fetched(read, read * FETCH_NS);
-      if (budget.decodesAll()) {
-        costs.decodedAll(opened, opened * openNs);
-      } else {
-        costs.sampled(opened, opened * openNs);
-      }
-
-      nowMs += 100;
-      if (nowMs % 10_000 == 0) {
-        worstLagAtCloseS = Math.max(worstLagAtCloseS, backlog * eachNs / 1e9);
-      }
-      long cpuNs = (long) (read * eachNs);
-      governor.tick(
-          new Controller.Load(
-              100, 1, cpuNs, eventsPerSecond, (long) backlog, 10_000 - nowMs % 10_000),
-          costs);
-      budgets.add(governor.budget());
-    }
+  private Budget budgetFor(Late late) {
+    plant.late = late;
+    plant.run(500_000, 1);
+    return governor.budgetForBacklog();
   }
 }

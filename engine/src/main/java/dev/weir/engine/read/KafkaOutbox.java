@@ -7,6 +7,8 @@ import dev.weir.core.sample.Scanner;
 import dev.weir.engine.Context;
 import dev.weir.engine.kafka.Topics;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -27,6 +29,7 @@ final class KafkaOutbox implements Reader.Outbox {
     final long bytes;
     final AtomicInteger unacknowledged = new AtomicInteger();
     volatile boolean refused;
+    final List<Runnable> then = new ArrayList<>();
 
     Parcel(Scanner.Output output, Checkpoint checkpoint) {
       this.output = output;
@@ -85,6 +88,17 @@ final class KafkaOutbox implements Reader.Outbox {
       Parcel parcel = savingPartials.remove();
       bytes -= parcel.bytes;
       checkpoints.accept(parcel.output.trail().span().partition(), parcel.checkpoint);
+      parcel.then.forEach(Runnable::run);
+    }
+  }
+
+  /** Runs something once all that has been sent so far is saved. */
+  void whenSaved(Runnable action) {
+    Parcel last = (savingTrail.isEmpty() ? savingPartials : savingTrail).peekLast();
+    if (last == null) {
+      action.run();
+    } else {
+      last.then.add(action);
     }
   }
 

@@ -1,29 +1,30 @@
 package dev.weir.engine.read;
 
-import dev.weir.core.control.Governor;
+import static java.util.stream.Collectors.toMap;
+
 import dev.weir.core.control.Plans;
+import dev.weir.core.control.Pool;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Scanner;
 import dev.weir.engine.Context;
-import dev.weir.engine.CpuShares;
+import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.Worker;
 import dev.weir.engine.log.Brokers;
 import dev.weir.engine.log.Fetcher;
 import dev.weir.query.JsonDecoder;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -34,9 +35,8 @@ final class Lane implements Worker.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long HANDOVER_MS = 1000;
-  private static final double STOLEN_WEIGHT = 0.2;
+  private static final double CATCH_UP_S = 3;
 
   /**
    * What a node's lanes share.
@@ -44,7 +44,8 @@ final class Lane implements Worker.Task {
    * @param room how many strata one partition's partial may hold
    */
   record Shared(
-      CpuShares cpu,
+      CpuLimit cpu,
+      Pool pool,
       Supplier<Plans> plans,
       IntSupplier room,
       BiConsumer<Integer, Checkpoint> checkpoints,
@@ -59,14 +60,12 @@ final class Lane implements Worker.Task {
   private final Feed lateFeed;
   private final DigestFeed digestFeed;
   private final IdleProofs proofs;
+  private final CoreMeter meter = new CoreMeter();
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
   private volatile Reader.Stats stats;
-  private long cpuAtTickNs;
-  private long tickedNs = System.nanoTime();
+  private volatile Map<Integer, Double> demand = Map.of();
   private long tickedMs;
-  private long idleNs;
-  private double stolen;
 
   Lane(Context context, Shared shared) {
     this.shared = shared;
@@ -85,11 +84,12 @@ final class Lane implements Worker.Task {
         new Reader(
             new Reader.Setup(
                 scanning,
-                new Governor(new Schedule(job), context.exact()),
+                shared.pool().join(),
                 context.exact(),
                 outbox,
                 new SplittableRandom(new SecureRandom().nextLong())::nextLong,
-                THREADS::getCurrentThreadCpuTime));
+                CoreMeter::cpuNs),
+            shared.pool().costs());
     Fetcher fetcher = new Fetcher(brokers);
     liveFeed = new Feed(reader, brokers, fetcher, clock);
     lateFeed = new Feed(reader, brokers, fetcher, clock);
@@ -113,6 +113,21 @@ final class Lane implements Worker.Task {
     wakeUp();
   }
 
+  /** Gives up a partition, and says where to carry on once what it has read is saved. */
+  void handOver(int partition, Consumer<Checkpoint> successor) {
+    inbox.add(
+        () ->
+            reader
+                .release(partition)
+                .ifPresent(next -> outbox.whenSaved(() -> successor.accept(next))));
+    wakeUp();
+  }
+
+  /** The events a second that it would take to keep up with each partition, and to catch up. */
+  Map<Integer, Double> demand() {
+    return demand;
+  }
+
   void offer(Digest digest) {
     digestFeed.offer(digest);
   }
@@ -133,13 +148,13 @@ final class Lane implements Worker.Task {
     outbox.pump();
     digestFeed.shelve(nowMs);
     long nextMs = ask(nowMs);
-    idleNs -= offCpuNs();
     boolean hasWork = liveFeed.hasArrivals() || lateFeed.hasArrivals();
-    brokers.exchange(hasWork ? 0 : Math.max(0, nextMs - nowMs));
-    idleNs += offCpuNs();
-    if (hasWork) { // What arrived in the last step, now that the next request is on its way.
+    if (hasWork) { // What arrived in the last step is scanned once the next request is on its way.
+      brokers.exchange(0);
       liveFeed.scan();
       lateFeed.scan();
+    } else {
+      meter.waitIn(() -> brokers.exchange(Math.max(0, nextMs - nowMs)));
     }
     if (!liveFeed.hasArrivals() && !lateFeed.hasArrivals()) {
       brokers.recycle();
@@ -156,11 +171,6 @@ final class Lane implements Worker.Task {
     return nextMs;
   }
 
-  /** A clock that runs while this thread does not. */
-  private static long offCpuNs() {
-    return System.nanoTime() - THREADS.getCurrentThreadCpuTime();
-  }
-
   private long serve(Feed feed, List<Cursor> cursors, long nowMs) {
     if (cursors.isEmpty()) {
       return Long.MAX_VALUE;
@@ -171,29 +181,19 @@ final class Lane implements Worker.Task {
   }
 
   private void tick(long nowMs) {
-    long nowNs = System.nanoTime();
-    long cpuNs = THREADS.getCurrentThreadCpuTime();
-    long elapsedNs = Math.max(1, nowNs - tickedNs);
-    long spentNs = cpuNs - cpuAtTickNs;
-    // Time in which it had work and was not running: the machine is giving less than it promised.
-    stolen +=
-        STOLEN_WEIGHT * (Math.max(0, elapsedNs - idleNs - spentNs) / (double) elapsedNs - stolen);
-    double demand = stats.eventsPerSecond() + (double) stats.backlogEvents();
-    double cores = shared.cpu().grant(this, demand, spentNs, elapsedNs);
+    shared.cpu().spentReading(meter.lap());
     Plans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.room(shared.room().getAsInt());
-    reader.tick(nowMs, Math.min(cores, Math.max(0.05, 1 - stolen)));
+    reader.tick(nowMs, meter.coreShare());
     stats = reader.stats();
-    if (LOG.isDebugEnabled()) {
-      LOG.debug(
-          "Granted {}% of a core, used {}%, waited {}%: {}",
-          Math.round(100 * cores), 100 * spentNs / elapsedNs, 100 * idleNs / elapsedNs, stats);
-    }
+    demand = reader.liveCursors().stream().collect(toMap(Cursor::partition, Lane::demandOf));
+    LOG.debug("{} {}", reader.load(), stats);
     tickedMs = nowMs;
-    tickedNs = nowNs;
-    cpuAtTickNs = cpuNs;
-    idleNs = 0;
+  }
+
+  private static double demandOf(Cursor cursor) {
+    return cursor.eventsPerSecond() + cursor.backlog() / CATCH_UP_S;
   }
 
   /** Saves what it has read, so that the next owner need not read it again. */

@@ -1,12 +1,16 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.control.Balance;
+import dev.weir.core.control.Governor;
 import dev.weir.core.control.Plans;
+import dev.weir.core.control.Pool;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.job.Layout;
+import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.Context;
-import dev.weir.engine.CpuShares;
+import dev.weir.engine.CpuLimit;
 import dev.weir.engine.Worker;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,10 +22,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** A node's reader role: spreads its partitions over threads. For any thread. */
+/**
+ * A node's reader role: spreads its partitions over threads, and keeps them evenly loaded. For any
+ * thread.
+ */
 public final class Lanes implements AutoCloseable {
 
   private static final int MOST_LANES = 16;
+
+  /** More than one, since partitions never divide evenly and a lane sometimes waits. */
+  private static final double LANES_PER_CPU = 1.3;
 
   // Strata in one partition's partial: bounded by the heap, and by the size of a Kafka record.
   private static final int LEAST_ROOM = 1024;
@@ -35,14 +45,18 @@ public final class Lanes implements AutoCloseable {
   private final List<Worker> workers = new ArrayList<>();
   private final Map<Integer, Lane> laneOf = new TreeMap<>();
   private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
+  private final Balance balance = new Balance();
+  private final Map<Integer, Object> moving = new HashMap<>();
   private volatile int room;
 
-  public Lanes(Context context, CpuShares cpu, double cpus, Supplier<Plans> plans) {
+  public Lanes(Context context, CpuLimit cpu, Supplier<Plans> plans) {
     this.context = context;
-    // Twice the cores, so that the system can even out lanes that have hot partitions.
-    mostLanes = cpus <= 1 ? 1 : (int) Math.min(MOST_LANES, 2 * Math.ceil(cpus));
+    double cpus = cpu.cpus();
+    mostLanes = cpus <= 1 ? 1 : (int) Math.min(MOST_LANES, Math.ceil(LANES_PER_CPU * cpus));
+    Governor governor = new Governor(new Schedule(context.layout().job()), context.exact());
+    Pool pool = new Pool(governor, cpu::forLanes);
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
-    shared = new Lane.Shared(cpu, plans, () -> room, this::reached, outboxBytes);
+    shared = new Lane.Shared(cpu, pool, plans, () -> room, this::reached, outboxBytes);
   }
 
   public synchronized void assign(int partition, Checkpoint checkpoint) {
@@ -68,7 +82,38 @@ public final class Lanes implements AutoCloseable {
   }
 
   public synchronized void release(int partition) {
+    moving.remove(partition);
     laneOf.remove(partition).release(partition);
+  }
+
+  /** Call about once a second. */
+  public synchronized void balance() {
+    List<Map<Integer, Double>> demand = lanes.stream().map(Lane::demand).toList();
+    if (moving.isEmpty()) {
+      for (Balance.Move move : balance.moves(demand, scanNs())) {
+        move(move.partition(), lanes.get(move.to()));
+      }
+    }
+  }
+
+  private double scanNs() {
+    return lanes.isEmpty() ? 0 : lanes.get(0).stats().scanNs();
+  }
+
+  private void move(int partition, Lane to) {
+    Lane from = laneOf.get(partition);
+    if (from != null) {
+      Object ticket = new Object(); // The partition may be released, and assigned again, meanwhile.
+      moving.put(partition, ticket);
+      from.handOver(partition, checkpoint -> arrive(partition, ticket, to, checkpoint));
+    }
+  }
+
+  private synchronized void arrive(int partition, Object ticket, Lane to, Checkpoint checkpoint) {
+    if (moving.remove(partition, ticket)) {
+      laneOf.put(partition, to);
+      to.assign(partition, checkpoint);
+    }
   }
 
   synchronized void offer(Digest digest) {

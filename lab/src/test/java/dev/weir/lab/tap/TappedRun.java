@@ -254,7 +254,7 @@ final class TappedRun {
     }
 
     @Override
-    public Budget budgetForBacklog(long events, long groundLostMs) {
+    public Budget budgetForBacklog() {
       return budget();
     }
 

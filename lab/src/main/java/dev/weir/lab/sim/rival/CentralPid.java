@@ -65,7 +65,7 @@ public final class CentralPid {
 
       @Override
       public void tick(Load load, Costs costs) {
-        caughtUp = load.backlogEvents() <= SET_POINT_S * load.eventsPerSecond();
+        caughtUp = load.live().backlogEvents() <= SET_POINT_S * load.live().eventsPerSecond();
       }
 
       @Override
@@ -74,7 +74,7 @@ public final class CentralPid {
       }
 
       @Override
-      public Budget budgetForBacklog(long events, long groundLostMs) {
+      public Budget budgetForBacklog() {
         return budget();
       }
 

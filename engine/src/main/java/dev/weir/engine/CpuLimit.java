@@ -1,19 +1,20 @@
 package dev.weir.engine;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.weir.core.control.Pool;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Divides the node's CPU among its lanes, after taking off what the rest of the process uses: the
- * collector, the compiler, mergers, the gateway and Kafka's clients. For any thread.
+ * The CPU that a node may use, and what is left of it for reading once the rest of the process has
+ * had its part: the collector, the compiler, mergers, the gateway and Kafka's clients. One thread
+ * measures, and any may ask.
  */
-public final class CpuShares {
+public final class CpuLimit {
 
   /** Long enough that one merge or one compilation does not look like an overload. */
   private static final double OVERHEAD_HALF_LIFE_S = 4;
@@ -23,16 +24,13 @@ public final class CpuShares {
 
   private static final Path CGROUPS = Path.of("/sys/fs/cgroup");
 
-  private record Use(double demand, double cores) {}
-
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final double asked;
-  private final Map<Object, Use> lanes = new HashMap<>();
-  private double cpus;
-  private double overhead;
-  private double used;
-  private long laneCpuNs;
+  private final AtomicLong laneCpuNs = new AtomicLong();
+  private volatile double granted = granted();
+  private volatile double overhead;
+  private volatile double used;
   private long measuredNs = System.nanoTime();
   private long processCpuNs = system.getProcessCpuTime();
 
@@ -41,61 +39,42 @@ public final class CpuShares {
    *
    * @param asked the most that the process may use, or infinity for all that it is granted
    */
-  CpuShares(double asked) {
+  CpuLimit(double asked) {
     this.asked = asked;
-    cpus = Math.min(asked, granted());
   }
 
-  /**
-   * Takes a lane's report and gives the cores that it may use: its share by demand, or what the
-   * others leave, whichever is more.
-   */
-  public synchronized double grant(Object lane, double demand, long cpuNs, long elapsedNs) {
-    laneCpuNs += cpuNs;
-    Use before = lanes.getOrDefault(lane, new Use(0, 0));
-    lanes.put(lane, new Use(demand + 1, (before.cores() + (double) cpuNs / elapsedNs) / 2));
-    double allDemand = 0;
-    double othersUse = -lanes.get(lane).cores();
-    for (Use use : lanes.values()) {
-      allDemand += use.demand();
-      othersUse += use.cores();
-    }
-    double forLanes = forLanes();
-    double share = Math.max((demand + 1) / allDemand, 0.1 / lanes.size());
-    return Math.min(1, Math.max(forLanes * share, forLanes - othersUse));
+  /** Notes CPU time that a lane has used. */
+  public void spentReading(long cpuNs) {
+    laneCpuNs.addAndGet(cpuNs);
   }
 
   /** Call about once a second. */
-  synchronized void measure() {
+  void measure() {
     long nowNs = System.nanoTime();
     long totalNs = system.getProcessCpuTime();
     double elapsedNs = (double) (nowNs - measuredNs);
     used = (totalNs - processCpuNs) / elapsedNs;
-    double others = Math.min(cpus, used - laneCpuNs / elapsedNs);
-    overhead += (others - overhead) * (1 - Math.pow(0.5, elapsedNs / 1e9 / OVERHEAD_HALF_LIFE_S));
-    overhead = Math.max(0, Math.min(overhead, MOST_OVERHEAD * cpus));
+    double others = Math.min(cpus(), used - laneCpuNs.getAndSet(0) / elapsedNs);
+    double kept = Math.pow(0.5, elapsedNs / 1e9 / OVERHEAD_HALF_LIFE_S);
+    overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
     measuredNs = nowNs;
     processCpuNs = totalNs;
-    laneCpuNs = 0;
   }
 
   /** Looks again at what the system grants, which can change under a running process. */
   void recheck() {
-    double now = Math.min(asked, granted());
-    synchronized (this) {
-      cpus = now;
-    }
+    granted = granted();
   }
 
-  synchronized double forLanes() {
-    return cpus - overhead;
+  public Pool.Allowance forLanes() {
+    return new Pool.Allowance(cpus() - overhead, asked >= granted);
   }
 
-  synchronized double cpus() {
-    return cpus;
+  public double cpus() {
+    return Math.min(asked, granted);
   }
 
-  synchronized double used() {
+  double used() {
     return used;
   }
 

@@ -1,0 +1,125 @@
+package dev.weir.core.control;
+
+import dev.weir.core.control.Controller.Cpu;
+import dev.weir.core.control.Controller.Late;
+import dev.weir.core.control.Controller.Live;
+import dev.weir.core.control.Controller.Load;
+import dev.weir.core.sample.Budget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Puts the readers of one node, each on its own thread, under one controller that sees the sum of
+ * their loads. Apart, a lightly loaded one would stay exact on the CPU for want of which its
+ * neighbour sheds blocks. For any thread.
+ */
+public final class Pool {
+
+  /**
+   * The CPU that the readers may use between them.
+   *
+   * @param enforced whether the system holds them to it. If not, what they use beyond it is a debt.
+   */
+  public record Allowance(double cores, boolean enforced) {}
+
+  /** Seconds of the allowance. Any more is forgiven. */
+  static final double MOST_DEBT_S = 8;
+
+  /** A reader that is blocked for this long has a backlog that no shedding would shorten. */
+  private static final long STALE_MS = 3000;
+
+  /** A reader's load is its arrivals over this long, and its backlog. */
+  private static final double DEMAND_S = 2;
+
+  private final Controller controller;
+  private final Supplier<Allowance> allowance;
+  private final Costs costs = new Costs();
+  private final List<Load> loads = new ArrayList<>();
+  private long tickedMs;
+  private double debtCpuS;
+
+  public Pool(Controller controller, Supplier<Allowance> allowance) {
+    this.controller = controller;
+    this.allowance = allowance;
+  }
+
+  /** What every member must learn into. */
+  public Costs costs() {
+    return costs;
+  }
+
+  /** The controller of one more reader, whose {@link Cpu#cores} is what its thread can get. */
+  public synchronized Controller join() {
+    loads.add(Load.NONE);
+    return new Member(loads.size() - 1);
+  }
+
+  private synchronized void report(int member, Load load) {
+    long nowMs = load.nowMs();
+    loads.set(member, load);
+    List<Load> fresh = loads.stream().filter(l -> Math.abs(nowMs - l.nowMs()) < STALE_MS).toList();
+    Live live = fresh.stream().map(Load::live).reduce(Live::plus).orElseThrow();
+    Late late = fresh.stream().map(Load::late).reduce(Late.NONE, Late::plus);
+    double used = fresh.stream().mapToDouble(each -> each.cpu().usedCores()).sum();
+    Allowance allowed = allowance.get();
+    double elapsedS = Math.max(0, Math.min(STALE_MS, nowMs - tickedMs)) / 1e3;
+    double owed = allowed.enforced() ? 0 : debtCpuS + (used - allowed.cores()) * elapsedS;
+    debtCpuS = Math.max(0, Math.min(owed, MOST_DEBT_S * allowed.cores()));
+    tickedMs = nowMs;
+
+    // The node is done when its slowest reader is, however much CPU the others leave.
+    double cores = allowed.cores();
+    for (Load each : fresh) {
+      cores = Math.min(cores, each.cpu().cores() * demand(live) / demand(each.live()));
+    }
+    controller.tick(
+        new Load(nowMs, new Cpu(cores, used, debtCpuS), live, late, load.planned()), costs);
+  }
+
+  private static double demand(Live live) {
+    return 1 + live.eventsPerSecond() * DEMAND_S + (double) live.backlogEvents();
+  }
+
+  private synchronized <T> T ask(Supplier<T> question) {
+    return question.get();
+  }
+
+  private final class Member implements Controller {
+    private final int number;
+
+    Member(int number) {
+      this.number = number;
+    }
+
+    @Override
+    public void tick(Load load, Costs shared) {
+      report(number, load);
+    }
+
+    @Override
+    public Budget budget() {
+      return ask(controller::budget);
+    }
+
+    @Override
+    public Budget budgetFor(long windowMs) {
+      return ask(() -> controller.budgetFor(windowMs));
+    }
+
+    @Override
+    public Budget budgetForBacklog() {
+      return ask(controller::budgetForBacklog);
+    }
+
+    @Override
+    public boolean mayRead() {
+      return ask(controller::mayRead);
+    }
+
+    @Override
+    public boolean hasSpare() {
+      return ask(controller::hasSpare);
+    }
+  }
+}

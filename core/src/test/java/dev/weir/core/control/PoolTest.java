@@ -1,0 +1,72 @@
+package dev.weir.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.control.Controller.Cpu;
+import dev.weir.core.control.Controller.Late;
+import dev.weir.core.control.Controller.Live;
+import dev.weir.core.control.Controller.Load;
+import dev.weir.core.sample.Budget;
+import org.junit.jupiter.api.Test;
+
+/** Two readers, to which an exact event costs 740 ns and a scanned one 290. */
+class PoolTest {
+
+  private static final long CLOSE_MS = 20_000;
+
+  private Pool.Allowance allowance = new Pool.Allowance(1.3, true);
+  private final Pool pool = new Pool(new Governor(Plant.SCHEDULE, false), () -> allowance);
+  private final Controller hot = pool.join();
+  private final Controller light = pool.join();
+
+  @Test
+  void aLightReaderGivesUpDecodesWhenTheNodeIsShort() {
+    report(light, 19_000, 0.2, 300_000, 0);
+    assertThat(light.budget()).isEqualTo(Budget.EXACT);
+
+    report(hot, 19_000, 1, 2_500_000, 0);
+    assertThat(light.budget()).isEqualTo(Budget.ON_TARGET);
+  }
+
+  @Test
+  void aHotReaderKeepsItsBlocksWhileItsCoreAndTheNodeCanMakeTheDeadline() {
+    report(light, 19_900, 0.3, 1_000_000, 0);
+    report(hot, 19_900, 1, 3_200_000, 2_000_000);
+
+    assertThat(hot.budget().blockKeep()).isEqualTo(1);
+  }
+
+  @Test
+  void cpuThatTheSlowestReaderCannotUseIsNoHelp() {
+    allowance = new Pool.Allowance(8, true);
+    report(light, 19_900, 0.1, 100_000, 0);
+    report(hot, 19_900, 1, 6_000_000, 6_000_000);
+
+    assertThat(hot.budget().blockKeep()).isLessThan(1);
+  }
+
+  @Test
+  void readersFarOverALimitThatNothingEnforcesRestUntilTheDebtIsPaid() {
+    allowance = new Pool.Allowance(0.1, false);
+    report(hot, 1_000, 1, 0, 0);
+    assertThat(light.mayRead()).isFalse();
+
+    for (long nowMs = 2_000; nowMs <= 6_000; nowMs += 1_000) {
+      report(hot, nowMs, 0, 0, 0);
+    }
+    assertThat(light.mayRead()).isTrue();
+  }
+
+  @Test
+  void whatAQuotaLetThemUseIsNoDebt() {
+    allowance = new Pool.Allowance(0.1, true);
+    report(hot, 1_000, 1, 0, 0);
+
+    assertThat(hot.mayRead()).isTrue();
+  }
+
+  private void report(Controller reader, long nowMs, double used, double rate, long backlog) {
+    Live live = new Live(rate, backlog, CLOSE_MS);
+    reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, true), pool.costs());
+  }
+}
