@@ -21,12 +21,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's reader role: spreads its partitions over threads, and keeps them evenly loaded. For any
  * thread.
  */
 public final class Lanes implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
 
   private static final int MOST_LANES = 16;
 
@@ -105,6 +109,7 @@ public final class Lanes implements AutoCloseable {
     if (from != null) {
       Object ticket = new Object(); // The partition may be released, and assigned again, meanwhile.
       moving.put(partition, ticket);
+      LOG.debug("Moving partition {} to lane {}", partition, lanes.indexOf(to));
       from.handOver(partition, checkpoint -> arrive(partition, ticket, to, checkpoint));
     }
   }
