@@ -8,7 +8,6 @@ import dev.weir.engine.Worker;
 import dev.weir.engine.merge.Seats;
 import dev.weir.engine.read.Lanes;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,11 +43,6 @@ public final class Membership implements Worker.Task {
 
   private static final long POLL_MS = 250;
 
-  // Partitions are moved to even out load only for a clear and lasting gain.
-  private static final double RELIEF_WORTH_A_REBALANCE = 0.9;
-  private static final long LEAST_EVENTS_TO_JUDGE = 100_000;
-  private static final long CALM_MS = 60_000;
-
   /** What this node offers. */
   public record Offer(double cpus, boolean reads, boolean merges, int sessionTimeoutMs) {}
 
@@ -63,20 +57,17 @@ public final class Membership implements Worker.Task {
   /** Tells this job's checkpoints from those of an earlier one with the same names. */
   private final String stamp;
 
-  private Placement.Share share = new Placement.Share(List.of(), Map.of());
+  private Placement.Share share = new Placement.Share(List.of(), Map.of(), 1);
   private int generation = -1;
   private boolean applied = true;
   private long releaseAtMs = Long.MAX_VALUE;
   private boolean committing;
   private final AtomicLong assignments = new AtomicLong();
 
-  // Known only to the node that leads the group.
-  private List<Placement.Member> roster = List.of();
+  // At work only in the node that leads the group.
+  private final Balancer balancer;
+  private final StatusFollower statuses;
   private boolean placedLast;
-  private int partitions;
-  private long[] judgedEvents = {};
-  private int timesUneven;
-  private long calmUntilMs;
 
   public Membership(Context context, Offer offer, Lanes lanes, Seats seats, Supplier<Plans> plans) {
     this.context = context;
@@ -84,6 +75,8 @@ public final class Membership implements Worker.Task {
     this.lanes = lanes;
     this.seats = seats;
     this.plans = plans;
+    balancer = new Balancer(context.charter().shards());
+    statuses = new StatusFollower(context);
     stamp = context.charter().firstWindowMs() + "/" + context.charter().seed() + " ";
     consumer =
         context
@@ -121,6 +114,7 @@ public final class Membership implements Worker.Task {
     return new Placement.Member(
         context.node(),
         offer.cpus(),
+        share.speed(),
         offer.reads(),
         offer.merges(),
         generation,
@@ -129,25 +123,14 @@ public final class Membership implements Worker.Task {
   }
 
   Map<String, Placement.Share> place(List<Placement.Member> members, int partitionCount) {
-    partitions = partitionCount;
-    Map<String, Placement.Share> shares = placement(members).shares();
-    roster = members.stream().map(member -> holding(member, shares.get(member.node()))).toList();
     placedLast = true;
-    return shares;
-  }
-
-  private Placement placement(List<Placement.Member> members) {
-    long[] events = plans.get().partitionEvents();
-    return new Placement(members, partitions, context.charter().shards(), events);
-  }
-
-  private static Placement.Member holding(Placement.Member m, Placement.Share given) {
-    return new Placement.Member(
-        m.node(), m.cpus(), m.reads(), m.merges(), 0, given.partitions(), List.of());
+    return balancer.place(members, partitionCount, plans.get().partitionEvents());
   }
 
   void given(Placement.Share newShare, int newGeneration) {
-    roster = placedLast ? roster : List.of();
+    if (!placedLast) {
+      balancer.standDown();
+    }
     placedLast = false;
     if (!newShare.equals(share)) {
       LOG.info(
@@ -234,24 +217,14 @@ public final class Membership implements Worker.Task {
     return offsets;
   }
 
-  /** Plans come just after a close, which is the cheapest moment to move a partition. */
   private void evenOut() {
-    if (roster.size() < 2) {
+    if (!balancer.isWatching()) {
+      statuses.close();
       return;
     }
-    long[] events = plans.get().partitionEvents();
-    if (Arrays.equals(events, judgedEvents)) {
-      return;
-    }
-    judgedEvents = events;
-    boolean uneven =
-        Arrays.stream(events).sum() >= LEAST_EVENTS_TO_JUDGE
-            && placement(roster).relief() < RELIEF_WORTH_A_REBALANCE;
-    timesUneven = uneven ? timesUneven + 1 : 0;
-    long nowMs = context.clock().nowMs();
-    if (timesUneven >= (calmUntilMs == 0 ? 1 : 6) && nowMs >= calmUntilMs) {
-      calmUntilMs = nowMs + CALM_MS;
-      consumer.enforceRebalance("some partitions are hot");
+    statuses.poll(balancer::hear);
+    if (balancer.wantsRebalance(plans.get().partitionEvents())) {
+      consumer.enforceRebalance("some partitions are hot, or some nodes slow");
     }
   }
 
@@ -264,6 +237,7 @@ public final class Membership implements Worker.Task {
     } catch (KafkaException e) {
       LOG.debug("The last checkpoints were not saved", e);
     } finally {
+      statuses.close();
       consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
     }
   }

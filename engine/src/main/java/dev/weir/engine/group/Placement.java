@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 /**
  * Who reads which partitions and who sits in which shards. Whatever can stay where it is, stays.
  *
- * <p>Partitions are balanced by events for each CPU, not by number. Hashed keys make a few of them
- * hot, and one overloaded reader costs every group its accuracy.
+ * <p>Partitions are balanced by events for each CPU at its measured speed, not by number. Hashed
+ * keys make a few of them hot, and one overloaded reader costs every group its accuracy.
  */
 public final class Placement {
 
@@ -25,23 +25,41 @@ public final class Placement {
   /**
    * A node as it describes itself on joining.
    *
+   * @param speed as it was last told; see {@link Speeds}
    * @param generation when it was given what it holds; the later of two claims is the true one
    */
   public record Member(
       String node,
       double cpus,
+      double speed,
       boolean reads,
       boolean merges,
       int generation,
       List<Integer> partitions,
-      List<Integer> shards) {}
+      List<Integer> shards) {
+
+    /** An older version sends no speed. */
+    public Member {
+      speed = speed > 0 ? speed : 1;
+    }
+
+    Member at(double newSpeed) {
+      return new Member(node, cpus, newSpeed, reads, merges, generation, partitions, shards);
+    }
+
+    Member holding(Share share) {
+      List<Integer> seated = List.copyOf(share.seats().keySet());
+      return new Member(node, cpus, share.speed(), reads, merges, 0, share.partitions(), seated);
+    }
+  }
 
   /**
    * What one node is given.
    *
    * @param seats for each of its shards, the nodes that sit in it
+   * @param speed what it was taken to have, which it passes on to the next leader
    */
-  public record Share(List<Integer> partitions, Map<Integer, List<String>> seats) {}
+  public record Share(List<Integer> partitions, Map<Integer, List<String>> seats, double speed) {}
 
   private static final class Holder {
     final Member member;
@@ -54,7 +72,7 @@ public final class Placement {
     }
 
     double strain(double moreLoad) {
-      return (load + moreLoad) / member.cpus();
+      return (load + moreLoad) / (member.cpus() * member.speed());
     }
 
     /** Nodes without partitions take seats first, so that more nodes are never a waste. */
@@ -238,7 +256,8 @@ public final class Placement {
         own.put(shard, seats.get(shard).stream().map(each -> each.member.node()).toList());
       }
       shares.put(
-          holder.member.node(), new Share(holder.partitions.stream().sorted().toList(), own));
+          holder.member.node(),
+          new Share(holder.partitions.stream().sorted().toList(), own, holder.member.speed()));
     }
     return shares;
   }

@@ -32,14 +32,17 @@ final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
   private static final long PAUSE_MS = 60;
+
+  // A fetch costs as much as some hundreds of events, so with many brokers each is asked less
+  // often.
+  private static final long PAUSE_FOR_EACH_LINE_MS = 6;
+  private static final long LONGEST_PAUSE_MS = 180;
+
   private static final long PAUSE_AT_CLOSE_MS = 10;
   private static final long CLOSE_LASTS_MS = 300;
 
   /** A broker this slow may be frozen, and someone else may lead its partitions by now. */
   private static final long SUSPECT_AFTER_MS = 300;
-
-  private static final int BUSY_EVENTS_PER_SECOND = 900_000;
-  private static final int BUSY_CONNECTIONS = 3;
 
   /** A cursor as it stood when a broker was asked about it. */
   private record Asked(Cursor cursor, int leaderEpoch, long windowMs, long position) {}
@@ -61,6 +64,7 @@ final class Feed {
   private final Fetcher fetcher;
   private final Offsets offsets;
   private final LogClock clock;
+  private final Routes routes = new Routes();
   private final Map<Integer, Line> lines = new HashMap<>();
   private final Map<Cursor, LastBatch> lastBatches = new WeakHashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
@@ -88,15 +92,19 @@ final class Feed {
       }
     }
     long nextMs = Long.MAX_VALUE;
-    for (var entry : byConnection(byLeader).entrySet()) {
-      Line line = lines.computeIfAbsent(entry.getKey().id(), id -> new Line());
+    Map<Node, List<Asked>> byConnection = byConnection(byLeader);
+    long pauseMs =
+        Math.max(
+            PAUSE_MS, Math.min(LONGEST_PAUSE_MS, PAUSE_FOR_EACH_LINE_MS * byConnection.size()));
+    for (var entry : byConnection.entrySet()) {
+      Line line = line(entry.getKey());
       if (line.busy) {
         if (nowMs - line.askedMs > SUSPECT_AFTER_MS) {
           brokers.refresh();
         }
         continue;
       }
-      long dueMs = dueMs(line, entry.getValue(), nowMs);
+      long dueMs = dueMs(line, entry.getValue(), pauseMs, nowMs);
       if (dueMs <= nowMs) {
         ask(entry.getKey(), line, entry.getValue(), nowMs);
       } else {
@@ -106,34 +114,37 @@ final class Feed {
     return nextMs;
   }
 
-  /**
-   * A broker sends a connection one socket buffer at a time, 100 KB unless it is tuned, and that
-   * tops out near two million events a second. So a busy broker is read over several.
-   */
-  private static Map<Node, List<Asked>> byConnection(Map<Node, List<Asked>> byLeader) {
+  private Line line(Node connection) {
+    return lines.computeIfAbsent(connection.id(), id -> new Line());
+  }
+
+  private Map<Node, List<Asked>> byConnection(Map<Node, List<Asked>> byLeader) {
     Map<Node, List<Asked>> byConnection = new HashMap<>();
     byLeader.forEach(
         (leader, all) -> {
-          double events = 0;
-          for (Asked each : all) {
-            events += each.cursor().eventsPerSecond() + (double) each.cursor().backlog();
+          if (all.size() > 1) {
+            routes.spread(demands(all), way -> !line(Brokers.connection(leader, way)).busy);
           }
-          int ways = events < BUSY_EVENTS_PER_SECOND ? 1 : BUSY_CONNECTIONS;
           for (Asked each : all) {
-            // Scrambled, since a node is often given every second or third partition.
-            int way = Math.floorMod((each.cursor().partition() * 0x9E3779B1) >> 16, ways);
-            byConnection
-                .computeIfAbsent(Brokers.connection(leader, way), node -> new ArrayList<>())
-                .add(each);
+            Node connection = Brokers.connection(leader, routes.wayOf(each.cursor().partition()));
+            byConnection.computeIfAbsent(connection, node -> new ArrayList<>()).add(each);
           }
         });
     return byConnection;
   }
 
-  private static long dueMs(Line line, List<Asked> asked, long nowMs) {
-    long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + PAUSE_MS;
+  private static Map<Integer, Double> demands(List<Asked> asked) {
+    Map<Integer, Double> demands = new HashMap<>();
     for (Asked each : asked) {
+      Cursor cursor = each.cursor();
+      demands.put(cursor.partition(), cursor.eventsPerSecond() + (double) cursor.backlog());
+    }
+    return demands;
+  }
 
+  private static long dueMs(Line line, List<Asked> asked, long pauseMs, long nowMs) {
+    long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + pauseMs;
+    for (Asked each : asked) {
       long endMs = each.cursor().windowEndMs();
       if (line.askedMs < endMs + CLOSE_LASTS_MS) {
         dueMs = Math.min(dueMs, Math.max(endMs, line.askedMs) + PAUSE_AT_CLOSE_MS);

@@ -80,8 +80,8 @@ class PlacementTest {
   @Test
   void ofTwoClaimsToAPartitionTheLaterStands() {
     partitions = 2;
-    Member stale = new Member("a", 1, true, true, 3, List.of(0, 1, 9), List.of());
-    Member current = new Member("b", 1, true, true, 4, List.of(1), List.of());
+    Member stale = new Member("a", 1, 1, true, true, 3, List.of(0, 1, 9), List.of());
+    Member current = new Member("b", 1, 1, true, true, 4, List.of(1), List.of());
     shares = placement(List.of(stale, current)).shares();
 
     assertThat(partitionsOf("a")).containsExactly(0);
@@ -90,13 +90,14 @@ class PlacementTest {
 
   @Test
   void aNodeIsGivenOnlyWhatItsRolesAllow() {
-    Member reader = new Member("reader", 1, true, false, 0, List.of(), List.of(0));
-    Member merger = new Member("merger", 1, false, true, 0, List.of(0), List.of());
+    Member reader = new Member("reader", 1, 1, true, false, 0, List.of(), List.of(0));
+    Member merger = new Member("merger", 1, 1, false, true, 0, List.of(0), List.of());
     shares = placement(List.of(reader, merger)).shares();
 
     assertThat(partitionsOf("reader")).hasSize(partitions);
     assertThat(shares.get("reader").seats()).isEmpty();
-    assertThat(shares.get("merger")).isEqualTo(new Share(List.of(), Map.of(0, List.of("merger"))));
+    assertThat(shares.get("merger"))
+        .isEqualTo(new Share(List.of(), Map.of(0, List.of("merger")), 1));
     assertThat(placement(List.of(merger)).shares().get("merger").partitions()).isEmpty();
   }
 
@@ -179,11 +180,12 @@ class PlacementTest {
     List<Member> members = new ArrayList<>();
     cpus.forEach(
         (node, cores) -> {
-          Share held = shares.getOrDefault(node, new Share(List.of(), Map.of()));
+          Share held = shares.getOrDefault(node, new Share(List.of(), Map.of(), 1));
           members.add(
               new Member(
                   node,
                   cores,
+                  1,
                   true,
                   true,
                   1,

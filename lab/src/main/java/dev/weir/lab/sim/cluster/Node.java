@@ -93,6 +93,7 @@ final class Node {
     return new Placement.Member(
         name,
         machine.cores(),
+        1,
         machine.reads(),
         machine.merges(),
         generation,
