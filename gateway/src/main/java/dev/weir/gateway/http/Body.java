@@ -40,7 +40,7 @@ final class Body {
 
   private final String contentType;
   private final Deque<Series> rest = new ArrayDeque<>();
-  private final ByteArrayOutputStream chunk = new ByteArrayOutputStream(4096);
+  private final ByteArrayOutputStream chunk = new ByteArrayOutputStream(0);
   private JsonGenerator generator;
   private int index;
 

@@ -2,9 +2,12 @@ package dev.weir.gateway.http;
 
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
+import java.util.regex.Pattern;
 
 /** A cursor as a client sees it. It names its job, whose offsets mean nothing in another's log. */
 final class EventId {
+
+  private static final Pattern FORM = Pattern.compile("[0-9a-z]+:[-0-9.]+");
 
   private EventId() {}
 
@@ -14,7 +17,7 @@ final class EventId {
 
   static Cursor parse(Store store, String id) {
     String advice = " Send an id from this stream, or none to begin at the latest window.";
-    if (!id.matches("[0-9a-z]+:[-0-9.]+")) {
+    if (!FORM.matcher(id).matches()) {
       throw Problem.badRequest("Last-Event-ID is not an event id." + advice);
     }
     if (!id.startsWith(prefix(store))) {

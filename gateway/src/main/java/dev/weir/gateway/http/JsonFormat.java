@@ -1,6 +1,8 @@
 package dev.weir.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import com.fasterxml.jackson.core.io.SerializedString;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -16,6 +18,10 @@ import java.util.function.IntFunction;
 
 /** Results as JSON, with the names and meanings that they have on the results topic. */
 final class JsonFormat {
+
+  private static final SerializedString ESTIMATE = new SerializedString("estimate");
+  private static final SerializedString LOW = new SerializedString("low");
+  private static final SerializedString HIGH = new SerializedString("high");
 
   private JsonFormat() {}
 
@@ -96,8 +102,8 @@ final class JsonFormat {
     for (Measure measure : window.query().measures()) {
       if (measure.denominator().isEmpty()) {
         out.writeObjectFieldStart(measure.name());
-        number(out, "low", 0);
-        number(out, "high", window.unlisted(measure.name()));
+        number(out, LOW, "0");
+        number(out, HIGH, digits(window.unlisted(measure.name())));
         out.writeEndObject();
       }
     }
@@ -133,9 +139,10 @@ final class JsonFormat {
     for (int measure = 0; measure < measures.size(); measure++) {
       Bound bound = bounds.apply(measure);
       out.writeObjectFieldStart(measures.get(measure).name());
-      number(out, "estimate", bound.estimate());
-      number(out, "low", bound.low());
-      number(out, "high", bound.high());
+      String estimate = digits(bound.estimate());
+      number(out, ESTIMATE, estimate);
+      number(out, LOW, bound.low() == bound.estimate() ? estimate : digits(bound.low()));
+      number(out, HIGH, bound.high() == bound.estimate() ? estimate : digits(bound.high()));
       out.writeEndObject();
     }
     out.writeEndObject();
@@ -156,14 +163,18 @@ final class JsonFormat {
     out.writeEndArray();
   }
 
-  private static void number(JsonGenerator out, String name, double value) throws IOException {
+  private static void number(JsonGenerator out, SerializedString name, String digits)
+      throws IOException {
+    out.writeFieldName(name);
+    out.writeNumber(digits);
+  }
+
+  private static String digits(double value) {
     if (!Double.isFinite(value)) {
-      out.writeNullField(name);
-    } else if (value == Math.rint(value) && value < 0x1p63) {
-      out.writeNumberField(name, (long) value);
-    } else {
-      out.writeNumberField(name, value);
+      return "null";
     }
+    boolean whole = value == Math.rint(value) && value < 0x1p63;
+    return whole ? Long.toString((long) value) : NumberOutput.toString(value, true);
   }
 
   private static void endList(JsonGenerator out) throws IOException {

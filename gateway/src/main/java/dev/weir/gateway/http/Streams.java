@@ -22,11 +22,12 @@ final class Streams implements AutoCloseable {
   private final long patienceMs;
   private final Counter dropped;
   private final AtomicInteger open = new AtomicInteger();
-  private final List<Lane> lanes = List.of(new Lane(), new Lane());
+  private final List<Lane> lanes;
 
   Streams(Source source, Duration patience, MeterRegistry meters) {
     this.source = source;
     this.patienceMs = patience.toMillis();
+    lanes = List.of(new Lane(source.store()), new Lane(source.store()));
     dropped = meters.counter("weir.gateway.subscribers.dropped");
     meters.gauge("weir.gateway.subscribers", open);
     lanes.forEach(lane -> lane.sweepWith(this::sweep));
@@ -62,7 +63,7 @@ final class Streams implements AutoCloseable {
 
   /** Tells every subscriber that there may be a new window. */
   void wake() {
-    lanes.forEach(lane -> lane.execute(() -> lane.subscribers.forEach(Subscriber::advance)));
+    lanes.forEach(Lane::wake);
   }
 
   private void sweep(Lane lane) {

@@ -3,10 +3,8 @@ package dev.weir.gateway.http;
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
-import dev.weir.gateway.store.Window;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Invocable;
@@ -55,8 +53,8 @@ final class Subscriber {
   void begin(Store.Head head) {
     cursor = head.cursor();
     if (head.latest().isPresent()) {
-      send(head.latest().get());
-    } else {
+      send(lane.events.of(head.latest().get(), cursor));
+    } else if (!sendNext()) {
       // An id with no data fires no event, but a client that has it cannot miss the next window.
       send(text("id: " + EventId.of(store, cursor) + "\n\n"));
     }
@@ -72,21 +70,24 @@ final class Subscriber {
       end(new Problem(401, "unauthorized", "Your token has expired. Resume with a new one."));
       return;
     }
-    Optional<Store.Step> step;
-    try {
-      step = store.next(selection.query(), cursor);
-    } catch (Unanswerable cause) {
-      end(Problem.of(cause));
+    if (sendNext() || nowMs - eventSinceMs < PING_MS) {
       return;
     }
-    if (step.isPresent()) {
-      cursor = step.get().cursor();
-      send(step.get().window());
-    } else if (nowMs - eventSinceMs >= PING_MS && store.isBehind(cursor)) {
+    if (store.isBehind(cursor)) {
       end(Problem.catchingUp("This gateway has not reached that event id. Try another."));
-    } else if (nowMs - eventSinceMs >= PING_MS) {
+    } else {
       send(text(":\n\n"));
     }
+  }
+
+  /** Sends the next window, or the reason why it never will. False if there is neither yet. */
+  private boolean sendNext() {
+    try {
+      lane.events.after(cursor, selection).ifPresent(this::send);
+    } catch (Unanswerable cause) {
+      end(Problem.of(cause));
+    }
+    return writing;
   }
 
   /** Tells the client why the stream ends. Does nothing in the middle of an event. */
@@ -111,24 +112,13 @@ final class Subscriber {
     return ended;
   }
 
-  private void send(Window window) {
-    String id = EventId.of(store, cursor);
-    var key =
-        new Lane.EventKey(
-            window.query().name(),
-            window.startMs(),
-            id,
-            selection.filter(),
-            selection.access().operator());
-    ByteBuffer chunk = lane.shared(key);
+  private void send(Events.Event event) {
+    cursor = event.cursor;
+    ByteBuffer chunk = event.shared(selection);
     if (chunk == null) {
-      // The id comes last, so that no client can hold the id of a window that it got only part of.
-      chunk =
-          takeChunk(
-              JsonFormat.window(text("event: window\ndata: "), window, selection)
-                  .then(out -> out.writeRaw("\nid: " + id + "\n\n")));
+      chunk = takeChunk(event.render(selection));
       if (rest == null) {
-        lane.share(key, chunk);
+        event.share(selection, chunk);
       }
     }
     eventSinceMs = System.currentTimeMillis();
@@ -168,7 +158,7 @@ final class Subscriber {
     done.failed(failure);
   }
 
-  private static Body text(String text) {
+  static Body text(String text) {
     return new Body(CONTENT_TYPE).then(out -> out.writeRaw(text));
   }
 }

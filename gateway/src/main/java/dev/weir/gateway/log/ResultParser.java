@@ -1,9 +1,5 @@
 package dev.weir.gateway.log;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
@@ -27,53 +23,87 @@ import java.util.Map;
  */
 public final class ResultParser {
 
-  private static final JsonFactory JSON =
-      JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+  private static final byte[] KIND = JsonCursor.name("kind");
+  private static final byte[] QUERY = JsonCursor.name("query");
+  private static final byte[] GROUP = JsonCursor.name("group");
+  private static final byte[] MEASURES = JsonCursor.name("measures");
+  private static final byte[] REASONS = JsonCursor.name("reasons");
+  private static final byte[] ESTIMATE = JsonCursor.name("estimate");
+  private static final byte[] LOW = JsonCursor.name("low");
+  private static final byte[] HIGH = JsonCursor.name("high");
+
+  /** Where a query's group fields and measures are among the job's. */
+  private static final class Shape {
+    final String query;
+    final int[] fields;
+    final int[] measures;
+
+    Shape(Query query, List<String> measureNames) {
+      this.query = query.name();
+      fields = query.groupBy().stream().mapToInt(Integer::intValue).toArray();
+      measures =
+          query.measures().stream().map(Measure::name).mapToInt(measureNames::indexOf).toArray();
+    }
+  }
 
   private record Uncommitted(Summary summary, Rows rows, long offset) {}
 
-  private final Job job;
   private final Groups groups;
-  private final Map<String, Query> queries = new HashMap<>();
+  private final Map<String, Shape> queries = new HashMap<>();
   private final Map<String, Rows.Builder> rowsByQuery = new HashMap<>();
   private final List<Uncommitted> uncommitted = new ArrayList<>();
   private long lastTornOffset = -1;
 
-  // The record being read, whose fields may come in any order.
-  private final Map<String, String> group = new HashMap<>();
-  private final Map<String, Bound> measures = new HashMap<>();
+  // The record being read, whose fields may come in any order: so by the job's names for them.
+  private final JsonCursor in = new JsonCursor();
+  private final byte[][] fieldNames;
+  private final byte[][] measureNames;
+  private final String[] fields;
+  private final Bound[] measures;
   private final List<String> reasons = new ArrayList<>();
 
   public ResultParser(Job job, Groups groups) {
-    this.job = job;
     this.groups = groups;
-    job.queries().forEach(query -> queries.put(query.name(), query));
+    List<String> names =
+        job.queries().stream()
+            .flatMap(q -> q.measures().stream())
+            .map(Measure::name)
+            .distinct()
+            .toList();
+    job.queries().forEach(query -> queries.put(query.name(), new Shape(query, names)));
+    fieldNames =
+        job.fields().stream().map(Field::name).map(JsonCursor::name).toArray(byte[][]::new);
+    measureNames = names.stream().map(JsonCursor::name).toArray(byte[][]::new);
+    fields = new String[fieldNames.length];
+    measures = new Bound[measureNames.length];
   }
 
   /** Reads one record. Kinds, queries and fields that this job does not know are passed over. */
   public void read(byte[] buffer, int start, int length, long offset) throws IOException {
-    String kind = "";
-    Query query = null;
-    group.clear();
-    measures.clear();
+    String kind = null;
+    Shape query = null;
+    Arrays.fill(fields, null);
+    Arrays.fill(measures, Bound.UNDEFINED);
     reasons.clear();
-    try (JsonParser in = JSON.createParser(buffer, start, length)) {
-      in.nextToken();
-      for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-        in.nextToken();
-        switch (name) {
-          case "kind" -> kind = in.getText();
-          case "query" -> query = queries.get(in.getText());
-          case "group" -> readGroup(in);
-          case "measures" -> readMeasures(in);
-          case "reasons" -> readReasons(in);
-          default -> in.skipChildren();
-        }
+    in.open(buffer, start, length);
+    while (in.nextField()) {
+      if (in.nameIs(KIND)) {
+        kind = in.text();
+      } else if (in.nameIs(QUERY)) {
+        query = queries.get(in.text());
+      } else if (in.nameIs(GROUP)) {
+        readGroup();
+      } else if (in.nameIs(MEASURES)) {
+        readMeasures();
+      } else if (in.nameIs(REASONS)) {
+        readReasons();
+      } else {
+        in.skipValue();
       }
     }
-    if (query != null && kind.equals("row")) {
+    if (query != null && "row".equals(kind)) {
       addRow(query);
-    } else if (query != null && kind.equals("window")) {
+    } else if (query != null && "window".equals(kind)) {
       endWindow(
           Json.read(Arrays.copyOfRange(buffer, start, start + length), Summary.class), offset);
     }
@@ -104,17 +134,16 @@ public final class ResultParser {
     return lastTornOffset;
   }
 
-  private void addRow(Query query) {
-    String[] values = new String[query.groupBy().size()];
+  private void addRow(Shape shape) {
+    String[] values = new String[shape.fields.length];
     for (int position = 0; position < values.length; position++) {
-      Field field = job.fields().get(query.groupBy().get(position));
-      values[position] = group.get(field.name());
+      values[position] = fields[shape.fields[position]];
     }
-    List<Bound> bounds = new ArrayList<>(query.measures().size());
-    for (Measure measure : query.measures()) {
-      bounds.add(measures.getOrDefault(measure.name(), Bound.UNDEFINED));
+    List<Bound> bounds = new ArrayList<>(shape.measures.length);
+    for (int measure : shape.measures) {
+      bounds.add(measures[measure]);
     }
-    Rows.Builder rows = rowsByQuery.computeIfAbsent(query.name(), name -> new Rows.Builder());
+    Rows.Builder rows = rowsByQuery.computeIfAbsent(shape.query, name -> new Rows.Builder());
     Group fresh = new Group(values);
     Group shared = groups.share(fresh);
     rows.add(shared == null ? fresh : shared, bounds, reasons);
@@ -133,40 +162,49 @@ public final class ResultParser {
     }
   }
 
-  private void readGroup(JsonParser in) throws IOException {
-    for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-      in.nextToken();
-      group.put(name, in.getValueAsString());
+  private void readGroup() throws IOException {
+    while (in.nextField()) {
+      int field = in.nameAmong(fieldNames);
+      if (field < 0) {
+        in.skipValue();
+      } else {
+        fields[field] = in.text();
+      }
     }
   }
 
-  private void readMeasures(JsonParser in) throws IOException {
-    for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-      in.nextToken();
-      measures.put(name, readBound(in));
+  private void readMeasures() throws IOException {
+    while (in.nextField()) {
+      int measure = in.nameAmong(measureNames);
+      if (measure < 0) {
+        in.skipValue();
+      } else {
+        measures[measure] = readBound();
+      }
     }
   }
 
-  private static Bound readBound(JsonParser in) throws IOException {
+  private Bound readBound() throws IOException {
     double estimate = Double.NaN;
     double low = Double.NaN;
     double high = Double.POSITIVE_INFINITY;
-    for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-      if (in.nextToken() != JsonToken.VALUE_NULL) {
-        switch (name) {
-          case "estimate" -> estimate = in.getDoubleValue();
-          case "low" -> low = in.getDoubleValue();
-          case "high" -> high = in.getDoubleValue();
-          default -> in.skipChildren();
-        }
+    while (in.nextField()) {
+      if (in.nameIs(ESTIMATE)) {
+        estimate = in.number(estimate);
+      } else if (in.nameIs(LOW)) {
+        low = in.number(low);
+      } else if (in.nameIs(HIGH)) {
+        high = in.number(high);
+      } else {
+        in.skipValue();
       }
     }
     return new Bound(estimate, low, high);
   }
 
-  private void readReasons(JsonParser in) throws IOException {
-    for (String reason = in.nextTextValue(); reason != null; reason = in.nextTextValue()) {
-      reasons.add(reason);
+  private void readReasons() throws IOException {
+    while (in.nextElement()) {
+      reasons.add(String.valueOf(in.text()));
     }
   }
 }

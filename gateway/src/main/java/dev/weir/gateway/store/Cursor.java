@@ -56,6 +56,16 @@ public final class Cursor {
   }
 
   @Override
+  public boolean equals(Object other) {
+    return other instanceof Cursor cursor && Arrays.equals(offsets, cursor.offsets);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(offsets);
+  }
+
+  @Override
   public String toString() {
     return Arrays.stream(offsets).mapToObj(Long::toString).collect(Collectors.joining("."));
   }

@@ -6,7 +6,7 @@ import java.util.Comparator;
 /** The values of a query's group fields, in the query's order. An absent value is null. */
 public final class Group implements Comparable<Group> {
 
-  static final Comparator<String> VALUE_ORDER = Comparator.nullsFirst(Comparator.naturalOrder());
+  static final Comparator<String> VALUE_ORDER = Group::compareValues;
 
   private final String[] values;
   private final int hash;
@@ -42,7 +42,18 @@ public final class Group implements Comparable<Group> {
 
   @Override
   public int compareTo(Group other) {
-    return this == other ? 0 : Arrays.compare(values, other.values, VALUE_ORDER);
+    int order = 0;
+    for (int position = 0; order == 0 && this != other && position < values.length; position++) {
+      order = compareValues(values[position], other.values[position]);
+    }
+    return order;
+  }
+
+  /** Absent values come first. */
+  static int compareValues(String one, String other) {
+    return one == null || other == null
+        ? Boolean.compare(one != null, other != null)
+        : one.compareTo(other);
   }
 
   @Override

@@ -293,7 +293,7 @@ final class History {
   private Optional<Window> whole(Result[] parts) {
     return Arrays.asList(parts).contains(null)
         ? Optional.empty()
-        : Optional.of(new Window(query, List.of(parts)));
+        : Optional.of(Window.of(query, List.of(parts)));
   }
 
   private long roundUp(long timeMs) {

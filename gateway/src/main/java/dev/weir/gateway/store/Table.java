@@ -3,6 +3,7 @@ package dev.weir.gateway.store;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -117,31 +118,33 @@ final class Table {
     IntStream.Builder rows = IntStream.builder();
     var leading = filter.allowedAt(0);
     if (leading.isEmpty()) {
-      collect(0, groups.length, filter, rows);
+      for (int row = 0; row < groups.length; row++) {
+        collect(row, filter, rows);
+      }
     } else {
       for (String value : leading.get()) {
-        collect(search(value, false), search(value, true), filter, rows);
+        int row = search(value);
+        for (; row < groups.length && Objects.equals(groups[row].value(0), value); row++) {
+          collect(row, filter, rows);
+        }
       }
     }
     return rows.build().toArray();
   }
 
-  private void collect(int from, int to, Filter filter, IntStream.Builder rows) {
-    for (int row = from; row < to; row++) {
-      if (filter.test(groups[row])) {
-        rows.add(row);
-      }
+  private void collect(int row, Filter filter, IntStream.Builder rows) {
+    if (filter.test(groups[row])) {
+      rows.add(row);
     }
   }
 
-  /** The first row whose leading value is at least, or if {@code past} is above, a value. */
-  private int search(String value, boolean past) {
+  /** The first row whose leading value is at least a value. */
+  private int search(String value) {
     int low = 0;
     int high = groups.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = Group.VALUE_ORDER.compare(groups[middle].value(0), value);
-      if (order < 0 || (past && order == 0)) {
+      if (Group.compareValues(groups[middle].value(0), value) < 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -2,10 +2,29 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
-/** A query's final result for a window: that of every shard, in shard order. */
-public record Window(Query query, List<Result> shards) {
+/**
+ * A query's final result for a window: that of every shard, in shard order.
+ *
+ * @param committedMs when the last shard was committed, by the log's clock
+ */
+public record Window(
+    Query query, List<Result> shards, long committedMs, boolean late, List<String> reasons) {
+
+  static Window of(Query query, List<Result> shards) {
+    long committedMs = 0;
+    boolean late = false;
+    Set<String> reasons = new TreeSet<>();
+    for (Result result : shards) {
+      committedMs = Math.max(committedMs, result.committedMs());
+      late |= result.late(query.deadlineMs());
+      reasons.addAll(result.summary().reasons());
+    }
+    return new Window(query, shards, committedMs, late, List.copyOf(reasons));
+  }
 
   public long startMs() {
     return shards.get(0).startMs();
@@ -13,23 +32,6 @@ public record Window(Query query, List<Result> shards) {
 
   public long endMs() {
     return shards.get(0).summary().endMs();
-  }
-
-  /** When the last shard was committed, by the log's clock. */
-  public long committedMs() {
-    return shards.stream().mapToLong(Result::committedMs).max().orElseThrow();
-  }
-
-  public boolean late() {
-    return shards.stream().anyMatch(result -> result.late(query.deadlineMs()));
-  }
-
-  public List<String> reasons() {
-    return shards.stream()
-        .flatMap(result -> result.summary().reasons().stream())
-        .distinct()
-        .sorted()
-        .toList();
   }
 
   /** The most that a group without a row can have, whichever shard it belongs to. */

@@ -103,6 +103,7 @@ final class SampledHour {
         topic: events
         key: campaign|region
         peek: %s
+        labels_per_stratum: 2
         rows_per_stratum: 16
         fields:
           campaign: {type: text}

@@ -21,10 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -89,9 +92,9 @@ public final class SubscribersCommand implements Callable<Integer> {
 
   private final Tokens.Parties parties = new Tokens.Parties(Optional.empty(), "weir");
   private final List<Child> gateways = new ArrayList<>();
-  private final List<Audience.Receipt> unchecked = new ArrayList<>();
-  private int received;
-  private int killAtReceipt = -1;
+  private final Queue<Audience.Receipt> unchecked = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger received = new AtomicInteger();
+  private volatile int killAtReceipt = -1;
 
   @Override
   public Integer call() throws Exception {
@@ -107,7 +110,7 @@ public final class SubscribersCommand implements Callable<Integer> {
       createInput(kafka.settings(), job);
       for (int port : ports) {
         gateways.add(startGateway(kafka, port));
-        await(audience, () -> isReady(port), "a gateway to start");
+        await(() -> isReady(port), "a gateway to start");
       }
       join(audience);
       String topic = new Topics(job.namespace()).results();
@@ -124,8 +127,7 @@ public final class SubscribersCommand implements Callable<Integer> {
   }
 
   private void publish(
-      int nth, long startMs, MadeUpResults results, Audience audience, Deliveries deliveries)
-      throws IOException {
+      int nth, long startMs, MadeUpResults results, Audience audience, Deliveries deliveries) {
     long nextMs = System.currentTimeMillis() + everyMs;
     int receivedByNext = (nth + 1) * subscribers;
     String note = nth < warmUp ? "warm-up" : "";
@@ -136,9 +138,8 @@ public final class SubscribersCommand implements Callable<Integer> {
     }
     results.write(startMs);
     deliveries.published(startMs, System.currentTimeMillis());
-    CompletableFuture<Void> commit = CompletableFuture.runAsync(results::commit);
-    serve(audience, () -> received >= receivedByNext, DELIVERY_PATIENCE_MS);
-    commit.join();
+    results.commit();
+    waitUntil(() -> received.get() >= receivedByNext, DELIVERY_PATIENCE_MS);
     check(deliveries);
     if (fatal && kill == Kill.BETWEEN) {
       gateways.get(0).kill();
@@ -146,9 +147,9 @@ public final class SubscribersCommand implements Callable<Integer> {
     if (kill != Kill.NEVER && nth < (warmUp - 2) / 2 * 2) {
       // Back and forth, so that the second gateway has served someone before it is needed.
       audience.moveAll();
-      await(audience, () -> audience.listening() == subscribers, "every subscriber to move");
+      await(() -> audience.listening() == subscribers, "every subscriber to move");
     }
-    serve(audience, () -> false, nextMs - System.currentTimeMillis());
+    waitUntil(() -> false, nextMs - System.currentTimeMillis());
     check(deliveries);
     Deliveries.Tally tally = deliveries.windows().get(nth);
     out().printf("window %2d %s   %s%n", nth, Deliveries.percentiles(List.of(tally)), note).flush();
@@ -156,15 +157,16 @@ public final class SubscribersCommand implements Callable<Integer> {
 
   private void receive(Audience.Receipt receipt) {
     unchecked.add(receipt);
-    if (++received == killAtReceipt) {
+    if (received.incrementAndGet() == killAtReceipt) {
       ProcessHandle.of(gateways.get(0).pid()).ifPresent(ProcessHandle::destroyForcibly);
     }
   }
 
   /** Parsing waits until a window has been delivered, so that it adds nothing to the delays. */
   private void check(Deliveries deliveries) {
-    unchecked.forEach(deliveries::check);
-    unchecked.clear();
+    while (!unchecked.isEmpty()) {
+      deliveries.check(unchecked.remove());
+    }
   }
 
   private int report(Deliveries deliveries) {
@@ -178,7 +180,7 @@ public final class SubscribersCommand implements Callable<Integer> {
     return deliveries.missed() + deliveries.repeated() + deliveries.wrong() == 0 ? 0 : 1;
   }
 
-  private void join(Audience audience) throws IOException {
+  private void join(Audience audience) {
     for (int subscriber = 0; subscriber < subscribers; subscriber++) {
       String campaign = MadeUpResults.campaign(subscriber % campaigns);
       long expiresMs = System.currentTimeMillis() + 86_400_000;
@@ -188,7 +190,7 @@ public final class SubscribersCommand implements Callable<Integer> {
           "/api/queries/pacing/stream?campaign_id=" + campaign,
           Tokens.sign(secret(), parties, access));
     }
-    await(audience, () -> audience.listening() == subscribers, "every subscriber to connect");
+    await(() -> audience.listening() == subscribers, "every subscriber to connect");
   }
 
   private Child startGateway(LocalKafka kafka, int port) {
@@ -223,20 +225,19 @@ public final class SubscribersCommand implements Callable<Integer> {
     }
   }
 
-  private void await(Audience audience, BooleanSupplier done, String what) throws IOException {
-    if (!serve(audience, done, START_PATIENCE_MS)) {
+  private void await(BooleanSupplier done, String what) {
+    if (!waitUntil(done, START_PATIENCE_MS)) {
       throw new SetupException("Gave up waiting for " + what + ". See the logs in " + folder);
     }
   }
 
-  private static boolean serve(Audience audience, BooleanSupplier done, long patienceMs)
-      throws IOException {
+  private static boolean waitUntil(BooleanSupplier done, long patienceMs) {
     long untilMs = System.currentTimeMillis() + patienceMs;
     while (!done.getAsBoolean()) {
       if (System.currentTimeMillis() >= untilMs) {
         return false;
       }
-      audience.step();
+      LockSupport.parkNanos(10_000_000);
     }
     return true;
   }

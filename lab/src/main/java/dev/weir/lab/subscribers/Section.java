@@ -1,0 +1,197 @@
+package dev.weir.lab.subscribers;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.weir.lab.subscribers.Audience.Receipt;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** The part of an {@link Audience} that one thread serves. */
+final class Section {
+
+  private static final long RETRY_MS = 100;
+
+  private final Selector selector = Selector.open();
+  private final Queue<Runnable> errands = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger listening = new AtomicInteger();
+  private final List<Integer> ports;
+  private final Consumer<Receipt> onReceipt;
+  private volatile boolean closed;
+
+  // Owned by the thread.
+  private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
+  private final List<Client> clients = new ArrayList<>();
+  private final Queue<Client> retrying = new ArrayDeque<>();
+
+  Section(List<Integer> ports, Consumer<Receipt> onReceipt) throws IOException {
+    this.ports = ports;
+    this.onReceipt = onReceipt;
+  }
+
+  void start() {
+    new Thread(this::serve, "audience").start();
+  }
+
+  void join(int subscriber, String path, String token) {
+    Client client = new Client(subscriber, path, token);
+    errands.add(() -> clients.add(client));
+    errands.add(client::connect);
+  }
+
+  /** Returns once all have hung up. */
+  void moveAll() {
+    Runnable move = () -> clients.stream().filter(client -> client.open).forEach(Client::move);
+    CompletableFuture.runAsync(move, errands::add).join();
+  }
+
+  int listening() {
+    return listening.get();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void serve() {
+    try (selector) {
+      while (!closed) {
+        selector.select(key -> ((Client) key.attachment()).serve(key), RETRY_MS / 10);
+        while (!errands.isEmpty()) {
+          errands.remove().run();
+        }
+        while (!retrying.isEmpty() && retrying.peek().retryAtMs <= System.currentTimeMillis()) {
+          retrying.remove().connect();
+        }
+      }
+      for (SelectionKey key : selector.keys()) {
+        key.channel().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class Client {
+
+    private final int subscriber;
+    private final String request;
+    private final StringBuilder unread = new StringBuilder();
+    private SocketChannel channel;
+    private boolean open;
+    private String lastId = "";
+    private int moves;
+    private long retryAtMs;
+
+    Client(int subscriber, String path, String token) {
+      this.subscriber = subscriber;
+      // HTTP/1.0, so that the answer is not chunked.
+      request = "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n".formatted(path, token);
+    }
+
+    void connect() {
+      try {
+        channel = SocketChannel.open();
+        channel.configureBlocking(false);
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot open a socket. Is ulimit -n high enough?", e);
+      }
+      int port = ports.get(moves % ports.size());
+      try {
+        channel.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+        channel.register(selector, ask() ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT, this);
+      } catch (IOException e) {
+        move();
+      }
+    }
+
+    void serve(SelectionKey key) {
+      try {
+        if (key.isReadable()) {
+          read();
+        } else if (ask()) {
+          key.interestOps(SelectionKey.OP_READ);
+        }
+      } catch (IOException e) {
+        move();
+      }
+    }
+
+    /** Sends the request, if the connection has been made. */
+    private boolean ask() throws IOException {
+      if (!channel.finishConnect()) {
+        return false;
+      }
+      String whole = request + "Last-Event-ID: " + lastId + "\r\n\r\n";
+      channel.write(ByteBuffer.wrap(whole.getBytes(ISO_8859_1)));
+      return true;
+    }
+
+    private void read() throws IOException {
+      int count = channel.read(buffer.clear());
+      if (count < 0) {
+        throw new IOException("The stream ended");
+      }
+      unread.append(new String(buffer.array(), 0, count, ISO_8859_1));
+      if (!open) {
+        int headersEnd = unread.indexOf("\r\n\r\n");
+        if (headersEnd < 0) {
+          return;
+        }
+        if (!unread.substring(0, unread.indexOf("\r")).contains(" 200 ")) {
+          throw new IOException("The gateway refused");
+        }
+        unread.delete(0, headersEnd + 4);
+        open = true;
+        listening.incrementAndGet();
+      }
+      for (int end = unread.indexOf("\n\n"); end >= 0; end = unread.indexOf("\n\n")) {
+        dispatch(unread.substring(0, end));
+        unread.delete(0, end + 2);
+      }
+    }
+
+    private void dispatch(String event) {
+      for (String line : event.split("\n", -1)) {
+        if (line.startsWith("id: ")) {
+          lastId = line.substring("id: ".length());
+        } else if (line.startsWith("data: ") && event.startsWith("event: window\n")) {
+          String data = line.substring("data: ".length());
+          onReceipt.accept(new Receipt(subscriber, System.currentTimeMillis(), data));
+        }
+      }
+    }
+
+    /** A stream that breaks is reopened at once; an attempt that fails, after a pause. */
+    private void move() {
+      try {
+        channel.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      moves++;
+      unread.setLength(0);
+      if (open) {
+        open = false;
+        listening.decrementAndGet();
+        connect();
+      } else {
+        retryAtMs = System.currentTimeMillis() + RETRY_MS;
+        retrying.add(this);
+      }
+    }
+  }
+}
