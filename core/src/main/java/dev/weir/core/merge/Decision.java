@@ -10,7 +10,7 @@ import java.util.Optional;
  * What a merger chose for one result. With the readers' trails and the input log, it gives the same
  * result again.
  *
- * @param used for each partition, the partials that were added
+ * @param used for each partition, the partials that were added; in the order of adding
  * @param room how many strata the merger had room for
  * @param late for each query, whether its answer is marked late
  */
@@ -18,10 +18,11 @@ public record Decision(
     long windowMs, int shard, List<Used> used, int room, Doubts doubts, List<Boolean> late) {
 
   /** The ids of a partition's spans, in log order. */
-  public record Used(List<Long> spans, boolean lossy) {
+  public record Used(int partition, List<Long> spans, boolean lossy) {
 
-    static Used of(Tiling tiling) {
-      return new Used(tiling.partials().stream().map(p -> p.span().id()).toList(), tiling.lossy());
+    static Used of(int partition, Tiling tiling) {
+      return new Used(
+          partition, tiling.partials().stream().map(p -> p.span().id()).toList(), tiling.lossy());
     }
   }
 
@@ -31,10 +32,10 @@ public record Decision(
 
   public byte[] toBytes() {
     Out out = new Out().number(windowMs).number(shard).number(room).number(used.size());
-    for (Used partition : used) {
-      out.number(partition.spans().size());
-      partition.spans().forEach(out::word);
-      out.flag(partition.lossy());
+    for (Used each : used) {
+      out.number(each.partition()).number(each.spans().size());
+      each.spans().forEach(out::word);
+      out.flag(each.lossy());
     }
     doubts.write(out);
     late.forEach(out::flag);
@@ -51,11 +52,12 @@ public record Decision(
     int room = in.integer();
     List<Used> used = new ArrayList<>();
     for (int partitions = in.integer(); partitions > 0; partitions--) {
+      int partition = in.integer();
       List<Long> spans = new ArrayList<>();
       for (int left = in.integer(); left > 0; left--) {
         spans.add(in.word());
       }
-      used.add(new Used(spans, in.flag()));
+      used.add(new Used(partition, spans, in.flag()));
     }
     Doubts doubts = Doubts.read(in);
     List<Boolean> late = new ArrayList<>();

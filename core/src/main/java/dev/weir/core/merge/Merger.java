@@ -59,6 +59,10 @@ public final class Merger {
   private long ledgerMovedMs;
   private long learnedWindowMs = -1;
   private Plan plan;
+
+  /** Only ever for one window, so that a backlog takes no more memory than its partials. */
+  private RunningSums running;
+
   private double rowsKeptShare = 1;
 
   /** Feed it the shard's partials from the ledger's resume offset on. */
@@ -94,6 +98,18 @@ public final class Merger {
     bytesHeld += pending(windowMs).add(partial, offset);
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
+    } else if (windowMs == schedule.liveWindow(nowMs)) {
+      addAhead(windowMs, partial.span().partition());
+    }
+  }
+
+  private void addAhead(long windowMs, int partition) {
+    Tiling finished = pending(windowMs).finished.get(partition);
+    if (finished != null) {
+      if (running == null || running.windowMs() != windowMs) {
+        running = new RunningSums(layout, windowMs, settings.room());
+      }
+      running.add(partition, finished);
     }
   }
 
@@ -167,17 +183,31 @@ public final class Merger {
     Pending window = pending(windowMs);
     if (window.draft == null) {
       List<Tiling> tilings = IntStream.range(0, partitions).mapToObj(window::tiling).toList();
-      WindowSums sums = new WindowSums(layout, tilings, settings.room());
+      RunningSums all = addUp(windowMs, tilings);
+      WindowSums sums = all.sums();
       Doubts doubts = planner.doubts(sums);
-      List<Decision.Used> used = tilings.stream().map(Decision.Used::of).toList();
       window.draft =
           new Draft(
               Answering.result(layout, windowMs, settings.shard(), sums, doubts),
-              new Decision(windowMs, settings.shard(), used, settings.room(), doubts, List.of()),
+              new Decision(
+                  windowMs, settings.shard(), all.used(), settings.room(), doubts, List.of()),
               sums,
               window.isFinished(partitions));
     }
     return window.draft;
+  }
+
+  /** Carries on from what was added ahead, unless a later partial has overturned some of that. */
+  private RunningSums addUp(long windowMs, List<Tiling> tilings) {
+    RunningSums all = new RunningSums(layout, windowMs, settings.room());
+    if (running != null && running.windowMs() == windowMs) {
+      all = running.isPartOf(tilings) ? running : all;
+      running = null;
+    }
+    for (int partition = 0; partition < tilings.size(); partition++) {
+      all.add(partition, tilings.get(partition));
+    }
+    return all;
   }
 
   /** A draft's decision, with the late marks for a commit requested now. */

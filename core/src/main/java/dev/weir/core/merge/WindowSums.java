@@ -11,16 +11,18 @@ import dev.weir.core.sample.RowReservoir.Capacity;
 import dev.weir.core.wire.In;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
- * One shard's view of one window: its tilings added up, in log order so that replay rounds the same
- * way. Every offset is in exactly one of three places: a stratum's sums, the unopened blocks, or
- * the missing count.
+ * One shard's view of one window: its tilings added up, in an order that replay repeats. Every
+ * offset is in exactly one of three places: a stratum's sums, the unopened blocks, or the missing
+ * count.
  */
 public final class WindowSums {
 
@@ -44,7 +46,9 @@ public final class WindowSums {
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
   private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
   private final StratumSums overflow;
-  private final long[] partitionEvents;
+  private final int room;
+  private final Map<Integer, Long> partitionEvents = new HashMap<>();
+  private int partitions;
   private Counts counts = Counts.NONE;
   private long invalidHere;
   private long gaps;
@@ -62,24 +66,28 @@ public final class WindowSums {
     this.layout = layout;
     rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
     overflow = new StratumSums(layout, Stratum.OVERFLOW, Capacity.LEAST);
-    partitionEvents = new long[tilings.size()];
-    for (Tiling tiling : tilings) {
-      gaps += tiling.gaps();
-      gapsAreAll &= tiling.bounded() && !tiling.lossy();
-      tiling.partials().forEach(partial -> add(partial, room));
-    }
+    this.room = room;
+    tilings.forEach(this::add);
   }
 
-  private void add(Partial partial, int room) {
+  /** Adds one more partition. Not after any group has been asked for. */
+  void add(Tiling tiling) {
+    partitions++;
+    gaps += tiling.gaps();
+    gapsAreAll &= tiling.bounded() && !tiling.lossy();
+    tiling.partials().forEach(this::add);
+  }
+
+  private void add(Partial partial) {
     int partition = partial.span().partition();
     counts = counts.plus(partial.counts());
     invalidHere += partial.invalidHere();
-    partitionEvents[partition] += partial.counts().events();
+    partitionEvents.merge(partition, partial.counts().events(), Long::sum);
     In in = partial.sums();
     for (int i = 0; i < partial.strata(); i++) {
       Stratum stratum = new Stratum(in.bytes());
       StratumSums sums = strata.get(stratum);
-      if (sums == null && (!hasRoomFor(in, room) || stratum.equals(Stratum.OVERFLOW))) {
+      if (sums == null && (!hasRoomFor(in) || stratum.equals(Stratum.OVERFLOW))) {
         sums = overflow;
       } else if (sums == null) {
         sums = new StratumSums(layout, stratum, rowCapacity);
@@ -98,7 +106,7 @@ public final class WindowSums {
    * The last quarter of the room is kept for strata with several events. Otherwise a flood of
    * one-off keys in the first partition would leave none for the real groups in all the others.
    */
-  private boolean hasRoomFor(In cell, int room) {
+  private boolean hasRoomFor(In cell) {
     if (strata.size() < room - room / 4) {
       return true;
     }
@@ -166,7 +174,9 @@ public final class WindowSums {
   }
 
   public long[] partitionEvents() {
-    return partitionEvents.clone();
+    return IntStream.range(0, partitions)
+        .mapToLong(p -> partitionEvents.getOrDefault(p, 0L))
+        .toArray();
   }
 
   long invalidHere() {

@@ -35,6 +35,28 @@ class MergerTest {
   }
 
   @Test
+  void partitionsAreAddedAsTheyCloseAndTheDecisionKeepsThatOrder() {
+    send(0, 1, 0, 20, true, true);
+    send(0, 0, 0, 10, true, true);
+
+    assertThat(merger.draft(window(0)).decision().used())
+        .extracting(Decision.Used::partition)
+        .containsExactly(1, 0);
+    assertThat(merger.draft(window(0)).sums().partitionEvents()).containsExactly(10, 20);
+  }
+
+  @Test
+  void aPartitionThatWasAddedAndThenWithdrawnIsNotCounted() {
+    send(0, 1, 0, 20, true, true);
+    Span withdrawal = new Span(99, window(0), 1, 0, 0, true, true, true);
+    merger.accept(Toy.partial(withdrawal), 1, window(1));
+    send(0, 0, 0, 10, true, true);
+
+    assertThat(sum(0).estimate()).isEqualTo(Toy.sum(0, 10));
+    assertThat(answer(0).reasons()).contains(Result.Reason.MISSING_INPUT);
+  }
+
+  @Test
   void repeatsAndOverlapsAreNeverAdded() {
     send(0, 0, 0, 0, true, true);
     send(0, 1, 0, 5, true, false);

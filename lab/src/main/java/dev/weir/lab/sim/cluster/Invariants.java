@@ -53,8 +53,8 @@ final class Invariants {
         published.add(List.of(result.windowMs(), (long) result.shard())),
         "a shard of a window has one result");
     long unreported = 0;
-    for (int partition = 0; partition < decision.used().size(); partition++) {
-      unreported += checkTiling(result.windowMs(), partition, decision.used().get(partition));
+    for (Decision.Used used : decision.used()) {
+      unreported += checkTiling(result.windowMs(), used);
     }
     require(
         result.eventsMissing().orElse(unreported) == unreported,
@@ -70,8 +70,8 @@ final class Invariants {
   }
 
   /** Gives the window's offsets that are in none of the spans. */
-  private long checkTiling(long windowMs, int partition, Decision.Used used) {
-    Partition log = cluster.partition(partition);
+  private long checkTiling(long windowMs, Decision.Used used) {
+    Partition log = cluster.partition(used.partition());
     long endMs = windowMs + Jobs.WINDOW_MS;
     long first = log.firstOffsetOf(windowMs);
     long end = log.firstOffsetOf(endMs);
