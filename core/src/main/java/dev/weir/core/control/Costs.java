@@ -14,7 +14,7 @@ public final class Costs {
   /** A slow reader would take many seconds to see that many events. */
   private static final double SCAN_HALF_LIFE_MS = 300;
 
-  private static final double USUAL_HALF_LIFE_MS = 20_000;
+  private static final double USUAL_HALF_LIFE_MS = 10_000;
 
   private final Ratio fetch = new Ratio(40, 5000);
   private final Ratio exact = new Ratio(700, 1000);
@@ -39,9 +39,12 @@ public final class Costs {
     return scan.value();
   }
 
-  /** The same over a long time, so that a spell of cold code hardly shows. */
-  synchronized double usualScanNs() {
-    return usualScanNs;
+  /**
+   * Fetching and scanning it once code is warm. The scan's part is a geometric mean over a long
+   * time, in which a second at a hundred times the cost hardly shows.
+   */
+  synchronized double usualNs() {
+    return Math.min(fetchNs(), usualScanNs) + usualScanNs;
   }
 
   /** About what one decode adds to a scan. The floor is for when a scan decodes nearly all. */
@@ -98,7 +101,8 @@ public final class Costs {
   synchronized void pass(long elapsedMs, boolean decodingAll) {
     double kept = Math.pow(0.5, elapsedMs / HALF_LIFE_MS);
     fetch.fade(kept);
-    usualScanNs += (scanNs() - usualScanNs) * (1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS));
+    usualScanNs *=
+        Math.pow(scanNs() / usualScanNs, 1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS));
     if (decodingAll) {
       exact.fade(kept);
     } else {

@@ -27,8 +27,9 @@ public final class Governor implements Controller {
   // Lags at which things happen, as shares of the lag that the schedule allows a reader.
   private static final double SPARE_LAG = 0.15;
   private static final double EXACT_LAG = 0.2;
+  private static final double DEAR_DECODE_LAG = 0.3;
   private static final double LAG_WITH_BLOCKS_SHED = 0.35;
-  private static final double FULL_EFFORT_LAG = 0.6;
+  private static final double FULL_EFFORT_LAG = 0.4;
   private static final double CUT_EFFORT_LAG = 1.1;
   private static final double ALL_BLOCKS_LAG = 1.3;
 
@@ -41,6 +42,10 @@ public final class Governor implements Controller {
   /** The same for staying exact, so that a pause or a merge is not taken for a burst. */
   private static final double EXACT_PATIENCE = 0.04;
 
+  /** The same for full effort, since reservoirs refill at each window's start and that passes. */
+  private static final double EFFORT_PATIENCE = 0.08;
+
+  private static final double WARMING_S = 1;
   private static final double PLAIN_OVERLOAD = 1.15;
   private static final double STEADY_RATE_HALF_LIFE_MS = 1000;
 
@@ -57,12 +62,17 @@ public final class Governor implements Controller {
   private static final double UNPLANNED_EFFORT = 0.04;
 
   private static final double DEAR_DECODE_SHARE = 0.5;
+  private static final double REFILLED = 0.25;
+  private static final long DEAR_AFTER_MS = 150;
 
   private static final double EFFORT_WITH_BLOCKS_SHED = 0.02;
   private static final double LEAST_BLOCK_KEEP = 0.005;
 
   /** While blocks are shed, lag is corrected over this long, so that the share kept is steady. */
   private static final double BLOCK_HORIZON_S = 5;
+
+  /** And it rises only by this factor or more: a few more blocks would do little for a bound. */
+  private static final double WORTH_RAISING = 1.5;
 
   /** To go back to exact, it must fit with this much to spare for this long. */
   private static final double EXACT_MARGIN = 1.15;
@@ -159,7 +169,7 @@ public final class Governor implements Controller {
 
   private Budget shed() {
     long closeMs = load.live().closeMs();
-    if (closeMs <= spoiledBeforeMs || (isCpuBound() && bearableNs(ALL_BLOCKS_LAG) < leanNs())) {
+    if (closeMs <= spoiledBeforeMs || mustShedBlocks()) {
       double keep = blockKeep();
       boolean lasting = keep < 1 && forecast.utilisation(leanNs()) > LASTING_OVERLOAD;
       spoiledBeforeMs = closeMs + (lasting ? windowLengthMs : 0);
@@ -170,9 +180,15 @@ public final class Governor implements Controller {
     return new Budget(1, effort());
   }
 
+  /** While there is time, code that is dearer than usual is taken to be warming up. */
+  private boolean mustShedBlocks() {
+    double eventNs = untilCloseS() > WARMING_S ? Math.min(leanNs(), costs.usualNs()) : leanNs();
+    return isCpuBound() && bearableNs(ALL_BLOCKS_LAG) < eventNs;
+  }
+
   /** What an event may cost before the lag would pass a mark at the close, with no hope left. */
   private double bearableNs(double mark) {
-    double usualNs = Math.min(scanNs(), costs.fetchNs() + costs.usualScanNs());
+    double usualNs = Math.min(leanNs(), costs.usualNs());
     boolean plain = steadyEventsPerSecond * usualNs / 1e9 > PLAIN_OVERLOAD * forecast.cores();
     double patienceS = plain ? 0 : LAG_PER_SECOND_LEFT * Math.max(0, untilCloseS());
     return Math.max(
@@ -185,11 +201,20 @@ public final class Governor implements Controller {
    * as the share of the window that has passed costs little, unless the burst ends soon after.
    */
   private double effort() {
-    double prompt = effortAt(forecast.affordableNs(HORIZON_S, readerLagS * FULL_EFFORT_LAG));
+    double lagS = readerLagS * FULL_EFFORT_LAG + EFFORT_PATIENCE * Math.max(0, untilCloseS());
+    double prompt = effortAt(forecast.affordableNs(HORIZON_S, lagS));
     double passed = 1 - 1e3 * untilCloseS() / windowLengthMs;
-    cutForWantOfPlan |= !load.planned() && prompt < 1 && costs.decodedShare() > DEAR_DECODE_SHARE;
+    cutForWantOfPlan |= !load.planned() && passed > REFILLED && passed < 0.95 && decodesAreDear();
     double wanted = cutForWantOfPlan ? UNPLANNED_EFFORT : Math.max(prompt, passed);
     return Math.min(wanted, effortAt(bearableNs(CUT_EFFORT_LAG)));
+  }
+
+  /** Whether most events are being decoded, and for longer than reservoirs take to refill. */
+  private boolean decodesAreDear() {
+    double fullNs = scanNs() + (costs.decodeShare() - costs.decodedShare()) * costs.decodeNs();
+    return sampledMs > DEAR_AFTER_MS
+        && costs.decodeShare() > DEAR_DECODE_SHARE
+        && forecast.lagS(HORIZON_S, fullNs) > readerLagS * DEAR_DECODE_LAG;
   }
 
   /** The effort at which an event would cost so much. */
@@ -206,7 +231,11 @@ public final class Governor implements Controller {
         Math.min(
             forecast.affordableNs(BLOCK_HORIZON_S, readerLagS * LAG_WITH_BLOCKS_SHED),
             forecast.affordableNs(untilCloseS(), readerLagS));
-    return (affordableNs - costs.fetchNs()) / (leanNs() - costs.fetchNs());
+    double keep = (affordableNs - costs.fetchNs()) / (leanNs() - costs.fetchNs());
+    double held = budget.blockKeep();
+    return keep > WORTH_RAISING * held && lagS() < readerLagS * SPARE_LAG
+        ? keep
+        : Math.min(keep, held);
   }
 
   private static Budget sheddingBlocks(double keep) {
@@ -226,6 +255,11 @@ public final class Governor implements Controller {
   /** If not, a backlog means that the brokers are slow, and shedding would not shorten it. */
   private boolean isCpuBound() {
     return load.cpu().usedCores() >= BUSY * forecast.cores() || forecast.debtCpuS() > 0;
+  }
+
+  /** Now, with the share of blocks that is being opened. */
+  private double lagS() {
+    return forecast.lagS(0, costs.fetchNs() + budget.blockKeep() * costs.scanNs());
   }
 
   /** Negative after the close. */
@@ -260,14 +294,12 @@ public final class Governor implements Controller {
 
   @Override
   public boolean mayRead() {
-    double mostS = neverSheds ? readerLagS * FULL_EFFORT_LAG : Pool.MOST_DEBT_S / 2;
+    double mostS = neverSheds ? readerLagS / 2 : Pool.MOST_DEBT_S / 2;
     return forecast.debtCpuS() < mostS * forecast.cores();
   }
 
   @Override
   public boolean hasSpare() {
-    double eventNs = costs.fetchNs() + budget.blockKeep() * costs.scanNs();
-    double mark = budget.blockKeep() < 1 ? LAG_WITH_BLOCKS_SHED : SPARE_LAG;
-    return forecast.lagS(0, eventNs) < readerLagS * mark;
+    return lagS() < readerLagS * (budget.blockKeep() < 1 ? LAG_WITH_BLOCKS_SHED : SPARE_LAG);
   }
 }

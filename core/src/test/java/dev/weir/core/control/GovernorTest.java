@@ -59,6 +59,18 @@ class GovernorTest {
   }
 
   @Test
+  void aReaderThatStartsColdAndBehindKeepsItsBlocks() {
+    plant.run(1, 5);
+    plant.backlog = 5_000_000;
+    plant.scanNs = 20_000;
+    List<Budget> interpreted = plant.run(1_000_000, 0.5);
+    plant.scanNs = 200;
+
+    assertThat(interpreted).allMatch(budget -> budget.blockKeep() == 1);
+    assertThat(plant.run(1_000_000, 10)).allMatch(budget -> budget.blockKeep() == 1);
+  }
+
+  @Test
   void aShortSpikeEarlyInAWindowKeepsItsCountsExact() {
     plant.run(500_000, 11);
 
@@ -96,7 +108,7 @@ class GovernorTest {
   void withNoPlanDearDecodesAreCutOnceAndStayCut() {
     plant.decodeShare = 1;
     plant.planned = false;
-    plant.run(500_000, 10);
+    plant.run(500_000, 15);
     List<Budget> settled = plant.run(2_500_000, 30).subList(10, 300);
 
     assertThat(settled).containsOnly(settled.get(0));

@@ -23,8 +23,8 @@ public final class ControllerStudy extends Study {
   /** What a case is held to. Each includes those before it, and every promise. */
   private enum Aim {
     DEADLINE,
-    ONE_SWITCH,
-    SHORT_LAG,
+    /** For a reader that is only a little too small, and so waits to see if a burst lasts. */
+    NO_RINGING,
     QUICK_SETTLING
   }
 
@@ -48,6 +48,7 @@ public final class ControllerStudy extends Study {
             "slowest result",
             "worst lag",
             "settled after",
+            "from the first shed block",
             "switches",
             "inexact windows after",
             "good");
@@ -64,6 +65,7 @@ public final class ControllerStudy extends Study {
           response.summary().longestDelayMs() + " ms",
           "%.2f s".formatted(response.worstLagS()),
           once ? "%.1f s".formatted(response.settlingS()) : "-",
+          once ? "%.1f s".formatted(response.settlingFromFirstBlockS()) : "-",
           response.mostSwitches(),
           once ? response.windowsUntilExact() : "-",
           percent(response.summary().goodByGroup(), 1));
@@ -86,11 +88,13 @@ public final class ControllerStudy extends Study {
     Fleet dear = new Fleet(Fleet.SIZED.busy(), false, Prices.MEASURED.withDecodeNs(1_500));
     List<Case> cases = new ArrayList<>();
     cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, Fleet.SPREAD, first, false));
-    cases.add(new Case("5x, undersized", Aim.ONE_SWITCH, Fleet.UNDERSIZED, first, false));
-    cases.add(new Case("20x", Aim.SHORT_LAG, Fleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
+    cases.add(new Case("5x, undersized", Aim.NO_RINGING, Fleet.UNDERSIZED, first, false));
+    cases.add(
+        new Case("20x", Aim.QUICK_SETTLING, Fleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
     cases.add(new Case("flapping", Aim.DEADLINE, Fleet.SIZED, flapping, false));
     cases.add(new Case("flapping, undersized", Aim.DEADLINE, Fleet.UNDERSIZED, flapping, false));
-    cases.add(new Case("5x, keys spread", Aim.SHORT_LAG, Fleet.SPREAD, first, true));
+    cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, Fleet.SPREAD, first, true));
+    cases.add(new Case("5x, barely fits", Aim.QUICK_SETTLING, Fleet.TIGHT, first, false));
     cases.add(new Case("5x, dear decodes", Aim.QUICK_SETTLING, dear, first, false));
     for (long phase : phases) {
       Bursts step = Bursts.step(Jobs.WINDOW_MS + phase, BURST_MS, 5);
@@ -111,11 +115,10 @@ public final class ControllerStudy extends Study {
     String where = " in " + each.name();
     demand(response.report().passed(), response.report().breaches() + where);
     demand(response.windowsMissed() == 0, "a window was late or incomplete" + where);
-    if (each.aim().compareTo(Aim.ONE_SWITCH) >= 0) {
+    if (each.aim().compareTo(Aim.NO_RINGING) >= 0) {
       demand(response.mostSwitches() == 1, "a reader went back and forth" + where);
       demand(response.windowsUntilExact() <= 2, "not exact again within two windows" + where);
-    }
-    if (each.aim().compareTo(Aim.SHORT_LAG) >= 0) {
+      demand(response.settlingFromFirstBlockS() <= 1, "block keep did not settle" + where);
       demand(response.worstLagS() < 1, "a reader fell a second behind" + where);
     }
     if (each.aim() == Aim.QUICK_SETTLING) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.math3.stat.StatUtils;
 
 /**
@@ -73,15 +74,28 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
    * there to the burst's end. So any ringing counts as not yet settled.
    */
   double settlingS() {
-    List<List<Reading>> burst = samples.subList(sampleAt(bursts.startMs()), sampleAt(endMs()));
-    return IntStream.range(0, burst.get(0).size())
-        .mapToDouble(r -> settlingS(burst.stream().mapToDouble(s -> keep(s.get(r))).toArray()))
-        .max()
-        .orElseThrow();
+    return readersInBurst().mapToDouble(Response::settlingS).max().orElseThrow();
   }
 
-  private static double settlingS(double[] keeps) {
-    double settled = StatUtils.percentile(keeps, keeps.length / 2, keeps.length / 2, 50);
+  /** The same from the moment at which each reader first shed a block; 0 if none did. */
+  double settlingFromFirstBlockS() {
+    return readersInBurst()
+        .map(all -> all.stream().dropWhile(r -> r.stats().budget().blockKeep() == 1).toList())
+        .filter(shedding -> !shedding.isEmpty())
+        .mapToDouble(Response::settlingS)
+        .max()
+        .orElse(0);
+  }
+
+  private Stream<List<Reading>> readersInBurst() {
+    List<List<Reading>> burst = samples.subList(sampleAt(bursts.startMs()), sampleAt(endMs()));
+    return IntStream.range(0, burst.get(0).size())
+        .mapToObj(reader -> burst.stream().map(sample -> sample.get(reader)).toList());
+  }
+
+  private static double settlingS(List<Reading> readings) {
+    double[] keeps = readings.stream().mapToDouble(Response::keep).toArray();
+    double settled = StatUtils.percentile(keeps, keeps.length / 2, (keeps.length + 1) / 2, 50);
     int from = keeps.length;
     while (from > 0 && Math.abs(keeps[from - 1] / settled - 1) <= BAND) {
       from--;
