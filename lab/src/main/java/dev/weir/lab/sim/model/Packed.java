@@ -57,6 +57,10 @@ public final class Packed {
     return (event & ((1L << COST_SHIFT) - 1)) | cost << COST_SHIFT;
   }
 
+  public static long asClick(long event) {
+    return event | 1;
+  }
+
   public static long withGroup(long event, long campaign, long region) {
     return (event & ~0xFFFF_FFFEL) | campaign << 4 | region << 1;
   }

@@ -1,14 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import static dev.weir.lab.traffic.Scenario.BROKEN;
-import static dev.weir.lab.traffic.Scenario.BROKEN_DEAR;
-import static dev.weir.lab.traffic.Scenario.CHURN;
-import static dev.weir.lab.traffic.Scenario.CLUMPED;
-import static dev.weir.lab.traffic.Scenario.HEAVY_TAIL;
-import static dev.weir.lab.traffic.Scenario.NO_KEYS;
-import static dev.weir.lab.traffic.Scenario.RARE_DEAR;
-import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
-
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
@@ -19,12 +10,11 @@ import dev.weir.lab.sim.study.Slices.Flag;
 import dev.weir.lab.sim.study.Slices.Slice;
 import dev.weir.lab.traffic.Scenario;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,18 +23,21 @@ import picocli.CommandLine.Option;
 @Command(name = "coverage", description = "Check that bounds hold at their stated confidence.")
 public final class CoverageStudy extends Study {
 
-  private static final List<Set<Scenario>> COMBINED =
-      List.of(
-          Set.of(BROKEN, NO_KEYS, RARE_DEAR),
-          Set.of(BROKEN_DEAR, HEAVY_TAIL, SPREAD_KEYS),
-          Set.of(CLUMPED, CHURN, SPREAD_KEYS));
+  private static final int MOST_ROUNDS = 5;
+  private static final int MOST_REPEATS = 12;
+
+  /** One more trial, of one way of shedding at one confidence. */
+  private record Repeat(Subject subject, Shedding shedding, int confidence, int number) {}
 
   private static final Comparator<Slice> BY_COVERAGE = Comparator.comparingDouble(Slice::covered);
 
   @Option(names = "--windows", description = "Windows of each scenario. Default: ${DEFAULT-VALUE}.")
   private int windows = 24;
 
-  @Option(names = "--scenario", split = ",", description = "Default: all, and some combinations.")
+  @Option(
+      names = "--scenario",
+      split = ",",
+      description = "Default: all and some combinations, repeated until every slice is full.")
   private List<Scenario> scenarios;
 
   @Option(names = "--stages", split = ",", description = "Default: ${COMPLETION-CANDIDATES}.")
@@ -57,10 +50,13 @@ public final class CoverageStudy extends Study {
   void run() {
     List<CoverageTrial> trials =
         inParallel(
-            traffic(),
+            subjects(),
             each -> new CoverageTrial(each, sheddings, confidences, seed()).run(windows));
     Slices slices = new Slices();
-    trials.forEach(trial -> slices.add(trial.slices()));
+    trials.forEach(trial -> take(trial, slices));
+    if (scenarios == null) {
+      fill(slices, trials);
+    }
 
     for (Cut cut : Cut.values()) {
       if (cut != Cut.SCENARIO_AND_STAGES && cut != Cut.ALIKE) {
@@ -73,15 +69,57 @@ public final class CoverageStudy extends Study {
       demand(slice.holds(), "coverage is %s in %s".formatted(cell(slice), slice.key()));
       demand(slice.key().cut() != Cut.UNLISTED || slice.misses() == 0, "unlisted was exceeded");
     }
-    trials.forEach(
-        trial -> demand(trial.wrongExact() == 0, "an exact answer is wrong in " + trial.name()));
     plot("coverage.svg", () -> figure(slices));
   }
 
-  private List<Set<Scenario>> traffic() {
-    return scenarios != null
-        ? scenarios.stream().map(Set::of).toList()
-        : Stream.concat(COMBINED.stream(), Arrays.stream(Scenario.values()).map(Set::of)).toList();
+  private List<Subject> subjects() {
+    return scenarios == null ? Subject.all() : scenarios.stream().map(Subject::of).toList();
+  }
+
+  /** Repeats, with new seeds, whichever trial gave most to each slice that is too small. */
+  private void fill(Slices slices, List<CoverageTrial> trials) {
+    for (long round = 1; round <= MOST_ROUNDS; round++) {
+      long roundSeed = seed() + (round << 40);
+      List<Repeat> repeats =
+          slices.all().stream()
+              .filter(Slice::wantsMore)
+              .flatMap(slice -> repeatsFor(slice, trials))
+              .distinct()
+              .toList();
+      inParallel(repeats, repeat -> run(repeat, roundSeed)).forEach(more -> take(more, slices));
+    }
+    for (Slice slice : slices.all()) {
+      boolean small = slice.key().cut().mustBeFull() && slice.wantsMore();
+      demand(!small, "only %d answers in %s".formatted(slice.answers(), slice.key()));
+    }
+  }
+
+  private Stream<Repeat> repeatsFor(Slice slice, List<CoverageTrial> trials) {
+    record Source(Subject subject, Shedding shedding, long answers) {}
+    List<Source> sources = new ArrayList<>();
+    for (CoverageTrial trial : trials) {
+      trial
+          .slices()
+          .forEach(
+              (way, its) ->
+                  sources.add(new Source(trial.subject(), way, its.get(slice.key()).answers())));
+    }
+    Source best = Collections.max(sources, Comparator.comparingLong(Source::answers));
+    long needed = 1 + (Slices.FULL - slice.answers()) / Math.max(1, best.answers());
+    return IntStream.range(0, (int) Math.min(MOST_REPEATS, needed))
+        .mapToObj(n -> new Repeat(best.subject(), best.shedding(), slice.key().confidence(), n));
+  }
+
+  private CoverageTrial run(Repeat repeat, long roundSeed) {
+    long seed = roundSeed + ((long) repeat.number() << 32) + repeat.shedding().name().hashCode();
+    return new CoverageTrial(
+            repeat.subject(), List.of(repeat.shedding()), List.of(repeat.confidence()), seed)
+        .run(windows);
+  }
+
+  private void take(CoverageTrial trial, Slices slices) {
+    trial.slices().values().forEach(slices::add);
+    demand(trial.wrongExact() == 0, "an exact answer is wrong in " + trial.name());
   }
 
   private void printCut(Slices slices, Cut cut) {
@@ -122,7 +160,7 @@ public final class CoverageStudy extends Study {
         List<Slice> full = having(Slices.FULL, slices, stated, flag);
         if (!full.isEmpty()) {
           Slice low = Collections.min(full, BY_COVERAGE);
-          Slice small = Collections.min(having(100, slices, stated, flag), BY_COVERAGE);
+          Slice small = Collections.min(having(Slices.TELLING, slices, stated, flag), BY_COVERAGE);
           table.add(
               stated + "%",
               words(flag),

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 
 /** One kind of traffic, sampled window after window in every way and at every confidence. */
 final class CoverageTrial {
@@ -39,10 +38,10 @@ final class CoverageTrial {
 
   private record Way(Shedding shedding, int confidence, Pipeline pipeline, long budgetSeed) {}
 
-  private final String name;
+  private final Subject subject;
   private final Producers producers;
   private final List<Way> ways = new ArrayList<>();
-  private final Slices slices = new Slices();
+  private final Map<Shedding, Slices> slices = new EnumMap<>(Shedding.class);
   private final Map<Shedding, Drift> drifts = new EnumMap<>(Shedding.class);
 
   /** Events that overflow a table widen bounds and are in no estimate, so totals are low. */
@@ -50,14 +49,16 @@ final class CoverageTrial {
 
   private long wrongExact;
 
-  CoverageTrial(
-      Set<Scenario> scenarios, List<Shedding> sheddings, List<Integer> confidences, long seed) {
-    name = scenarios.stream().sorted().map(Scenario::toString).collect(Collectors.joining("+"));
+  CoverageTrial(Subject subject, List<Shedding> sheddings, List<Integer> confidences, long seed) {
+    this.subject = subject;
+    Set<Scenario> scenarios = subject.scenarios();
     overflows = scenarios.contains(Scenario.FLOOD);
-    SplittableRandom random = new SplittableRandom(seed + name.hashCode());
-    producers = new Producers(new Traffic(LOAD, bursts(scenarios), scenarios, random.nextLong()));
+    SplittableRandom random = new SplittableRandom(seed + name().hashCode());
+    Traffic traffic = new Traffic(LOAD, bursts(scenarios), scenarios, random.nextLong());
+    producers = new Producers(traffic, subject.tweak());
     for (Shedding shedding : sheddings) {
       drifts.put(shedding, new Drift());
+      slices.put(shedding, new Slices());
       for (int confidence : confidences) {
         var pipeline = new Pipeline(shedding.job(confidence), LOAD.partitions(), random.nextLong());
         ways.add(new Way(shedding, confidence, pipeline, random.nextLong()));
@@ -115,9 +116,9 @@ final class CoverageTrial {
               Cut.GROUP_SIZE,
               size(row, truth),
               Cut.SCENARIO,
-              name,
+              name(),
               Cut.SCENARIO_AND_STAGES,
-              name + ", " + way.shedding(),
+              name() + ", " + way.shedding(),
               Cut.ALIKE,
               way.shedding() + ", " + alike);
       judge(way, query, row, totals == null ? Totals.zero(query) : totals, names);
@@ -156,7 +157,7 @@ final class CoverageTrial {
   }
 
   private void count(Way way, Cut cut, String slice, Flag flag, boolean held) {
-    slices.add(new Slices.Key(cut, slice, way.confidence(), flag), held);
+    slices.get(way.shedding()).add(new Slices.Key(cut, slice, way.confidence(), flag), held);
   }
 
   /** By the impressions that the row's group really had. */
@@ -171,10 +172,14 @@ final class CoverageTrial {
   }
 
   String name() {
-    return name;
+    return subject.name();
   }
 
-  Slices slices() {
+  Subject subject() {
+    return subject;
+  }
+
+  Map<Shedding, Slices> slices() {
     return slices;
   }
 

@@ -12,6 +12,9 @@ final class Slices {
   /** With this many answers, a slice must reach the stated rate outright. */
   static final long FULL = 10_000;
 
+  /** With fewer than this, one or two misses put a slice under its rate. */
+  static final long TELLING = 100;
+
   /** A smaller one fails if honest bounds would look so bad less often than this. */
   private static final double FALSE_ALARM = 1e-6;
 
@@ -26,7 +29,12 @@ final class Slices {
      * One effort, or one device and size: alike answers, among which luck cannot hide in the crowd.
      */
     ALIKE,
-    UNLISTED
+    UNLISTED;
+
+    /** Whether each of its slices that has any answers must have {@link #FULL}. */
+    boolean mustBeFull() {
+      return compareTo(SCENARIO) <= 0;
+    }
   }
 
   /** Which answers count. */
@@ -45,11 +53,23 @@ final class Slices {
     }
 
     boolean holds() {
-      double allowed = 1 - key.confidence() / 100.0;
-      return misses <= allowed * answers
+      return isAtRate()
           || (answers < FULL
-              && Beta.regularizedBeta(allowed, (double) misses, answers - misses + 1.0)
+              && Beta.regularizedBeta(allowed(), (double) misses, answers - misses + 1.0)
                   > FALSE_ALARM);
+    }
+
+    /** Whether it is too small, either for its cut or to tell bad luck from a bad bound. */
+    boolean wantsMore() {
+      return answers < FULL && (key.cut().mustBeFull() || (!isAtRate() && answers >= TELLING));
+    }
+
+    private boolean isAtRate() {
+      return misses <= allowed() * answers;
+    }
+
+    private double allowed() {
+      return 1 - key.confidence() / 100.0;
     }
 
     private Slice plus(Slice other) {

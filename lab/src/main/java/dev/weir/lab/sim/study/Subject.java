@@ -1,0 +1,55 @@
+package dev.weir.lab.sim.study;
+
+import static dev.weir.lab.traffic.Scenario.BROKEN;
+import static dev.weir.lab.traffic.Scenario.BROKEN_DEAR;
+import static dev.weir.lab.traffic.Scenario.CHURN;
+import static dev.weir.lab.traffic.Scenario.CLUMPED;
+import static dev.weir.lab.traffic.Scenario.HEAVY_TAIL;
+import static dev.weir.lab.traffic.Scenario.NO_KEYS;
+import static dev.weir.lab.traffic.Scenario.RARE_DEAR;
+import static dev.weir.lab.traffic.Scenario.REFERENCE;
+import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.Producers.Tweak;
+import dev.weir.lab.traffic.Scenario;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** One kind of traffic in the coverage study. */
+record Subject(String name, Set<Scenario> scenarios, Tweak tweak) {
+
+  /** Only here are clicks many enough to be sampled and on target at once. */
+  private static final Subject MANY_CLICKS =
+      new Subject(
+          "no-keys+many-clicks",
+          Set.of(NO_KEYS),
+          (event, number, timeMs, partition) -> number % 2 == 0 ? Packed.asClick(event) : event);
+
+  /** Only here is the cap a good enough size for small groups to be on target with no peek. */
+  private static final Subject NEAR_THE_CAP =
+      new Subject(
+          "prices-near-the-cap",
+          Set.of(REFERENCE),
+          (event, number, timeMs, partition) ->
+              Packed.withCost(event, 1_000_000 - Packed.cost(event) * 31 % 150_000));
+
+  static Subject of(Scenario... scenarios) {
+    String name = Arrays.stream(scenarios).sorted().map(Scenario::toString).collect(joining("+"));
+    return new Subject(name, Set.of(scenarios), Tweak.NONE);
+  }
+
+  static List<Subject> all() {
+    Stream<Subject> combined =
+        Stream.of(
+            of(BROKEN, NO_KEYS, RARE_DEAR),
+            of(BROKEN_DEAR, HEAVY_TAIL, SPREAD_KEYS),
+            of(CLUMPED, CHURN, SPREAD_KEYS),
+            MANY_CLICKS,
+            NEAR_THE_CAP);
+    return Stream.concat(combined, Arrays.stream(Scenario.values()).map(Subject::of)).toList();
+  }
+}
