@@ -64,11 +64,11 @@ public final class Tally {
     decodedSize += known;
   }
 
-  public void addShed(double size, double keep) {
+  /** Shed events, by their total size and a {@link #reach} that none of them exceeds. */
+  public void addShed(double size, double mostReach) {
     shedSize += size;
-    double own = reach(size, keep);
-    if (own > reach) {
-      reach = own;
+    if (mostReach > reach) {
+      reach = mostReach;
     }
   }
 

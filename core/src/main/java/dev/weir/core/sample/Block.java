@@ -36,5 +36,14 @@ public interface Block {
     int valueStart();
 
     int valueLength();
+
+    /**
+     * Without moving, finds the keys of the next few events, as far as they are in the buffer.
+     *
+     * @return how many it found
+     */
+    default int keysAhead(int[] starts, int[] lengths) {
+      return 0;
+    }
   }
 }

@@ -5,6 +5,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.wire.Out;
 import java.util.Arrays;
+import java.util.List;
 
 /** What one scanner knows of one stratum's keyed events, or of its unkeyed ones. */
 final class Cell {
@@ -15,6 +16,11 @@ final class Cell {
   final Reservoir[] reservoirs;
   final Tally[] tallies;
   final RowReservoir[] rows;
+
+  private final List<Layout.Term> terms;
+
+  /** Where its table holds it. */
+  int slot;
 
   /** Whether it has events in the current partial. */
   boolean inPartial;
@@ -33,7 +39,59 @@ final class Cell {
     Arrays.setAll(reservoirs, channel -> new Reservoir());
     tallies = new Tally[layout.terms().size()];
     Arrays.setAll(tallies, term -> new Tally());
+    terms = layout.terms();
     rows = new RowReservoir[layout.divisions().size()];
+  }
+
+  /** Whether every channel would shed the next event. Sizes go by channel, here and below. */
+  boolean sheds(double[] sizes, double rank, double effort) {
+    for (int channel = 0; channel < sizes.length; channel++) {
+      double threshold = reservoirs[channel].thresholdFor(sizes[channel], effort);
+      if (!Reservoir.sheds(sizes[channel], rank, threshold)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The keep probability of the event last filled in: the highest that any channel asks for. */
+  double keep(double[] sizes, double effort) {
+    double keep = 0;
+    for (int channel = 0; channel < sizes.length; channel++) {
+      keep = Math.max(keep, sizes[channel] / reservoirs[channel].threshold(effort));
+    }
+    return Math.min(1, keep);
+  }
+
+  /** Counts one or more events towards the thresholds. Their size in channel 0 is their number. */
+  void fill(double[] sizes) {
+    for (int channel = 0; channel < sizes.length; channel++) {
+      reservoirs[channel].fill(sizes[channel], sizes[0]);
+    }
+  }
+
+  /** Takes events that were certain to be decoded, and were worth their sizes in every term. */
+  void know(double[] sizes) {
+    fill(sizes);
+    for (int term = 0; term < tallies.length; term++) {
+      tallies[term].addKnown(sizes[terms.get(term).channel()]);
+    }
+  }
+
+  /**
+   * Takes events that were shed at one effort. An event's reach is at most its threshold less half
+   * its size, and the last threshold is the highest.
+   */
+  void shed(double[] sizes, boolean withKeys, double effort) {
+    fill(sizes);
+    if (withKeys) {
+      tallies[0].addKnown(sizes[0]);
+    }
+    for (int term = withKeys ? 1 : 0; term < tallies.length; term++) {
+      int channel = terms.get(term).channel();
+      double threshold = reservoirs[channel].threshold(effort);
+      tallies[term].addShed(sizes[channel], channel == 0 ? threshold - 0.5 : threshold);
+    }
   }
 
   /** Writes its share of a partial, as the merger's {@code StratumSums} reads it. */

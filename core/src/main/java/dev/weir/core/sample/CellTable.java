@@ -44,7 +44,7 @@ final class CellTable {
 
   /** Adds a name that is not in the table. */
   void put(byte[] buffer, int start, int length, Cell cell) {
-    if (4 * (size + 1) > cells.length) { // Sparse, because a second probe is a mispredicted branch.
+    if (isFull()) {
       rebuild(2 * cells.length, any -> true);
     }
     byte[] name = new byte[Math.max(length, HEAD_BYTES)];
@@ -63,18 +63,24 @@ final class CellTable {
     return size;
   }
 
-  private int slot(byte[] buffer, int start, int length) {
+  int slots() {
+    return cells.length;
+  }
+
+  /** It is kept sparse, because a second probe is a mispredicted branch. */
+  boolean isFull() {
+    return 4 * (size + 1) > cells.length;
+  }
+
+  /** The slot that has a name, or else an empty one. */
+  int slot(byte[] buffer, int start, int length) {
     int masks = Math.min(length, HEAD_BYTES) * HEAD_WORDS;
-    long w0 = (long) WORD.get(buffer, start) & MASKS[masks];
-    long w1 = (long) WORD.get(buffer, start + 8) & MASKS[masks + 1];
-    long w2 = (long) WORD.get(buffer, start + 16) & MASKS[masks + 2];
-    long w3 = (long) WORD.get(buffer, start + 24) & MASKS[masks + 3];
-    long hash = stir(stir(w0) + w1) + stir(stir(w2) + w3 + length) * 31;
-    for (int at = HEAD_BYTES; at < length; at += Long.BYTES) {
-      hash = stir(hash + (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));
-    }
+    long w0 = word(buffer, start, masks, 0);
+    long w1 = word(buffer, start, masks, 1);
+    long w2 = word(buffer, start, masks, 2);
+    long w3 = word(buffer, start, masks, 3);
     int last = cells.length - 1;
-    for (int slot = (int) stir(hash) & last; ; slot = (slot + 1) & last) {
+    for (int slot = home(buffer, start, length); ; slot = (slot + 1) & last) {
       int at = slot * STRIDE;
       long difference =
           (heads[at] ^ w0)
@@ -89,6 +95,27 @@ final class CellTable {
         return slot;
       }
     }
+  }
+
+  /** The first slot in which to look for a name. Finding it touches none of the table. */
+  int home(byte[] buffer, int start, int length) {
+    int masks = Math.min(length, HEAD_BYTES) * HEAD_WORDS;
+    long first = stir(stir(word(buffer, start, masks, 0)) + word(buffer, start, masks, 1));
+    long second = stir(stir(word(buffer, start, masks, 2)) + word(buffer, start, masks, 3) + length);
+    long hash = first + second * 31;
+    for (int at = HEAD_BYTES; at < length; at += Long.BYTES) {
+      hash = stir(hash + (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));
+    }
+    return (int) stir(hash) & (cells.length - 1);
+  }
+
+  /** A number of no meaning, which cannot be had without bringing a slot into the cache. */
+  long touch(int slot) {
+    return heads[slot * STRIDE] + heads[slot * STRIDE + HEAD_WORDS];
+  }
+
+  private static long word(byte[] buffer, int start, int masks, int index) {
+    return (long) WORD.get(buffer, start + index * Long.BYTES) & MASKS[masks + index];
   }
 
   private boolean sameName(int slot, byte[] buffer, int start, int length) {
@@ -108,6 +135,7 @@ final class CellTable {
     heads[slot * STRIDE + HEAD_WORDS] = length;
     names[slot] = name;
     cells[slot] = cell;
+    cell.slot = slot;
     size++;
   }
 

@@ -56,7 +56,7 @@ public final class Foresight {
   public boolean mightDraw(double[] sizes, double rank, long ownEvents, long allEvents) {
     events++;
     for (int channel = 0; channel < sizes.length; channel++) {
-      reservoirs[channel].fill(sizes[channel]);
+      reservoirs[channel].fill(sizes[channel], 1);
     }
     return draws(sizes, rank, 0) && draws(sizes, rank, fewestOthers(ownEvents, allEvents));
   }

@@ -20,7 +20,6 @@ public final class Reservoir {
   private float boost;
   private double sizeSoFar;
   private double eventsSoFar;
-  private double markedSize;
 
   /**
    * Takes a plan's word.
@@ -35,30 +34,33 @@ public final class Reservoir {
     this.meanSize = meanSize;
   }
 
-  void fill(double size) {
+  /** Whether an event is shed under a threshold. All who decide that must round alike. */
+  static boolean sheds(double size, double rank, double threshold) {
+    return rank * threshold > size;
+  }
+
+  void fill(double size, double events) {
     sizeSoFar += size;
-    eventsSoFar++;
+    eventsSoFar += events;
   }
 
-  /** Not capped at 1. Call after {@link #fill}. */
-  double keep(double size, double effort) {
-    double expected = eventsSoFar * meanSize;
-    double filled = sizeSoFar < expected ? sizeSoFar : expected;
+  /** The threshold that the last event met. */
+  double threshold(double effort) {
+    return threshold(sizeSoFar, eventsSoFar, effort);
+  }
+
+  /** The threshold that the next event meets, which counts its own size. */
+  double thresholdFor(double size, double effort) {
+    return threshold(sizeSoFar + size, eventsSoFar + 1, effort);
+  }
+
+  private double threshold(double size, double events, double effort) {
+    double expected = events * meanSize;
     double share = effort * boost;
-    return size * capacity * (share < 1 ? share : 1) / (filled + 1);
+    return ((expected < size ? expected : size) + 1) / (capacity * (share < 1 ? share : 1));
   }
 
-  /** Call before a {@link #fill} that may have to be undone. */
-  void mark() {
-    markedSize = sizeSoFar;
-  }
-
-  void unfill() {
-    sizeSoFar = markedSize;
-    eventsSoFar--;
-  }
-
-  /** What {@link #keep} would be at full effort, had so many more events of the mean size come. */
+  /** The keep probability at full effort, had so many more events of the mean size come. */
   double keepAmong(double size, double otherEvents) {
     boolean counted = otherEvents > 0 && meanSize < Float.POSITIVE_INFINITY;
     double own = Math.min(sizeSoFar, eventsSoFar * meanSize);

@@ -48,6 +48,9 @@ public final class Scanner {
   private final int[] fieldOfChannel;
   private final boolean testsFields;
 
+  /** Whether a valid event's values are all that its cell needs to know of it. */
+  private final boolean valuesAreSizes;
+
   // The event in hand: its fields, and its size in each channel.
   private final Event event;
   private final double[] sizes;
@@ -78,6 +81,7 @@ public final class Scanner {
     fieldOfChannel =
         IntStream.range(0, layout.channels()).map(c -> c == 0 ? -1 : layout.fieldOf(c)).toArray();
     testsFields = terms.length > layout.channels();
+    valuesAreSizes = layout.job().peek() && !testsFields && layout.divisions().isEmpty();
     event = new Event(layout.job().fields().size());
     sizes = new double[layout.channels()];
     sizes[0] = 1;
@@ -129,12 +133,17 @@ public final class Scanner {
     }
     everOpened += block.events();
     rows.beginBlock(block.baseOffset(), keep);
+    if (keep < 1) {
+      strata.closeGates(); // So that each cell sees its first event of the block.
+    }
     if (allowed.decodesAll()) {
       decodeAll(block.open(), keep < 1);
     } else {
       sample(block.open(), allowed.effort(), keep < 1);
     }
-    endBlock(keep);
+    if (keep < 1) {
+      endBlock(keep);
+    }
     return true;
   }
 
@@ -166,24 +175,20 @@ public final class Scanner {
 
   /** Leaves no trace if it returns false. */
   private boolean shedOutline(Digest.Events at, double effort) {
-    int entered = strata();
-    Cell cell = strata.ofKey(at.buffer(), at.keyStart(), at.keyLength());
-    if (cell == null) {
-      return false;
-    }
     for (int channel = 1; channel < sizes.length; channel++) {
-      event.setNumber(fieldOfChannel[channel], at.size(channel));
+      sizes[channel] = (double) at.size(channel);
     }
-    for (Reservoir reservoir : cell.reservoirs) {
-      reservoir.mark();
-    }
-    double keep = fillReservoirs(cell, effort);
-    if (Stage.rank(decodeStream, at.offset()) > keep) {
-      shed(cell, true, keep);
+    double rank = Stage.rank(decodeStream, at.offset());
+    Sieve gate = gateOfKey(at);
+    if (gate != null && gate.sheds(sizes, rank)) {
       return true;
     }
-    for (Reservoir reservoir : cell.reservoirs) {
-      reservoir.unfill();
+    int entered = strata();
+    Cell cell = cellOfKey(at);
+    if (cell != null && cell.sheds(sizes, rank, effort)) {
+      cell.shed(sizes, true, effort);
+      strata.open(cell);
+      return true;
     }
     if (strata() > entered) {
       strata.withdrawLast();
@@ -201,85 +206,105 @@ public final class Scanner {
   // The two loops are separate methods so that the compiler profiles each by itself.
 
   private void decodeAll(Block.Events at, boolean thinned) {
-    while (at.next()) {
-      decodeUnpeeked(strata.ofKey(at.buffer(), at.keyStart(), at.keyLength()), at, thinned);
+    for (int ready = 0; at.next(); ready--) {
+      ready = ready > 0 ? ready : strata.prefetch(at);
+      decodeOne(at, thinned);
     }
   }
 
   private void sample(Block.Events at, double effort, boolean thinned) {
-    while (at.next()) {
+    for (int ready = 0; at.next(); ready--) {
+      ready = ready > 0 ? ready : strata.prefetch(at);
       sampleOne(at, effort, thinned);
     }
   }
 
+  private void decodeOne(Block.Events at, boolean thinned) {
+    Sieve gate = gateOfKey(at);
+    boolean valid = decode(at);
+    if (valid && valuesAreSizes) {
+      takeSizes();
+      gate = at.keyLength() > 0 ? gate : strata.gateOfFields(event);
+      if (gate != null) {
+        gate.pass(sizes);
+        return;
+      }
+    }
+    Cell cell = addUnpeeked(cellOfKey(at), valid, at.offset(), thinned);
+    if (cell != null && valuesAreSizes) {
+      strata.open(cell);
+    }
+  }
+
   private void sampleOne(Block.Events at, double effort, boolean thinned) {
-    Cell cell = strata.ofKey(at.buffer(), at.keyStart(), at.keyLength());
-    boolean keyed = cell != null;
+    Sieve gate = gateOfKey(at);
+    boolean keyed = gate != null || cellOfKey(at) != null;
     if (keyed) {
       decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);
     } else if (decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
-      cell = strata.ofFields(event);
+      gate = strata.gateOfFields(event);
     } else {
-      decodeUnpeeked(null, at, thinned); // So no event of an unknown group is ever shed.
+      addUnpeeked(null, decode(at), at.offset(), thinned); // No event of unknown group is shed.
       return;
     }
+    takeSizes();
+    double rank = Stage.rank(decodeStream, at.offset());
+    if (gate == null || !gate.sheds(sizes, rank)) {
+      draw(at, keyed, rank, effort, thinned);
+    }
+  }
+
+  /** Decodes or sheds a peeked event that its gate could not settle. */
+  private void draw(Block.Events at, boolean keyed, double rank, double effort, boolean thinned) {
+    Cell cell = keyed ? cellOfKey(at) : strata.ofFields(event);
     if (thinned) {
       enterBlock(cell);
     }
-    double keep = fillReservoirs(cell, effort);
-    if (Stage.rank(decodeStream, at.offset()) <= keep) {
-      add(cell, keyed, decode(at), Math.min(1, keep), at.offset());
+    if (cell.sheds(sizes, rank, effort)) {
+      cell.shed(sizes, keyed, effort);
     } else {
-      shed(cell, keyed, keep);
+      cell.fill(sizes);
+      add(cell, keyed, decode(at), cell.keep(sizes, effort), at.offset());
+    }
+    strata.open(cell);
+  }
+
+  private Sieve gateOfKey(Block.Events at) {
+    return strata.gateOfKey(at.buffer(), at.keyStart(), at.keyLength());
+  }
+
+  private Cell cellOfKey(Block.Events at) {
+    return strata.ofKey(at.buffer(), at.keyStart(), at.keyLength());
+  }
+
+  private void takeSizes() {
+    for (int channel = 1; channel < sizes.length; channel++) {
+      sizes[channel] = value(channel);
     }
   }
 
-  /** Takes the peeked sizes, and gives the highest keep probability that any channel asks for. */
-  private double fillReservoirs(Cell cell, double effort) {
-    double keep = 0;
-    for (int channel = 0; channel < sizes.length; channel++) {
-      if (channel > 0) {
-        sizes[channel] = (double) event.number(fieldOfChannel[channel]);
-      }
-      Reservoir reservoir = cell.reservoirs[channel];
-      reservoir.fill(sizes[channel]);
-      keep = Math.max(keep, reservoir.keep(sizes[channel], effort));
-    }
-    return keep;
-  }
-
-  private void shed(Cell cell, boolean keyed, double keep) {
-    if (keyed) {
-      cell.tallies[0].addKnown(1);
-    } else {
-      cell.tallies[0].addShed(1, keep);
-    }
-    for (int term = 1; term < terms.length; term++) {
-      cell.tallies[term].addShed(sizes[terms[term].channel()], keep);
-    }
-  }
-
-  /** Decodes with certainty. Sizes are what a peek would have found, for the sake of the plan. */
-  private void decodeUnpeeked(Cell ofKey, Block.Events at, boolean thinned) {
-    boolean valid = decode(at);
+  /**
+   * Adds an event that was certain to be decoded, and gives its cell if it has one. Sizes are what
+   * a peek would have found, for the sake of the plan.
+   */
+  private Cell addUnpeeked(Cell ofKey, boolean valid, long offset, boolean thinned) {
     if (ofKey == null && !valid) {
-      return;
+      return null;
     }
     Cell cell = ofKey != null ? ofKey : strata.ofFields(event);
     if (thinned) {
       enterBlock(cell);
     }
-    cell.reservoirs[0].fill(1);
     for (int channel = 1; channel < sizes.length; channel++) {
-      Reservoir reservoir = cell.reservoirs[channel];
       if (!layout.job().peek()) {
         sizes[channel] = layout.cap(channel);
       } else {
-        sizes[channel] = valid ? value(channel) : reservoir.typicalSize();
+        sizes[channel] = valid ? value(channel) : cell.reservoirs[channel].typicalSize();
       }
-      reservoir.fill(sizes[channel]);
     }
-    add(cell, ofKey != null, valid, 1, at.offset());
+    cell.fill(sizes);
+    add(cell, ofKey != null, valid, 1, offset);
+    return cell;
   }
 
   private boolean decode(Block.Events at) {
@@ -332,6 +357,7 @@ public final class Scanner {
   }
 
   private void endBlock(double keep) {
+    strata.closeGates();
     for (int i = 0; i < inBlock.size(); i++) {
       Cell cell = inBlock.get(i);
       cell.inBlock = false;
@@ -365,6 +391,7 @@ public final class Scanner {
 
   /** Ends the partial. Call {@code begin} before offering more. */
   public Output finish(Span span) {
+    strata.closeGates();
     int shards = setup.shards();
     Out[] sums = IntStream.range(0, shards).mapToObj(shard -> new Out()).toArray(Out[]::new);
     int[] cells = new int[shards];

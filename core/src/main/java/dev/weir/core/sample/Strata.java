@@ -26,8 +26,8 @@ final class Strata {
   private final Decoder decoder;
   private final int shards;
   private final int[] stratumFields;
-  private final CellTable keyed = new CellTable();
-  private final CellTable unkeyed = new CellTable();
+  private final Sieve keyed;
+  private final Sieve unkeyed;
   private final Cell overflow;
   private final Event keyFields;
   private final byte[] name = new byte[Stratum.MAX_BYTES + Decoder.PADDING];
@@ -46,12 +46,15 @@ final class Strata {
     this.decoder = decoder;
     this.shards = shards;
     stratumFields = layout.job().strata().stream().mapToInt(Integer::intValue).toArray();
+    keyed = new Sieve(layout.channels());
+    unkeyed = new Sieve(layout.channels());
     overflow = new Cell(layout, Stratum.OVERFLOW, 0, false);
     keyFields = new Event(layout.job().fields().size());
   }
 
   /** Reservoirs are sized by {@code allocation}, or restored from {@code recorded} if not null. */
   void beginPartial(long windowMs, int room, Allocation allocation, In recorded) {
+    closeGates();
     entered.forEach(Cell::leavePartial);
     entered.clear();
     boolean crowded = keyed.size() + unkeyed.size() > room;
@@ -69,6 +72,37 @@ final class Strata {
 
   void effort(double effort) {
     this.effort = effort;
+    keyed.effort(effort);
+    unkeyed.effort(effort);
+  }
+
+  /** See {@link Sieve#prefetch}. */
+  int prefetch(Block.Events at) {
+    return keyed.prefetch(at);
+  }
+
+  /** The sieve, turned to this key's gate, if that is open; else null. */
+  Sieve gateOfKey(byte[] buffer, int start, int length) {
+    return length > 0 && keyed.seek(buffer, start, length) ? keyed : null;
+  }
+
+  /** The same for an event without a key, whose stratum fields have been read. */
+  Sieve gateOfFields(Event event) {
+    int length = Stratum.spell(stratumFields, event, name);
+    return length >= 0 && unkeyed.seek(name, 0, length) ? unkeyed : null;
+  }
+
+  /** Lets a cell's next events use its gate. The overflow has none. */
+  void open(Cell cell) {
+    if (cell != overflow) {
+      (cell.keyed ? keyed : unkeyed).open(cell);
+    }
+  }
+
+  /** Call before reading any cell but one that was just found. */
+  void closeGates() {
+    keyed.closeAll();
+    unkeyed.closeAll();
   }
 
   /** The cell for a key, or null if the key is not well formed. */
@@ -77,7 +111,11 @@ final class Strata {
       return null;
     }
     Cell cell = keyed.get(buffer, start, length);
-    return cell != null && cell.inPartial ? cell : admitKey(cell, buffer, start, length);
+    if (cell != null && cell.inPartial) {
+      keyed.collect(cell);
+      return cell;
+    }
+    return admitKey(cell, buffer, start, length);
   }
 
   /** The cell for an event without a key, whose stratum fields have been read. */
@@ -85,6 +123,7 @@ final class Strata {
     int length = Stratum.spell(stratumFields, event, name);
     Cell cell = length < 0 ? null : unkeyed.get(name, 0, length);
     if (cell != null && cell.inPartial) {
+      unkeyed.collect(cell);
       return cell;
     }
     if (!takeRoom(length)) {

@@ -19,7 +19,7 @@ class CalibrationTest {
       if (event % 20 == 0) {
         tally.addDecoded(100, 100, 0.05);
       } else {
-        tally.addShed(100, 0.05);
+        tally.addShed(100, Tally.reach(100, 0.05));
       }
     }
     Bound bound = tally.bound(SURE, Unopened.NONE, CAP);
@@ -42,7 +42,7 @@ class CalibrationTest {
         if (random.nextDouble() < keep) {
           tally.addDecoded(early || event % 2 == 0 ? 100 : 0, 100, keep);
         } else {
-          tally.addShed(100, keep);
+          tally.addShed(100, Tally.reach(100, keep));
         }
       }
       Bound bound = tally.bound(SURE, Unopened.NONE, CAP);

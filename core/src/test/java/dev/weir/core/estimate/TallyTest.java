@@ -35,14 +35,14 @@ class TallyTest {
   @Test
   void sheddingEventsOfNoSizeLosesNothing() {
     tally.addKnown(7);
-    tally.addShed(0, 0.01);
+    tally.addShed(0, Tally.reach(0, 0.01));
 
     assertThat(bound()).isEqualTo(Bound.exact(7));
   }
 
   @Test
   void withNothingDecodedAnyValueUpToTheSizesIsPossible() {
-    tally.addShed(100, 0.01);
+    tally.addShed(100, Tally.reach(100, 0.01));
 
     assertThat(bound().low()).isZero();
     assertThat(bound().high()).isEqualTo(100);
@@ -55,7 +55,7 @@ class TallyTest {
       tally.addDecoded(value, 10, 0.01);
     }
     for (int i = 0; i < 100 * decodes; i++) {
-      tally.addShed(10, 0.01);
+      tally.addShed(10, Tally.reach(10, 0.01));
     }
 
     assertThat(bound().high() - bound().low()).isGreaterThan(0.5 * tally.size());
@@ -158,7 +158,7 @@ class TallyTest {
             tally.addDecoded(value, size, keep);
             seen += value;
           } else {
-            tally.addShed(size, keep);
+            tally.addShed(size, Tally.reach(size, keep));
             hidden += size;
           }
         }

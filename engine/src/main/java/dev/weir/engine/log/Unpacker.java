@@ -105,11 +105,7 @@ final class Unpacker implements Block.Events {
       fill(Math.min(length, LONGEST_RECORD));
     }
     nextRecord = position + length;
-    position++; // Attributes, unused.
-    while (buffer[position++] < 0) {
-      // The producer's timestamp; the log's own is in the batch.
-    }
-    offset = baseOffset + varint();
+    offset = baseOffset + offsetDelta();
     keyLength = Math.max(0, varint());
     keyStart = position;
     if (length > LONGEST_RECORD) {
@@ -121,6 +117,33 @@ final class Unpacker implements Block.Events {
       valueStart = position;
     }
     return true;
+  }
+
+  @Override
+  public int keysAhead(int[] starts, int[] lengths) {
+    int found = 0;
+    int most = Math.min(starts.length, recordsLeft);
+    for (int record = nextRecord; found < most && limit - record >= LONGEST_VARINT; found++) {
+      position = record;
+      int length = varint();
+      if (limit - position < length) {
+        break;
+      }
+      record = position + length;
+      offsetDelta();
+      lengths[found] = Math.max(0, varint());
+      starts[found] = position;
+    }
+    return found;
+  }
+
+  /** Reads from a record's length up to its key's. */
+  private int offsetDelta() {
+    position++; // Attributes, unused.
+    while (buffer[position++] < 0) {
+      // The producer's timestamp; the log's own is in the batch.
+    }
+    return varint();
   }
 
   /** Kafka's zigzag varint. */

@@ -24,7 +24,7 @@ public final class NameSearch {
 
   public static final int ABSENT = -1;
 
-  private static final int SLOT_BITS = 15;
+  private static final int SLOT_BITS = 14;
   private static final int CLOSED = -1;
 
   private final FieldNames names;
@@ -34,11 +34,8 @@ public final class NameSearch {
 
   private final int stride;
 
-  /**
-   * A bit for each slot that some gram hashes to. Every probe reads it, so it has to stay in cache:
-   * with a byte for each slot and a cold cache, a search took half as long again.
-   */
-  private final long[] occupied = new long[(1 << SLOT_BITS) / Long.SIZE];
+  /** 1 for each slot that some gram hashes to. Every probe reads it, so it must stay in cache. */
+  private final byte[] occupied = new byte[1 << SLOT_BITS];
 
   /** For each slot, a bit for each offset that its grams can have. */
   private final char[] offsets = new char[1 << SLOT_BITS];
@@ -61,7 +58,7 @@ public final class NameSearch {
     for (int name = 0; name < wanted.size(); name++) {
       for (Grams.Gram gram : Grams.of(wanted.get(name), stride)) {
         int slot = slot(gram.bytes());
-        occupied[slot / Long.SIZE] |= 1L << slot;
+        occupied[slot] = 1;
         offsets[slot] |= (char) (1 << gram.offset());
         likelyNames[slot] = (byte) name;
       }
@@ -78,21 +75,47 @@ public final class NameSearch {
 
   public void search(byte[] buffer, int start, int end) {
     Arrays.fill(valueStarts, ABSENT);
-    int probe = start + stride - 1;
-    while (probe < end) {
-      // Hits wait in a word, because with the examining inside this loop some runs of the JVM
-      // compiled it to take twice as long.
-      long hits = 0;
-      for (int limit = Math.min(end, probe + Long.SIZE * stride); probe < limit; probe += stride) {
-        int slot = slot(Words.loadInt(buffer, probe));
-        hits = 2 * hits + ((occupied[slot >>> 6] >>> slot) & 1);
-      }
-      while (hits != 0) {
-        int probesAgo = Long.SIZE - Long.numberOfLeadingZeros(hits);
-        hits ^= Long.highestOneBit(hits);
-        examine(buffer, probe - probesAgo * stride, end);
+    for (int first = start + stride - 1; first < end; first += Long.SIZE * stride) {
+      for (long hits = probe(buffer, first, end); hits != 0; hits &= hits - 1) {
+        int probe = first + Long.numberOfTrailingZeros(hits) * stride;
+        if (probe < end) {
+          examine(buffer, probe, end);
+        }
       }
     }
+  }
+
+  /**
+   * Makes up to 64 probes and gives a bit for each, the first lowest. They go in eights, even past
+   * the end. It stands apart because, with anything else in the loop, registers run out.
+   */
+  private long probe(byte[] buffer, int first, int end) {
+    byte[] table = occupied;
+    int step = stride;
+    int stop = Math.min(end, first + Long.SIZE * step);
+    int stopEights = Math.min(stop, buffer.length - Byte.SIZE * step - Grams.LENGTH);
+    long hits = 0;
+    int made = 0;
+    int at = first;
+    for (; at < stopEights; at += step, made += Byte.SIZE) {
+      int eight = hit(table, buffer, at);
+      eight = 2 * eight + hit(table, buffer, at += step);
+      eight = 2 * eight + hit(table, buffer, at += step);
+      eight = 2 * eight + hit(table, buffer, at += step);
+      eight = 2 * eight + hit(table, buffer, at += step);
+      eight = 2 * eight + hit(table, buffer, at += step);
+      eight = 2 * eight + hit(table, buffer, at += step);
+      eight = 2 * eight + hit(table, buffer, at += step);
+      hits = hits << Byte.SIZE | eight;
+    }
+    for (; at < stop; at += step, made++) {
+      hits = 2 * hits + hit(table, buffer, at);
+    }
+    return Long.reverse(hits << -made);
+  }
+
+  private static int hit(byte[] table, byte[] buffer, int at) {
+    return table[slot(Words.loadInt(buffer, at)) & (table.length - 1)]; // So it needs no check.
   }
 
   private static int slot(int gram) {
