@@ -36,7 +36,7 @@ public record Terms(
   public static final String HEADER = "terms";
 
   /** Must change with the digest's format, and with anything that a peek would find differently. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   public static Terms of(Job job, long seed) {
     Layout layout = new Layout(job);

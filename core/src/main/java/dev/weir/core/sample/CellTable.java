@@ -101,7 +101,8 @@ final class CellTable {
   int home(byte[] buffer, int start, int length) {
     int masks = Math.min(length, HEAD_BYTES) * HEAD_WORDS;
     long first = stir(stir(word(buffer, start, masks, 0)) + word(buffer, start, masks, 1));
-    long second = stir(stir(word(buffer, start, masks, 2)) + word(buffer, start, masks, 3) + length);
+    long second =
+        stir(stir(word(buffer, start, masks, 2)) + word(buffer, start, masks, 3) + length);
     long hash = first + second * 31;
     for (int at = HEAD_BYTES; at < length; at += Long.BYTES) {
       hash = stir(hash + (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));

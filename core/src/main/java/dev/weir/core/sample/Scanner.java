@@ -81,7 +81,7 @@ public final class Scanner {
     fieldOfChannel =
         IntStream.range(0, layout.channels()).map(c -> c == 0 ? -1 : layout.fieldOf(c)).toArray();
     testsFields = terms.length > layout.channels();
-    valuesAreSizes = layout.job().peek() && !testsFields && layout.divisions().isEmpty();
+    valuesAreSizes = layout.job().peek() && !testsFields;
     event = new Event(layout.job().fields().size());
     sizes = new double[layout.channels()];
     sizes[0] = 1;
@@ -155,6 +155,9 @@ public final class Scanner {
    * @return how many it took
    */
   public int offer(Digest.Events at, long from, double effort) {
+    if (Double.isInfinite(effort)) {
+      throw new IllegalArgumentException("A digest is a sample, so it cannot give an exact answer");
+    }
     strata.effort(effort);
     rows.beginBlock(from, 1);
     int taken = 0;

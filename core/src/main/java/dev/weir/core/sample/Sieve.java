@@ -69,7 +69,9 @@ final class Sieve {
     long sum = 0;
     for (int i = 0; i < keys; i++) {
       int gate = slotsAhead[i] * width;
-      sum += table.touch(slotsAhead[i]) + Double.doubleToRawLongBits(gates[gate] + gates[gate + width - 1]);
+      sum +=
+          table.touch(slotsAhead[i])
+              + Double.doubleToRawLongBits(gates[gate] + gates[gate + width - 1]);
     }
     touched = sum;
     return keys;
@@ -94,7 +96,9 @@ final class Sieve {
     return sheds;
   }
 
-  /** Counts an event at the gate just sought: as decoded if the effort is infinite, else as shed. */
+  /**
+   * Counts an event at the gate just sought: as decoded if the effort is infinite, else as shed.
+   */
   void pass(double[] sizes) {
     gates[sought + PASSED]++;
     for (int channel = 1; channel < sizes.length; channel++) {

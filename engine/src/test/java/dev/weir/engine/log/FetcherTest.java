@@ -120,6 +120,27 @@ class FetcherTest {
   }
 
   @Test
+  void lookingAheadShowsTheComingKeysAndLeavesTheWalkWhereItWas() {
+    Batch batch = fetch(List.of(MemoryRecords.withRecords(LZ4, awkward(2000)))).batches().get(0);
+    List<Seen> records = walk(batch);
+    int[] starts = new int[8];
+    int[] lengths = new int[8];
+    int shown = 0;
+
+    Block.Events at = batch.open();
+    for (int i = 0; at.next(); i++) {
+      int ahead = at.keysAhead(starts, lengths);
+      for (int k = 0; k < ahead; k++, shown++) {
+        assertThat(copy(at.buffer(), starts[k], lengths[k]))
+            .isEqualTo(records.get(i + 1 + k).key());
+      }
+      assertThat(copy(at.buffer(), at.valueStart(), at.valueLength()))
+          .isEqualTo(records.get(i).value());
+    }
+    assertThat(shown).isGreaterThan(records.size());
+  }
+
+  @Test
   void aValueThatEndsWithTheBufferIsStillFollowedByPadding() throws IOException {
     SimpleRecord record = new SimpleRecord(new byte[unpacker.buffer().length - 16]);
     MemoryRecords plain = MemoryRecords.withRecords(Compression.NONE, record);
