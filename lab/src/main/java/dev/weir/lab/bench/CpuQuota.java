@@ -10,7 +10,7 @@ import java.util.Optional;
  * The kernel's limit on a process's CPU time, as a container would have it. The process goes into a
  * control group beneath this one's own, so any limit on the benchmark itself still applies.
  */
-final class CpuQuota implements AutoCloseable {
+public final class CpuQuota implements AutoCloseable {
 
   private static final long PERIOD_MICROS = 100_000;
 
@@ -23,7 +23,7 @@ final class CpuQuota implements AutoCloseable {
   }
 
   /** Empty where control groups cannot be written, which is usual without root. */
-  static Optional<CpuQuota> impose(long pid, double cpus) {
+  public static Optional<CpuQuota> impose(long pid, double cpus) {
     CpuQuota quota = null;
     try {
       quota = new CpuQuota(Files.createDirectory(ownGroup().resolve("weir-bench-" + pid)));

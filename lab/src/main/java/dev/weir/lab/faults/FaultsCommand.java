@@ -84,6 +84,11 @@ public final class FaultsCommand implements Callable<Integer> {
   private double cpus = 0.12;
 
   @Option(
+      names = "--quota",
+      description = "Hold each node to --cpus by a cgroup too, once it has started. Needs root.")
+  private boolean quota;
+
+  @Option(
       names = "--job",
       paramLabel = "FILE",
       description =
@@ -187,7 +192,14 @@ public final class FaultsCommand implements Callable<Integer> {
         partitions,
         job,
         new Rig.Spec(
-            folder, jobCopy, nodes, cpus, profile == Profile.STOCK, inNamespace, fakeClocks));
+            folder,
+            jobCopy,
+            nodes,
+            cpus,
+            quota,
+            profile == Profile.STOCK,
+            inNamespace,
+            fakeClocks));
   }
 
   private void skipUnless(boolean available, Fault.Need need, Set<Fault> faults) {

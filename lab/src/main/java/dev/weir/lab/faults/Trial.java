@@ -11,6 +11,7 @@ import dev.weir.engine.kafka.Topics;
 import dev.weir.lab.faults.judge.Logbook;
 import dev.weir.lab.faults.judge.Strike;
 import dev.weir.lab.faults.judge.Window;
+import dev.weir.lab.faults.rig.CpuMeter;
 import dev.weir.lab.faults.rig.Host;
 import dev.weir.lab.faults.rig.Rig;
 import dev.weir.lab.faults.rig.Roles;
@@ -61,8 +62,9 @@ final class Trial implements AutoCloseable {
   private final Plan plan;
   private final Consumer<String> news;
   private final Rig rig;
+  private final CpuMeter cpuMeter;
   private final Topics topics;
-  private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(8);
+  private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(9);
   private final List<Strike> strikes = new CopyOnWriteArrayList<>();
   private final List<Logbook.Vitals> vitals = new CopyOnWriteArrayList<>();
 
@@ -70,6 +72,7 @@ final class Trial implements AutoCloseable {
     this.plan = plan;
     this.news = news;
     rig = new Rig(plan.rig());
+    cpuMeter = new CpuMeter(rig.nodes(), plan.rig());
     topics = new Topics(plan.job().namespace());
   }
 
@@ -79,6 +82,7 @@ final class Trial implements AutoCloseable {
     rig.shrinkSegments(plan.job().topic());
     rig.nodes().forEach(Host::start);
     every(1000, rig::reviveCrashed);
+    every(1000, cpuMeter::read);
     Charter charter = awaitCharter();
     try (Roles roles = new Roles(rig, topics, charter.shards());
         Client client = new Client(rig.kafka(), plan.job(), charter.shards())) {
@@ -231,6 +235,7 @@ final class Trial implements AutoCloseable {
             plan.scale(),
             plan.rig().nodes(),
             plan.rig().cpus(),
+            cpuMeter.heldAll(),
             plan.traffic(),
             plan.profile().goals()),
         loadedMs + WARM_UP_MS,
@@ -241,7 +246,9 @@ final class Trial implements AutoCloseable {
         report.acks(),
         crashes,
         firstAnswers,
-        List.copyOf(vitals));
+        List.copyOf(vitals),
+        cpuMeter.uses(),
+        cpuMeter.stolenShare());
   }
 
   @Override

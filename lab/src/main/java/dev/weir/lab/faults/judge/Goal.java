@@ -38,13 +38,20 @@ public enum Goal {
       double decoded =
           (double) whole.stream().mapToLong(Window::eventsDecoded).sum()
               / whole.stream().mapToLong(Window::events).sum();
-      shares.add("%.0f%%".formatted(100 * (1 - decoded)));
+      shares.add(
+          "%.0f%% in %d windows, where a node used %.2f CPUs and was %s %.2f"
+              .formatted(
+                  100 * (1 - decoded),
+                  whole.size(),
+                  run.cpusUsedIn(whole),
+                  run.setup().quota() ? "held to" : "told",
+                  run.setup().cpus()));
       if (!(decoded <= 0.5)) {
         slack.add(run.name() + " was not short of CPU; lower --cpus");
       }
     }
     return Finding.unless(
-        slack, "At least half of a burst's events are shed", String.join(", ", shares));
+        slack, "At least half of a burst's events are shed", String.join("; ", shares));
   }
 
   private static Finding onTime(List<Logbook> runs) {

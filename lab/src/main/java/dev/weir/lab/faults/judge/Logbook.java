@@ -12,6 +12,8 @@ import java.util.Optional;
  *
  * @param warmMs when faults could begin
  * @param violations what {@code verify} found
+ * @param stolenShare of the time for which the machine wanted its CPUs, the share that a hypervisor
+ *     gave to others
  * @param crashes the last words of processes that ended by themselves
  */
 public record Logbook(
@@ -24,7 +26,9 @@ public record Logbook(
     AckTally acks,
     List<String> crashes,
     List<FirstAnswer> firstAnswers,
-    List<Vitals> vitals) {
+    List<Vitals> vitals,
+    List<CpuUse> cpuUse,
+    double stolenShare) {
 
   public static final long DEADLINE_MS = 2000;
 
@@ -37,6 +41,7 @@ public record Logbook(
       double scale,
       int nodes,
       double cpus,
+      boolean quota,
       List<String> traffic,
       List<Goal> goals) {}
 
@@ -52,6 +57,9 @@ public record Logbook(
   public record Vitals(
       String node, long timeMs, long assignments, long liveHeapBytes, long residentBytes) {}
 
+  /** The CPUs that a node really used in the second or so up to a time, by the kernel's count. */
+  public record CpuUse(long timeMs, double cpus) {}
+
   String name() {
     return setup.profile() + " " + setup.seed();
   }
@@ -65,6 +73,16 @@ public record Logbook(
   List<Window> burstWindows() {
     double normal = Load.reference(setup.scale()).eventsPerSecond() * WINDOW_MS / 1000;
     return windows.stream().filter(window -> window.events() >= 4 * normal).toList();
+  }
+
+  /** The mean for a running node during some windows. */
+  double cpusUsedIn(List<Window> some) {
+    return cpuUse.stream()
+        .filter(
+            u -> some.stream().anyMatch(w -> w.startMs() < u.timeMs() && u.timeMs() <= w.endMs()))
+        .mapToDouble(CpuUse::cpus)
+        .average()
+        .orElse(Double.NaN);
   }
 
   /** If so, the log's stamps on results say nothing sure about when they were written. */

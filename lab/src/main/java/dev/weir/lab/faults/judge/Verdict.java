@@ -191,6 +191,11 @@ public final class Verdict {
     out.println();
     EffectTable.print(runs, out);
     out.println();
+    for (Logbook run : runs) {
+      out.printf(
+          "%s: a node used %.2f CPUs on average; %.0f%% of the machine's CPU time was stolen%n",
+          run.name(), run.cpusUsedIn(run.warmWindows()), 100 * run.stolenShare());
+    }
     for (Finding finding : findings) {
       out.printf(
           "%s  %s: %s%n",

@@ -34,6 +34,7 @@ public final class Host {
   private final Supplier<Child> launcher;
   private final Consumer<String> crashes;
   private volatile Child process;
+  private volatile int loggedBeforeStart;
   private volatile boolean mayEnd;
 
   Host(
@@ -72,6 +73,7 @@ public final class Host {
   }
 
   public synchronized void start() {
+    loggedBeforeStart = process == null ? 0 : process.output().length();
     process = launcher.get();
     mayEnd = false;
   }
@@ -172,6 +174,13 @@ public final class Host {
   public long liveHeapBytes() {
     String script = "\"$1\" $2 GC.class_histogram | awk '/^Total/ {print $3}'";
     return Long.parseLong(Shell.run(script, JCMD, process.pid()).strip());
+  }
+
+  /** The running process, once it has logged a text. */
+  Optional<ProcessHandle> processThatLogged(String text) {
+    return isAlive() && process.output().indexOf(text, loggedBeforeStart) >= 0
+        ? ProcessHandle.of(process.pid())
+        : Optional.empty();
   }
 
   public long residentBytes() {

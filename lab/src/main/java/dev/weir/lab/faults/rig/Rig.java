@@ -29,6 +29,7 @@ public final class Rig implements AutoCloseable {
    * What to build.
    *
    * @param cpus each node's {@code --cpus}
+   * @param quota whether the kernel holds each node to that too, once it has started
    * @param stock whether Kafka keeps its own default settings
    * @param linked whether each host is behind a {@link Link}; this process must be in a new network
    *     namespace
@@ -39,6 +40,7 @@ public final class Rig implements AutoCloseable {
       Path job,
       int nodes,
       double cpus,
+      boolean quota,
       boolean stock,
       boolean linked,
       boolean fakeClocks) {}

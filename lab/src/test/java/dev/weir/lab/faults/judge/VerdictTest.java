@@ -29,6 +29,7 @@ class VerdictTest {
   private final List<String> crashes = new ArrayList<>();
   private final List<Logbook.FirstAnswer> firstAnswers = new ArrayList<>();
   private final List<Logbook.Vitals> vitals = new ArrayList<>();
+  private final List<Logbook.CpuUse> cpuUse = new ArrayList<>();
 
   @Test
   void aLateOrFlaggedResultBreaksNoPromise() {
@@ -129,6 +130,16 @@ class VerdictTest {
   }
 
   @Test
+  void theShareShedComesWithTheCpuThatNodesReallyUsedInThoseWindows() {
+    cpuUse.add(new Logbook.CpuUse(5000, 0.2));
+    cpuUse.add(new Logbook.CpuUse(15_000, 0.4));
+    cpuUse.add(new Logbook.CpuUse(65_000, 9));
+    assertThat(findings(Goal.SHEDS_HALF))
+        .extracting(Finding::figures)
+        .contains("90% in 6 windows, where a node used 0.30 CPUs and was told 0.10");
+  }
+
+  @Test
   void aSoakFailsOnARebalanceAndOnAGrowingHeap() {
     for (int minute = 0; minute < 6; minute++) {
       vitals.add(new Logbook.Vitals("node-0", minute, 1, 50_000_000, 300_000_000));
@@ -154,7 +165,11 @@ class VerdictTest {
   }
 
   private List<String> broken(Goal... goals) {
-    var setup = new Logbook.Setup("test", 1, 0.005, 4, 0.1, List.of(), List.of(goals));
+    return findings(goals).stream().filter(f -> !f.holds()).map(Finding::claim).toList();
+  }
+
+  private List<Finding> findings(Goal... goals) {
+    var setup = new Logbook.Setup("test", 1, 0.005, 4, 0.1, false, List.of(), List.of(goals));
     var logbook =
         new Logbook(
             setup,
@@ -166,8 +181,9 @@ class VerdictTest {
             new AckTally(1, 0, 0),
             crashes,
             firstAnswers,
-            vitals);
-    return new Verdict(List.of(logbook))
-        .findings().stream().filter(f -> !f.holds()).map(Finding::claim).toList();
+            vitals,
+            cpuUse,
+            0);
+    return new Verdict(List.of(logbook)).findings();
   }
 }

@@ -1,0 +1,93 @@
+package dev.weir.lab.faults.rig;
+
+import dev.weir.lab.bench.CpuQuota;
+import dev.weir.lab.faults.judge.Logbook.CpuUse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Measures the CPU that nodes really use, and imposes their quota if they have one. Both begin when
+ * a node says that it is running: on a sixth of a core, a JVM would take a minute to start.
+ */
+public final class CpuMeter {
+
+  private static final String RUNNING = " is running";
+
+  private record Reading(ProcessHandle process, long timeMs, long cpuMs) {}
+
+  /** The whole machine's time since it started, as {@code /proc/stat} counts it. */
+  private record Ticks(long worked, long stolen) {
+    static Ticks read() {
+      String[] sums =
+          Shell.run("awk '{print $2+$3+$4+$7+$8, $9; exit}' OFMT=%.0f /proc/stat")
+              .strip()
+              .split(" ", 2);
+      return new Ticks(Long.parseLong(sums[0]), Long.parseLong(sums[1]));
+    }
+  }
+
+  private final List<Host> nodes;
+  private final Rig.Spec spec;
+  private final Map<Host, Reading> readings = new HashMap<>();
+  private final List<CpuUse> uses = new ArrayList<>();
+  private final Ticks ticksAtStart = Ticks.read();
+  private boolean heldAll;
+
+  public CpuMeter(List<Host> nodes, Rig.Spec spec) {
+    this.nodes = nodes;
+    this.spec = spec;
+    heldAll = spec.quota();
+  }
+
+  /** Call it every second or so. */
+  public synchronized void read() {
+    for (Host node : nodes) {
+      Reading last = readings.remove(node);
+      if (last != null && last.process().isAlive()) {
+        read(node, last.process()).ifPresent(next -> uses.add(between(last, next)));
+      } else {
+        node.processThatLogged(RUNNING).flatMap(p -> read(node, p)).ifPresent(this::limit);
+      }
+    }
+  }
+
+  private Optional<Reading> read(Host node, ProcessHandle process) {
+    long nowMs = System.currentTimeMillis();
+    Optional<Reading> reading =
+        process.info().totalCpuDuration().map(cpu -> new Reading(process, nowMs, cpu.toMillis()));
+    reading.ifPresent(taken -> readings.put(node, taken));
+    return reading;
+  }
+
+  private static CpuUse between(Reading last, Reading next) {
+    double elapsedMs = (double) (next.timeMs() - last.timeMs());
+    return new CpuUse(next.timeMs(), (next.cpuMs() - last.cpuMs()) / elapsedMs);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A group that is left is removed at exit.
+  private void limit(Reading first) {
+    if (spec.quota()) {
+      Optional<CpuQuota> quota = CpuQuota.impose(first.process().pid(), spec.cpus());
+      quota.ifPresent(imposed -> first.process().onExit().thenRun(imposed::close));
+      heldAll &= quota.isPresent() || !first.process().isAlive();
+    }
+  }
+
+  public synchronized List<CpuUse> uses() {
+    return List.copyOf(uses);
+  }
+
+  public double stolenShare() {
+    Ticks now = Ticks.read();
+    double stolen = (double) (now.stolen() - ticksAtStart.stolen());
+    return stolen / (stolen + (double) (now.worked() - ticksAtStart.worked()));
+  }
+
+  /** Whether a quota was asked for, and the kernel took it every time. */
+  public synchronized boolean heldAll() {
+    return heldAll;
+  }
+}
