@@ -19,13 +19,13 @@ import org.apache.kafka.common.PartitionInfo;
 /**
  * The brokers' clocks, read by writing to a partition that is pinned to each of them, just after
  * each window ends. Windows follow the log's clock, so this node's own is never consulted: the time
- * is the median of the brokers', carried forward by the monotonic clock.
+ * is what most brokers say, carried forward by the monotonic clock.
  */
 public final class LogClock implements Worker.Task {
 
   private static final long RETRY_MS = 20;
 
-  private static final long LONGEST_GAP_MS = 10_000;
+  private static final long LONGEST_GAP_MS = 20_000;
   private static final long SILENCE_MS = 2000;
 
   private final Topics topics;
@@ -34,7 +34,8 @@ public final class LogClock implements Worker.Task {
   private final Admin admin;
   private final KafkaProducer<byte[], byte[]> producer;
   private final Map<Integer, Dial> dials = new ConcurrentHashMap<>();
-  private volatile long offsetMs = System.currentTimeMillis() - monotonicMs();
+  private final ClockReadings readings =
+      new ClockReadings(System.currentTimeMillis() - monotonicMs());
   private volatile long recoveredMs;
   private long surveyedMs = Long.MIN_VALUE / 2;
 
@@ -59,7 +60,7 @@ public final class LogClock implements Worker.Task {
 
   /** The time by the log's clock. For any thread. */
   public long nowMs() {
-    return monotonicMs() + offsetMs;
+    return monotonicMs() + readings.offsetMs();
   }
 
   /** A time that a broker's clock is known to have passed. For any thread. */
@@ -85,21 +86,13 @@ public final class LogClock implements Worker.Task {
     }
     long nowMs = nowMs();
     long lastEndMs = nowMs - Math.floorMod(nowMs, windowMs);
+    long roundMs = Math.max(lastEndMs, nowMs - nowMs % LONGEST_GAP_MS);
     boolean unsettled = dials.isEmpty();
     for (Dial dial : dials.values()) {
-      if (dial.passedMs < Math.max(lastEndMs, nowMs - 2 * LONGEST_GAP_MS)) {
+      if (dial.passedMs < roundMs) {
         unsettled = true;
         dial.readIfReady();
       }
-    }
-    long[] offsets =
-        dials.values().stream()
-            .filter(d -> d.passedMs > 0)
-            .mapToLong(d -> d.offsetMs)
-            .sorted()
-            .toArray();
-    if (offsets.length > 0 && Math.abs(offsets[offsets.length / 2] - offsetMs) > 5) {
-      offsetMs = offsets[offsets.length / 2];
     }
     Worker.rest(
         unsettled ? RETRY_MS : Math.min(SILENCE_MS, lastEndMs + windowMs + RETRY_MS - nowMs));
@@ -110,7 +103,8 @@ public final class LogClock implements Worker.Task {
     try {
       List<PartitionInfo> pinned = producer.partitionsFor(topics.clock());
       for (PartitionInfo partition : pinned) {
-        dials.computeIfAbsent(partition.replicas()[0].id(), b -> new Dial(partition.partition()));
+        dials.computeIfAbsent(
+            partition.replicas()[0].id(), broker -> new Dial(broker, partition.partition()));
       }
       List<List<Integer>> added =
           producer.partitionsFor(inputTopic).stream()
@@ -140,15 +134,15 @@ public final class LogClock implements Worker.Task {
 
   /** One broker's clock. The producer's thread writes while a reading is under way. */
   private final class Dial {
+    private final int broker;
     private final int partition;
     private volatile boolean reading;
     private volatile long passedMs;
-
-    private volatile long offsetMs = LogClock.this.offsetMs;
     private long doneAtMs = Long.MIN_VALUE / 2;
     private boolean failing;
 
-    Dial(int partition) {
+    Dial(int broker, int partition) {
+      this.broker = broker;
       this.partition = partition;
     }
 
@@ -169,13 +163,10 @@ public final class LogClock implements Worker.Task {
         if (failing || doneAtMs - sentAtMs > SILENCE_MS) {
           recoveredMs = nowMs();
         }
-        // However slow the round trip, the stamp was made during it.
-        long least = stamp.timestamp() - doneAtMs;
-        long most = stamp.timestamp() - sentAtMs;
-        long before = offsetMs;
-        offsetMs = Math.max(least, Math.min(most, before));
-
+        readings.heard(broker, stamp.timestamp(), sentAtMs, doneAtMs);
         passedMs = stamp.timestamp();
+      } else {
+        readings.failed(broker);
       }
       failing = stamp == null;
       reading = false;
