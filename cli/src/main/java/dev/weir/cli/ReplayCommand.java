@@ -3,6 +3,7 @@ package dev.weir.cli;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.replay.Replay;
 import dev.weir.query.JobFile;
@@ -11,14 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,13 +74,11 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
   private void create(KafkaSettings settings, int shards) {
     try (Admin admin = settings.admin()) {
       NewTopic topic = new NewTopic(into, Optional.of(shards), Optional.empty());
-      admin.createTopics(List.of(topic)).all().get();
-    } catch (ExecutionException e) {
-      if (!(e.getCause() instanceof TopicExistsException)) {
-        throw new SetupException("Cannot create " + into + ": " + e.getCause().getMessage(), e);
-      }
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
+      Replies.await(admin.createTopics(List.of(topic)).all());
+    } catch (TopicExistsException e) {
+      // It is written to as it is.
+    } catch (KafkaException e) {
+      throw new SetupException("Cannot create " + into + ": " + e.getMessage(), e);
     }
   }
 
@@ -91,13 +89,9 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
             .map(r -> producer.send(new ProducerRecord<>(into, shard % partitions, null, r)))
             .toList();
     try {
-      for (Future<RecordMetadata> record : sent) {
-        record.get();
-      }
-    } catch (ExecutionException e) {
-      throw new SetupException("Cannot write to " + into + ": " + e.getCause().getMessage(), e);
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
+      sent.forEach(Replies::await);
+    } catch (KafkaException e) {
+      throw new SetupException("Cannot write to " + into + ": " + e.getMessage(), e);
     }
     results++;
     System.err.printf(

@@ -75,13 +75,11 @@ final class RunCommand implements Callable<Integer> {
     if (!(cpus > 0)) {
       throw new SetupException("Make --cpus more than 0.");
     }
-    String jobFile = jobText();
-    JobFile.parse(jobFile); // A mistake in it should not wait for Kafka to be reported.
     KafkaSettings settings = kafka.settings();
     Node.Options options =
         new Node.Options(
             settings,
-            jobFile,
+            jobText(),
             name(),
             EnumSet.copyOf(roles),
             cpus,

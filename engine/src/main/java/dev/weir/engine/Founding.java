@@ -1,5 +1,7 @@
 package dev.weir.engine;
 
+import static dev.weir.engine.kafka.Replies.await;
+
 import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
@@ -7,6 +9,7 @@ import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.query.JobFile;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -25,8 +26,9 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -38,6 +40,7 @@ final class Founding {
 
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
+  private static final long RETRY_MS = 30;
   private static final int PARTITIONS_PER_SHARD = 25;
   private static final int SESSION_TIMEOUT_MS = 1500;
   private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
@@ -64,8 +67,7 @@ final class Founding {
   private int awaitInput() {
     for (boolean first = true; ; first = false) {
       try {
-        var found = admin.describeTopics(List.of(job.topic())).topicNameValues().get(job.topic());
-        return await(found).partitions().size();
+        return partitionsOf(job.topic()).size();
       } catch (RetriableException e) {
         if (first && e instanceof UnknownTopicOrPartitionException) {
           LOG.info("Waiting for the input topic {} to be created", job.topic());
@@ -113,6 +115,9 @@ final class Founding {
 
   /** The topics that are needed to agree a charter. */
   void createFirstTopics() {
+    // A new cluster makes its coordinators when first asked for one, which takes seconds.
+    admin.describeConsumerGroups(List.of(topics.group()));
+    admin.describeTransactions(List.of(topics.transactionalId(0)));
     Map<Integer, List<Integer>> pinned = new HashMap<>();
     brokers.forEach(broker -> pinned.put(pinned.size(), List.of(broker)));
     Map<String, String> clock = new HashMap<>(keptFor(Duration.ofMinutes(10)));
@@ -131,23 +136,41 @@ final class Founding {
         Map.of("cleanup.policy", "compact", "segment.ms", "600000", "segment.bytes", "16777216");
     create(
         List.of(
-            topic(topics.results(), shards, keptFor(Duration.ofDays(7))),
-            topic(topics.decisions(), shards, keptFor(Duration.ofDays(7))),
             topic(topics.partials(), shards, keptFor(Duration.ofHours(6))),
             topic(topics.ledger(), shards, latest),
             topic(topics.plan(), shards, latest)));
-    int found =
-        persist(
-            () ->
-                await(admin.describeTopics(List.of(topics.results())).allTopicNames())
-                    .get(topics.results())
-                    .partitions()
-                    .size());
+    createBesideLedger(
+        List.of(
+            topic(topics.results(), shards, keptFor(Duration.ofDays(7))),
+            topic(topics.decisions(), shards, keptFor(Duration.ofDays(7)))));
+    int found = persist(() -> partitionsOf(topics.results())).size();
     if (found < shards) {
       throw new SetupException(
           "Topic %s has %d partitions, but the job has %d shards. Add partitions to it."
               .formatted(topics.results(), found, shards));
     }
+  }
+
+  /**
+   * Gives a shard's partitions one leader, so that a result joins its transaction in one step.
+   * Three leaders would each ask the coordinator, which serves one and tells the others to retry.
+   */
+  private void createBesideLedger(List<NewTopic> wanted) {
+    Map<Integer, List<Integer>> replicas = new HashMap<>();
+    for (TopicPartitionInfo partition : persist(() -> partitionsOf(topics.ledger()))) {
+      replicas.put(partition.partition(), partition.replicas().stream().map(r -> r.id()).toList());
+    }
+    try {
+      create(
+          wanted.stream().map(t -> new NewTopic(t.name(), replicas).configs(t.configs())).toList());
+    } catch (ApiException refused) { // Some hosted clusters let nobody choose replicas.
+      LOG.debug("Leaving it to Kafka to place the results", refused);
+      create(wanted);
+    }
+  }
+
+  private List<TopicPartitionInfo> partitionsOf(String topic) {
+    return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).partitions();
   }
 
   private static Map<String, String> keptFor(Duration retention) {
@@ -196,12 +219,11 @@ final class Founding {
   }
 
   /** The charter in force, which is this node's proposal if there was none. */
-  Charter agree(Producer<byte[], byte[]> producer, Node.Options options, long startedMs) {
+  Charter agree(Producer<byte[], byte[]> producer, Node.Options options, LogClock clock) {
     Optional<Charter> charter = persist(() -> Charter.read(kafka, topics));
     if (charter.isEmpty()) {
       int shards = job.shards() > 0 ? job.shards() : Math.max(1, partitions / PARTITIONS_PER_SHARD);
-      long startMs = options.startMs().orElse(startedMs);
-      startMs = startMs == Node.EARLIEST ? earliestMs().orElse(startedMs) : startMs;
+      long startMs = startMs(options.startMs(), clock.nowMs());
       Charter proposal =
           new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards);
       var record = new ProducerRecord<byte[], byte[]>(topics.job(), 0, null, Json.write(proposal));
@@ -211,7 +233,8 @@ final class Founding {
     while (charter.isEmpty()) {
       charter = persist(() -> Charter.read(kafka, topics));
     }
-    if (!JobFile.parse(charter.get().jobFile()).equals(job)) {
+    String agreed = charter.get().jobFile();
+    if (!agreed.equals(options.jobFile()) && !JobFile.parse(agreed).equals(job)) {
       throw new SetupException(
           ("A different job already runs as '%s'. Pass its file with --job (the first record of"
                   + " topic %s has it), or give this job its own `namespace:`.")
@@ -220,10 +243,23 @@ final class Founding {
     return charter.get();
   }
 
-  private OptionalLong earliestMs() {
+  /**
+   * Unless told otherwise, a job misses no event of the window in which this process started. But
+   * it owes nothing for empty windows that ended while it was starting, or waiting for its input.
+   */
+  private long startMs(OptionalLong asked, long nowMs) {
+    if (asked.isPresent() && asked.getAsLong() != Node.EARLIEST) {
+      return asked.getAsLong();
+    }
+    long launchedMs = nowMs - ManagementFactory.getRuntimeMXBean().getUptime();
+    long sinceMs = asked.isPresent() ? 0 : job.windowOf(launchedMs);
+    return Math.min(nowMs, firstEventMs(sinceMs).orElse(nowMs));
+  }
+
+  private OptionalLong firstEventMs(long sinceMs) {
     Map<TopicPartition, OffsetSpec> first = new HashMap<>();
     for (int partition = 0; partition < partitions; partition++) {
-      first.put(new TopicPartition(job.topic(), partition), OffsetSpec.forTimestamp(0));
+      first.put(new TopicPartition(job.topic(), partition), OffsetSpec.forTimestamp(sinceMs));
     }
     return persist(() -> await(admin.listOffsets(first).all())).values().stream()
         .filter(found -> found.offset() >= 0)
@@ -238,18 +274,8 @@ final class Founding {
         return call.get();
       } catch (RetriableException e) {
         LOG.debug("Trying again", e);
-        Worker.rest(100);
+        Worker.rest(RETRY_MS);
       }
-    }
-  }
-
-  private static <T> T await(Future<T> future) {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e.getCause());
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
     }
   }
 }

@@ -10,7 +10,6 @@ import dev.weir.engine.read.DigestFollower;
 import dev.weir.engine.read.Lanes;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -93,8 +92,7 @@ public final class Node implements AutoCloseable {
     for (long waitedMs = 0; !clock.hasBeenRead() && waitedMs < CLOCK_PATIENCE_MS; waitedMs += 10) {
       Worker.rest(10);
     }
-    long startedMs = clock.nowMs() - ManagementFactory.getRuntimeMXBean().getUptime();
-    charter = founding.agree(producer, options, startedMs);
+    charter = founding.agree(producer, options, clock);
     founding.createShardedTopics(charter.shards());
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
       work(

@@ -5,6 +5,7 @@ import static dev.weir.lab.faults.Track.WINDOW_MS;
 import dev.weir.core.job.Job;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.replay.Replay;
 import dev.weir.lab.Part;
 import dev.weir.lab.faults.judge.Replayed;
@@ -27,11 +28,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 
@@ -211,11 +210,7 @@ final class Bookkeeper {
         (partition, end) ->
             doomed.put(partition, RecordsToDelete.beforeOffset(Math.max(0, end - 1))));
     try (Admin admin = kafka.admin()) {
-      admin.deleteRecords(doomed).all().get();
-    } catch (ExecutionException e) {
-      throw new KafkaException(e.getCause());
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
+      Replies.await(admin.deleteRecords(doomed).all());
     }
   }
 }
