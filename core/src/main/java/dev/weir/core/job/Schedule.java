@@ -6,8 +6,8 @@ package dev.weir.core.job;
  * <pre>
  *   0.8 s  readers have shed whatever it takes to be done
  *   1.3 s  cutoff: the publisher stops waiting, and publishes with whatever is missing
- *   1.55 s the standby stops waiting for the publisher
- *   1.9 s  a commit requested after this is marked late
+ *   1.55 s readers give the window up, and turn to the next
+ *   1.9 s  a commit requested after this is marked late; up to 0.3 s sooner if Kafka is slow
  * </pre>
  */
 public record Schedule(long windowMs, long deadlineMs) {
@@ -34,7 +34,7 @@ public record Schedule(long windowMs, long deadlineMs) {
     return endMs(window) + deadlineMs * 13 / 20;
   }
 
-  public long takeoverMs(long window) {
+  public long abandonMs(long window) {
     return endMs(window) + deadlineMs * 31 / 40;
   }
 
@@ -53,11 +53,11 @@ public record Schedule(long windowMs, long deadlineMs) {
    */
   public long handoverMs(long nowMs) {
     long window = liveWindow(nowMs);
-    return endMs(window) - nowMs < SETTLING_IN_MS ? takeoverMs(window) : nowMs;
+    return endMs(window) - nowMs < SETTLING_IN_MS ? abandonMs(window) : nowMs;
   }
 
   /** The oldest window that could still be published on time. */
   public long liveWindow(long nowMs) {
-    return Math.floorDiv(nowMs - (takeoverMs(0) - windowMs), windowMs) * windowMs;
+    return Math.floorDiv(nowMs - (abandonMs(0) - windowMs), windowMs) * windowMs;
   }
 }

@@ -26,10 +26,14 @@ public final class Merger {
   /** How long late windows wait after the last sign of progress. */
   public static final long PATIENCE_MS = 15_000;
 
-  /** A new merger may have started with its readers, who need this long to find their places. */
+  /** A new node may have started with all the readers, who need this long to find their places. */
   private static final long START_GRACE_MS = 10_000;
 
-  private static final long STANDBY_WAIT_MS = 600;
+  /** At the cutoff it must have read all but the partials of this last moment. */
+  private static final long UNREAD_AT_CUTOFF_MS = 250;
+
+  // For a publisher that is alive and stuck. A dead one is found sooner, by its silence.
+  private static final long STANDBY_WAIT_MS = 1000;
   private static final long STANDBY_WAIT_WHEN_LATE_MS = 1500;
 
   /**
@@ -65,8 +69,12 @@ public final class Merger {
 
   private double rowsKeptShare = 1;
 
-  /** Feed it the shard's partials from the ledger's resume offset on. */
-  public Merger(Layout layout, Settings settings, Ledger ledger, int partitions, long nowMs) {
+  /**
+   * Feed it the shard's partials from the ledger's resume offset on.
+   *
+   * @param startedMs when its node started
+   */
+  public Merger(Layout layout, Settings settings, Ledger ledger, int partitions, long startedMs) {
     this.layout = layout;
     this.settings = settings;
     this.ledger = ledger;
@@ -75,8 +83,8 @@ public final class Merger {
     planner = new Planner(layout);
     plan = Plan.of(new long[0], layout.channels(), List.of());
     nextOffset = ledger.resumeOffset();
-    startedMs = nowMs;
-    progressMs = nowMs;
+    this.startedMs = startedMs;
+    progressMs = startedMs;
   }
 
   /** Tells it how many partitions the input has now. */
@@ -127,14 +135,14 @@ public final class Merger {
   /**
    * The window to publish next: one that can still be on time if there is one, else the oldest.
    *
-   * @param caughtUp whether every partial written so far has been accepted
+   * @param readToMs every partial that was saved before this time has been accepted
    */
-  public Optional<Long> due(long nowMs, boolean caughtUp) {
+  public Optional<Long> due(long nowMs, long readToMs) {
     for (long w = schedule.liveWindow(nowMs) - schedule.windowMs();
         schedule.endMs(w) <= nowMs;
         w += schedule.windowMs()) {
       if (!ledger.has(w) && !schedule.isLate(w, nowMs)) {
-        if (pending(w).isFinished(partitions) || (caughtUp && stopsWaiting(w, nowMs))) {
+        if (pending(w).isFinished(partitions) || stopsWaiting(w, nowMs, readToMs)) {
           return Optional.of(markDue(w, nowMs));
         }
       }
@@ -145,16 +153,17 @@ public final class Merger {
       }
     }
     long oldest = ledger.settledBeforeMs();
-    long quietMs = nowMs - Math.max(progressMs, schedule.cutoffMs(oldest));
-    boolean givesUp = (caughtUp && quietMs > PATIENCE_MS) || isFull();
+    long quietMs = readToMs - Math.max(progressMs, schedule.cutoffMs(oldest));
+    boolean givesUp = quietMs > PATIENCE_MS || isFull();
     return givesUp && schedule.isLate(oldest, nowMs)
         ? Optional.of(markDue(oldest, nowMs))
         : Optional.empty();
   }
 
-  private boolean stopsWaiting(long windowMs, long nowMs) {
+  private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
     return !settings.waitsForAll()
         && nowMs >= schedule.cutoffMs(windowMs)
+        && readToMs >= schedule.cutoffMs(windowMs) - UNREAD_AT_CUTOFF_MS
         && nowMs - startedMs > START_GRACE_MS;
   }
 
@@ -175,7 +184,7 @@ public final class Merger {
     if (schedule.isLate(windowMs, dueSinceMs)) {
       return nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + STANDBY_WAIT_WHEN_LATE_MS;
     }
-    return nowMs >= Math.min(dueSinceMs + STANDBY_WAIT_MS, schedule.takeoverMs(windowMs));
+    return nowMs >= dueSinceMs + STANDBY_WAIT_MS;
   }
 
   /** The same object until another partial of the window arrives. */
@@ -251,6 +260,11 @@ public final class Merger {
 
   public Ledger ledger() {
     return ledger;
+  }
+
+  /** The end of the oldest window that is not published. */
+  public long owedSinceMs() {
+    return schedule.endMs(ledger.settledBeforeMs());
   }
 
   /** What readers should be told now. */

@@ -15,7 +15,7 @@ class HandoverTest {
 
   @Test
   void aPartitionIsKeptThroughACloseThatIsNearOrNotYetSettled() {
-    assertThat(schedule.handoverMs(27_000)).isEqualTo(schedule.takeoverMs(20_000));
-    assertThat(schedule.handoverMs(30_400)).isEqualTo(schedule.takeoverMs(20_000));
+    assertThat(schedule.handoverMs(27_000)).isEqualTo(schedule.abandonMs(20_000));
+    assertThat(schedule.handoverMs(30_400)).isEqualTo(schedule.abandonMs(20_000));
   }
 }

@@ -10,6 +10,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,10 +27,10 @@ class MergerTest {
   void aWindowIsDueAsSoonAsEveryPartitionIsTiled() {
     send(0, 0, 0, 10, true, true);
     send(0, 1, 0, 5, true, false);
-    assertThat(merger.due(window(1) + 10, true)).isEmpty();
+    assertThat(due(window(1) + 10)).isEmpty();
 
     send(0, 1, 5, 20, false, true);
-    assertThat(merger.due(window(1) + 20, false)).contains(window(0));
+    assertThat(merger.due(window(1) + 20, 0)).contains(window(0));
     assertThat(sum(0)).isEqualTo(Bound.exact(Toy.sum(0, 10) + Toy.sum(0, 20)));
     assertThat(answer(0).reasons()).isEmpty();
   }
@@ -77,7 +78,7 @@ class MergerTest {
     assertThat(merger.draft(window(0)).isWhole()).isFalse();
 
     send(0, 1, 0, 8, true, false);
-    assertThat(merger.due(window(1), true)).contains(window(0));
+    assertThat(due(window(1))).contains(window(0));
     assertThat(sum(0)).isEqualTo(Bound.exact(Toy.sum(0, 20)));
   }
 
@@ -100,9 +101,9 @@ class MergerTest {
   void aSilentPartitionIsWaitedForUntilTheCutoffAndThenOpensTheBound() {
     send(0, 0, 0, 10, true, true);
 
-    assertThat(merger.due(CUTOFF_MS - 1, true)).isEmpty();
-    assertThat(merger.due(CUTOFF_MS, false)).as("with partials unread").isEmpty();
-    assertThat(merger.due(CUTOFF_MS, true)).contains(window(0));
+    assertThat(due(CUTOFF_MS - 1)).isEmpty();
+    assertThat(merger.due(CUTOFF_MS, 0)).as("with partials unread").isEmpty();
+    assertThat(due(CUTOFF_MS)).contains(window(0));
     assertThat(sum(0).high()).isInfinite();
     assertThat(result(0).eventsMissing()).isEmpty();
   }
@@ -113,7 +114,7 @@ class MergerTest {
     assertThat(sum(0).isExact()).isTrue();
 
     merger.inputHas(3);
-    assertThat(merger.due(window(1), true)).isEmpty();
+    assertThat(due(window(1))).isEmpty();
     assertThat(sum(0).high()).isInfinite();
   }
 
@@ -132,14 +133,14 @@ class MergerTest {
     merger = merger(true, Ledger.startingAt(window(0)), window(-5));
     send(0, 0, 0, 10, true, true);
 
-    assertThat(merger.due(CUTOFF_MS + 100, true)).isEmpty();
+    assertThat(due(CUTOFF_MS + 100)).isEmpty();
   }
 
   @Test
   void aMergerThatHasJustStartedGivesItsReadersTime() {
     merger = merger(false, Ledger.startingAt(window(0)), window(1));
 
-    assertThat(merger.due(CUTOFF_MS, true)).isEmpty();
+    assertThat(due(CUTOFF_MS)).isEmpty();
   }
 
   @Test
@@ -147,11 +148,13 @@ class MergerTest {
     long heardMs = window(10) + 3000;
     merger.accept(Toy.partial(new Span(1, window(0), 0, 0, 5, true, false, false)), 0, heardMs);
 
-    assertThat(merger.due(heardMs + Merger.PATIENCE_MS, true)).isEmpty();
-    assertThat(merger.due(heardMs + Merger.PATIENCE_MS + 1, true)).contains(window(0));
+    assertThat(due(heardMs + Merger.PATIENCE_MS)).isEmpty();
+    assertThat(due(heardMs + Merger.PATIENCE_MS + 1)).contains(window(0));
+
+    assertThat(merger.due(heardMs + 2 * Merger.PATIENCE_MS, heardMs)).as("cut off").isEmpty();
 
     merger.wasInterrupted(heardMs + 5000);
-    assertThat(merger.due(heardMs + Merger.PATIENCE_MS + 1, true)).isEmpty();
+    assertThat(due(heardMs + Merger.PATIENCE_MS + 1)).isEmpty();
   }
 
   @Test
@@ -160,7 +163,7 @@ class MergerTest {
 
     List<Long> order = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
-      order.add(merger.due(window(6), true).orElseThrow());
+      order.add(due(window(6)).orElseThrow());
       publish(order.get(i));
     }
     assertThat(order).containsExactly(window(5), window(0), window(1));
@@ -173,7 +176,7 @@ class MergerTest {
     publish(window(0));
     sendWhole(0);
 
-    assertThat(merger.due(CUTOFF_MS, true)).isEmpty();
+    assertThat(due(CUTOFF_MS)).isEmpty();
     assertThat(merger.bytesHeld()).isZero();
   }
 
@@ -190,21 +193,16 @@ class MergerTest {
     for (int offset = 1; offset < topic.size(); offset++) {
       merger.accept(topic.get(offset), offset, window(2));
     }
-    assertThat(merger.due(window(2), true)).contains(window(1));
+    assertThat(due(window(2))).contains(window(1));
     assertThat(sum(1)).isEqualTo(Bound.exact(Toy.sum(10, 15) + Toy.sum(10, 20)));
   }
 
   @Test
-  void aStandbyGivesThePublisherItsTurnAndStillHasTimeToTakeOver() {
+  void aStandbyGivesALivePublisherItsTurnAndStillHasTimeToTakeOver() {
     sendWhole(0);
-    merger.due(window(1), true);
+    due(window(1));
     assertThat(merger.standbyShouldPublish(window(0), window(1) + 100)).isFalse();
     assertThat(merger.standbyShouldPublish(window(0), window(1) + 1000)).isTrue();
-
-    long cutoffMs = SCHEDULE.cutoffMs(window(1));
-    assertThat(merger.due(cutoffMs, true)).contains(window(1));
-    assertThat(merger.standbyShouldPublish(window(1), cutoffMs)).isFalse();
-    assertThat(merger.standbyShouldPublish(window(1), SCHEDULE.takeoverMs(window(1)))).isTrue();
   }
 
   @Test
@@ -233,6 +231,10 @@ class MergerTest {
   private static Merger merger(boolean waitsForAll, Ledger ledger, long nowMs) {
     return new Merger(
         Toy.LAYOUT, new Merger.Settings(0, waitsForAll, 10, MAX_BYTES), ledger, 2, nowMs);
+  }
+
+  private Optional<Long> due(long nowMs) {
+    return merger.due(nowMs, nowMs);
   }
 
   private void sendWhole(int window) {

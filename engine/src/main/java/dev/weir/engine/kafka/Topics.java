@@ -19,6 +19,11 @@ public record Topics(String namespace) {
     return "result".getBytes(StandardCharsets.UTF_8);
   }
 
+  /** The key of a seat's pulse in the partials topic. */
+  public static byte[] pulseKey() {
+    return "pulse".getBytes(StandardCharsets.UTF_8);
+  }
+
   /** One partition, kept for ever. Its first record is the job's {@code Charter}. */
   public String job() {
     return namespace + ".job";

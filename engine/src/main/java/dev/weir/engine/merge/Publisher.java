@@ -1,22 +1,24 @@
 package dev.weir.engine.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.entry;
 
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.engine.Context;
+import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.kafka.Topics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The right to write one shard's results. Both of a shard's seats use one transactional id, so
@@ -25,93 +27,103 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 final class Publisher implements AutoCloseable {
 
+  private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+
   static final String CLAIM_KEY = "publisher";
   static final String LEDGER_KEY = "published";
 
   private static final int TRANSACTION_TIMEOUT_MS = 15_000;
 
-  private final Context context;
+  /** The most by which a slow Kafka widens the margin before the deadline. */
+  private static final long MOST_ALLOWANCE_MS = 300;
+
+  private final Producer<byte[], byte[]> producer;
   private final Topics topics;
   private final int shard;
-  private final KafkaProducer<byte[], byte[]> producer;
+  private final LongSupplier clock;
+  private long noEarlierThanMs;
+
+  Publisher(Producer<byte[], byte[]> producer, Topics topics, int shard, LongSupplier clock) {
+    this.producer = producer;
+    this.topics = topics;
+    this.shard = shard;
+    this.clock = clock;
+  }
 
   /** Fences nobody yet. A standby makes one early, to have it ready. */
-  Publisher(Context context, int shard) {
-    this.context = context;
-    this.shard = shard;
-    topics = context.topics();
-    producer =
-        context
-            .kafka()
-            .producer(
-                Map.of(
-                    "transactional.id",
-                    topics.transactionalId(shard),
-                    "transaction.timeout.ms",
-                    TRANSACTION_TIMEOUT_MS,
-                    "delivery.timeout.ms",
-                    10_000,
-                    "max.block.ms",
-                    5000,
-                    "acks",
-                    "all",
-                    "compression.type",
-                    "lz4",
-                    "linger.ms",
-                    20,
-                    "batch.size",
-                    256 << 10,
-                    "max.request.size",
-                    Topics.LARGEST_RECORD_BYTES));
+  static Publisher open(Context context, int shard) {
+    Map<String, Object> settings =
+        Map.ofEntries(
+            entry("transactional.id", context.topics().transactionalId(shard)),
+            entry("transaction.timeout.ms", TRANSACTION_TIMEOUT_MS),
+            entry("delivery.timeout.ms", 10_000),
+            entry("max.block.ms", 5000),
+            entry("metadata.max.idle.ms", Integer.MAX_VALUE),
+            entry("acks", "all"),
+            entry("compression.type", "lz4"),
+            entry("linger.ms", 1000), // Until the flush, so that a result goes in one request.
+            entry("batch.size", 256 << 10),
+            entry("max.request.size", Topics.LARGEST_RECORD_BYTES));
+    return new Publisher(
+        context.kafka().producer(settings), context.topics(), shard, context.clock()::nowMs);
   }
 
   /**
-   * Fences every earlier publisher, and writes this node's name in the ledger. Whoever has read the
+   * Fences every earlier publisher, and writes a node's name in the ledger. Whoever has read the
    * ledger up to that record has seen all that they published; an end offset would not do, since a
    * deposed broker could give a stale one.
    *
    * @return the offset of the claim
    */
-  long claim() {
+  long claim(String node) {
     producer.initTransactions();
     producer.beginTransaction();
     Future<RecordMetadata> claim =
-        send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), context.node().getBytes(UTF_8));
+        send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), node.getBytes(UTF_8));
     producer.commitTransaction();
-    return saved(claim).offset();
+    return Replies.await(claim).offset();
   }
 
-  private static RecordMetadata saved(Future<RecordMetadata> record) {
-    try {
-      return record.get();
-    } catch (ExecutionException e) {
-      throw new KafkaException(e.getCause());
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    }
+  /** The time by which to set a result's late marks. After an abort it is ahead of the clock. */
+  long judgedMs() {
+    return Math.max(clock.getAsLong(), noEarlierThanMs);
   }
 
   /**
    * Writes a result, its decision and the new ledger, all or nothing.
    *
    * @param stillTrue asked when everything is on the brokers and only the commit is left, so that a
-   *     pause anywhere before that cannot leave a late result unmarked. It is given the log's stamp
-   *     on the last record.
+   *     pause anywhere before that cannot leave a late result unmarked. It is given {@link
+   *     #judgedMs}.
    * @return false if that said no, and nothing was published
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   boolean publish(List<byte[]> records, Decision decision, Ledger ledger, LongPredicate stillTrue) {
+    long beganMs = clock.getAsLong();
     producer.beginTransaction();
     send(topics.decisions(), Topics.resultKey(), decision.toBytes());
     send(topics.ledger(), LEDGER_KEY.getBytes(UTF_8), ledger.toBytes());
     List<Future<RecordMetadata>> sent =
         records.stream().map(record -> send(topics.results(), null, record)).toList();
     producer.flush();
-    if (!stillTrue.test(saved(sent.get(sent.size() - 1)).timestamp())) {
+    long flushedMs = clock.getAsLong();
+    // A commit becomes visible after two replicated writes in a row, just as the records were
+    // saved.
+    long allowanceMs = Math.min(MOST_ALLOWANCE_MS, flushedMs - beganMs);
+    // A suspended machine's clock stands still until it is next set, but the log's does not.
+    long stampMs = Replies.await(sent.get(sent.size() - 1)).timestamp();
+    noEarlierThanMs = Math.max(noEarlierThanMs, Math.max(flushedMs + allowanceMs, stampMs));
+    if (!stillTrue.test(noEarlierThanMs)) {
+      LOG.info("Writing a result took {} ms, so it is written again", flushedMs - beganMs);
       producer.abortTransaction();
       return false;
     }
     producer.commitTransaction();
+    noEarlierThanMs = 0;
+    LOG.debug(
+        "Writing took {} ms and committing {} ms",
+        flushedMs - beganMs,
+        clock.getAsLong() - flushedMs);
     return true;
   }
 

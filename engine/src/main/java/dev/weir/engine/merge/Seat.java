@@ -4,6 +4,8 @@ import dev.weir.core.job.Schedule;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.Pulse;
+import dev.weir.core.merge.Vigil;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
@@ -18,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One of the two places from which a shard is merged. Both seats read every partial and draft every
- * result. The one that holds the claim publishes; the other watches the ledger, and if a due window
- * does not appear there, claims the shard and publishes it. So a takeover waits for no failure
- * detector, and is as quick on a Kafka with stock settings.
+ * result. The one that holds the claim publishes. The other claims the shard if the publisher's
+ * pulses stop, or if a due window does not appear in the ledger. So a takeover waits for no group,
+ * is over before the cutoff, and is as quick on a Kafka with stock settings.
  */
 final class Seat implements Worker.Task, ShardLog.Listener {
 
@@ -33,10 +35,18 @@ final class Seat implements Worker.Task, ShardLog.Listener {
 
   private static final int MOST_DOUBLINGS = 3;
 
-  /** A gap this long between steps means that the process or Kafka was stalled. */
-  private static final long STALL_MS = 1500;
+  /**
+   * A gap this long between steps means that the process or Kafka was stalled. It must be longer
+   * than publishing ever takes, or a late window would never be given up.
+   */
+  private static final long STALL_MS = 5000;
 
-  private static final long ASK_AHEAD_MS = 100;
+  /** If writing takes this long, readers were held up too, and what is missing may yet come. */
+  private static final long HELD_UP_MS = 1500;
+
+  /** What will be published at the cutoff, unless more comes, is drafted this long before it. */
+  private static final long DRAFT_AHEAD_MS = 250;
+
   private static final long WATCH_MS = 10;
   private static final long IDLE_MS = 500;
 
@@ -49,9 +59,12 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private final ShardLog log;
   private final InputWidth width;
   private final MergeMeters meters;
+  private final Vigil vigil;
+  private final long nodeStartedMs;
 
   private volatile List<String> seated;
   private volatile boolean holdsClaim;
+  private volatile long owedSinceMs = Long.MAX_VALUE;
   private volatile double rowsKeptShare = 1;
 
   private Ledger ledgerAtStart;
@@ -63,11 +76,18 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private long truceUntilMs;
   private int trucesInARow;
   private long steppedMs;
-  private long stampedMs;
-
+  private long draftedAheadMs;
+  private long triedWindowMs;
   private long warnedMs;
 
-  Seat(Context context, Merger.Settings settings, List<String> seated, MergeMeters meters) {
+  Seat(
+      Context context,
+      Merger.Settings settings,
+      List<String> seated,
+      MergeMeters meters,
+      long nodeStartedMs) {
+    this.nodeStartedMs = nodeStartedMs;
+    vigil = new Vigil(context.node());
     this.context = context;
     this.settings = settings;
     this.seated = seated;
@@ -86,6 +106,11 @@ final class Seat implements Worker.Task, ShardLog.Listener {
 
   boolean isPublishing() {
     return holdsClaim;
+  }
+
+  /** The end of the oldest window that is not published. For any thread. */
+  long owedSinceMs() {
+    return owedSinceMs;
   }
 
   double rowsKeptShare() {
@@ -121,7 +146,8 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     width.isCurrent(nowMs());
     log.readLedgerToEnd();
     log.followPartials(ledgerAtStart.resumeOffset());
-    merger = new Merger(context.layout(), settings, ledgerAtStart, 0, nowMs());
+    merger = new Merger(context.layout(), settings, ledgerAtStart, 0, nodeStartedMs);
+    owedSinceMs = merger.owedSinceMs();
   }
 
   /** Does what is due, and says how long the next poll may wait. */
@@ -132,12 +158,11 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     }
     steppedMs = nowMs;
     if (publisher == null) {
-      publisher = new Publisher(context, shard);
+      publisher = Publisher.open(context, shard);
       publisher.prepare();
     }
-    boolean vacant = claimant.equals(context.node()) || !seated.contains(claimant);
-    boolean isHeir = claimant.equals(context.node()) || seated.get(0).equals(context.node());
-    if (!holdsClaim && vacant && isHeir && nowMs >= truceUntilMs) {
+    boolean mayClaim = !holdsClaim && nowMs >= truceUntilMs;
+    if (mayClaim && (vigil.publisherIsSilent() || (inherits() && !vigil.hasRival(nowMs)))) {
       claim();
       return 0;
     }
@@ -145,67 +170,80 @@ final class Seat implements Worker.Task, ShardLog.Listener {
       return 2;
     }
     merger.inputHas(width.partitions());
-    boolean nearCutoff =
-        nowMs >= schedule.cutoffMs(merger.ledger().settledBeforeMs()) - ASK_AHEAD_MS;
-    Optional<Long> due = merger.due(nowMs, nearCutoff && log.hasAllPartials());
+    Optional<Long> due = merger.due(nowMs, vigil.readToMs());
     log.holdPartials(due.isPresent() && merger.isFull());
     if (due.isPresent()) {
       Merger.Draft draft = merger.draft(due.get());
-      render(draft, decide(draft)); // A standby too: then it is ready, and warm.
+      render(draft); // A standby too: then it is ready, and warm.
       if (holdsClaim) {
         publish(draft);
         return 0;
-      } else if (nowMs >= truceUntilMs && merger.standbyShouldPublish(due.get(), nowMs)) {
+      } else if (mayClaim && merger.standbyShouldPublish(due.get(), nowMs)) {
         claim();
         return 0;
       }
     }
     long lastEnded = context.layout().job().windowOf(nowMs) - schedule.windowMs();
     boolean watching = !merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs);
+    if (watching && holdsClaim) {
+      draftAhead(lastEnded, nowMs);
+    }
     long untilEndMs = schedule.endMs(schedule.endMs(lastEnded)) - nowMs;
     return watching || due.isPresent() ? WATCH_MS : Math.min(IDLE_MS, untilEndMs);
   }
 
+  /** Whether the claim is this node's own, or is vacant and this is the senior seat. */
+  private boolean inherits() {
+    List<String> nodes = seated;
+    return claimant.equals(context.node())
+        || (!nodes.contains(claimant) && nodes.get(0).equals(context.node()));
+  }
+
+  private void draftAhead(long windowMs, long nowMs) {
+    if (windowMs != draftedAheadMs && nowMs >= schedule.cutoffMs(windowMs) - DRAFT_AHEAD_MS) {
+      draftedAheadMs = windowMs;
+      render(merger.draft(windowMs));
+    }
+  }
+
   private void claim() {
     long startMs = nowMs();
-    ownClaimOffset = publisher.claim();
-    holdsClaim = true; // Until the ledger shows a later claim.
+    holdsClaim = true; // Until this fails, or the ledger shows a later claim.
+    ownClaimOffset = publisher.claim(context.node());
     log.readLedgerTo(ownClaimOffset + 1);
     meters.claims().increment();
     LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, nowMs() - startMs);
   }
 
-  /** A suspended machine's clock stands still until it is next set, but the log's does not. */
-  private Decision decide(Merger.Draft draft) {
-    return merger.decide(draft, Math.max(nowMs(), stampedMs));
-  }
-
-  private List<byte[]> render(Merger.Draft draft, Decision decision) {
+  private Rendered render(Merger.Draft draft) {
+    Decision decision = merger.decide(draft, publisher.judgedMs());
     if (rendered == null || !rendered.decision().equals(decision)) {
       List<byte[]> records =
           ResultJson.records(
               context.layout().job(), context.charter().shards(), draft.result(), decision.late());
       rendered = new Rendered(decision, records);
     }
-    return rendered.records();
+    return rendered;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
   private void publish(Merger.Draft draft) {
     long startMs = nowMs();
     long windowMs = draft.result().windowMs();
-    Decision decision = decide(draft);
+    Rendered result = render(draft);
+    Decision decision = result.decision();
     Ledger ledger = merger.ledgerWith(windowMs);
+    // Only once, since writing may always be that slow.
+    boolean mayWait = !draft.isWhole() && windowMs != triedWindowMs;
+    triedWindowMs = windowMs;
     boolean published =
         publisher.publish(
-            render(draft, decision),
+            result.records(),
             decision,
             ledger,
-            stampMs -> {
-              stampedMs = stampMs;
-              // If Kafka was stalled, so were the readers, and what is missing may be on its way.
-              boolean hasty = !draft.isWhole() && nowMs() - startMs > STALL_MS;
-              return !hasty && decide(draft).late().equals(decision.late());
+            judgedMs -> {
+              boolean hasty = mayWait && nowMs() - startMs > HELD_UP_MS;
+              return !hasty && merger.decide(draft, judgedMs).equals(decision);
             });
     if (published) {
       meters.published(draft.result(), decision, nowMs() - schedule.endMs(windowMs));
@@ -223,7 +261,8 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     rowsKeptShare = merger.rowsKeptShare();
     rendered = null;
     trucesInARow = 0;
-    stampedMs = 0;
+    owedSinceMs = merger.owedSinceMs();
+    vigil.ledgerMoved();
   }
 
   /** Doubles while nothing gets published, since a slow Kafka may need longer than was allowed. */
@@ -233,7 +272,6 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   }
 
   private void interrupted(long nowMs) {
-
     if (merger != null) {
       merger.wasInterrupted(nowMs);
     }
@@ -250,6 +288,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   @Override
   public void claimed(String node, long offset) {
     claimant = node;
+    vigil.ledgerMoved();
     if (offset > ownClaimOffset && !node.equals(context.node())) {
       if (merger != null) {
         truce(TRUCE_MS);
@@ -268,6 +307,11 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     } else if (ledger.windowsMs() > merger.ledger().windowsMs()) { // Else it is an echo of our own.
       settle(ledger);
     }
+  }
+
+  @Override
+  public void pulse(Pulse pulse) {
+    vigil.hear(pulse, owedSinceMs, nowMs());
   }
 
   @Override

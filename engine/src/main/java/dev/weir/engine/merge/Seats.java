@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A node's merger role: a thread for each shard in which it has a seat. For any thread. */
+/** A node's merger role: threads for each shard in which it has a seat. For any thread. */
 public final class Seats implements AutoCloseable {
 
   /**
@@ -17,22 +17,24 @@ public final class Seats implements AutoCloseable {
 
   private static final int MOST_ROOM = 200_000;
 
-  private record Running(Seat seat, Worker worker) {}
+  private record Running(Seat seat, List<Worker> workers) {}
 
   private final Context context;
   private final MergeMeters meters;
+  private final long startedMs;
   private final Map<Integer, Running> running = new TreeMap<>();
 
   public Seats(Context context) {
     this.context = context;
     meters = new MergeMeters(context.meters());
+    startedMs = context.clock().nowMs();
   }
 
   /** Makes these the node's seats: for each shard, the nodes that sit in it. */
   public synchronized void take(Map<Integer, List<String>> seats) {
     for (int shard : shards()) {
       if (!seats.containsKey(shard)) {
-        running.remove(shard).worker().stop();
+        running.remove(shard).workers().forEach(Worker::stop);
       }
     }
     long heapEach = Runtime.getRuntime().maxMemory() / 3 / Math.max(1, seats.size());
@@ -43,8 +45,10 @@ public final class Seats implements AutoCloseable {
             running.get(shard).seat().seated(nodes);
           } else {
             var settings = new Merger.Settings(shard, context.exact(), room, heapEach / 2);
-            Seat seat = new Seat(context, settings, nodes, meters);
-            running.put(shard, new Running(seat, context.start("shard-" + shard, seat)));
+            Seat seat = new Seat(context, settings, nodes, meters, startedMs);
+            Worker merging = context.start("shard-" + shard, seat);
+            Worker pulsing = context.start("pulse-" + shard, new Pulser(context, seat, shard));
+            running.put(shard, new Running(seat, List.of(merging, pulsing)));
           }
         });
   }
@@ -63,8 +67,8 @@ public final class Seats implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    running.values().forEach(each -> each.worker().stop());
-    running.values().forEach(each -> each.worker().close());
+    running.values().forEach(each -> each.workers().forEach(Worker::stop));
+    running.values().forEach(each -> each.workers().forEach(Worker::close));
     running.clear();
   }
 }

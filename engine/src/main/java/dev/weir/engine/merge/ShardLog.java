@@ -3,23 +3,22 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Pulse;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
-/** What a seat reads: its shard's ledger from the start, and then its partials as well. */
+/** What a seat reads: its shard's ledger from the start, and then its partials and pulses too. */
 final class ShardLog implements AutoCloseable {
 
   /** Hears each record, in order within the ledger and within the partials. */
@@ -28,25 +27,21 @@ final class ShardLog implements AutoCloseable {
 
     void published(Ledger ledger, long offset);
 
+    void pulse(Pulse pulse);
+
     /** Empty if it is corrupt. */
     void partial(Optional<Partial> partial, long offset);
   }
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private static final long END_IS_FRESH_NS = Duration.ofMillis(1200).toNanos();
-
-  private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final TopicPartition ledger;
   private final TopicPartition partials;
   private final Listener listener;
-  private CompletableFuture<Long> end;
-  private long endAskedNs;
 
   ShardLog(Context context, int shard, Listener listener) {
     this.listener = listener;
-    admin = context.admin();
     ledger = new TopicPartition(context.topics().ledger(), shard);
     partials = new TopicPartition(context.topics().partials(), shard);
     consumer =
@@ -97,29 +92,11 @@ final class ShardLog implements AutoCloseable {
     }
   }
 
-  /**
-   * Whether it has read all the partials that there were a moment ago. It asks, and does not wait
-   * for the answer: a consumer that has been cut off would go on believing that it had no lag.
-   */
-  boolean hasAllPartials() {
-    long nowNs = System.nanoTime();
-    if (end == null || nowNs - endAskedNs > END_IS_FRESH_NS) {
-      endAskedNs = nowNs;
-      end =
-          admin
-              .listOffsets(Map.of(partials, OffsetSpec.latest()))
-              .partitionResult(partials)
-              .toCompletionStage()
-              .thenApply(found -> found.offset())
-              .exceptionally(failure -> Long.MAX_VALUE)
-              .toCompletableFuture();
-    }
-    return end.getNow(Long.MAX_VALUE) <= consumer.position(partials, TIMEOUT);
-  }
-
   void poll(long timeoutMs) {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(timeoutMs))) {
-      if (record.topic().equals(partials.topic())) {
+      if (Arrays.equals(record.key(), Topics.pulseKey())) {
+        Pulse.parse(record.value()).ifPresent(listener::pulse);
+      } else if (record.topic().equals(partials.topic())) {
         listener.partial(Partial.parse(record.value()), record.offset());
       } else if (isKeyed(record, Publisher.CLAIM_KEY)) {
         listener.claimed(new String(record.value(), UTF_8), record.offset());

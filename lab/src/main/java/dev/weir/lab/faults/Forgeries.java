@@ -21,7 +21,11 @@ import org.apache.kafka.common.config.ConfigResource;
 /** Writes records that should not be there. Each method says how many the log acknowledged. */
 final class Forgeries {
 
-  private static final int PARTIALS = 40;
+  private static final int DIGESTS = 40;
+
+  /** Up to two of three records among the partials are seats' pulses. */
+  private static final int PARTIALS_AND_PULSES = 3 * DIGESTS;
+
   private static final int EVENTS = 500;
 
   private final KafkaSettings kafka;
@@ -37,7 +41,7 @@ final class Forgeries {
   }
 
   int repeatPartials() {
-    return write(latest(partials, PARTIALS));
+    return write(latest(partials, PARTIALS_AND_PULSES));
   }
 
   int repeatInput() {
@@ -45,15 +49,15 @@ final class Forgeries {
   }
 
   int repeatDigests() {
-    return write(latest(digests, PARTIALS));
+    return write(latest(digests, DIGESTS));
   }
 
   int corruptPartials(Random dice) {
-    return corrupt(partials, dice);
+    return corrupt(partials, PARTIALS_AND_PULSES, dice);
   }
 
   int corruptDigests(Random dice) {
-    return corrupt(digests, dice);
+    return corrupt(digests, DIGESTS, dice);
   }
 
   /** Says how many digests got into a partition all the same, once brokers had the new limit. */
@@ -86,9 +90,9 @@ final class Forgeries {
         .join();
   }
 
-  private int corrupt(TopicPartition in, Random dice) {
+  private int corrupt(TopicPartition in, int count, Random dice) {
     List<ProducerRecord<byte[], byte[]>> damaged = new ArrayList<>();
-    for (var record : latest(in, PARTIALS)) {
+    for (var record : latest(in, count)) {
       byte[] bytes = record.value();
       if (bytes != null && bytes.length > 0) {
         damaged.add(record(in, Arrays.copyOf(bytes, dice.nextInt(bytes.length))));

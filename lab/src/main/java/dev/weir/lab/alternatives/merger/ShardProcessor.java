@@ -125,7 +125,7 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
   }
 
   private void tickIfDue(long nowMs) {
-    if (nowMs >= nextTickMs && merger.due(nowMs, true).isPresent()) {
+    if (nowMs >= nextTickMs && merger.due(nowMs, nowMs).isPresent()) {
       nextTickMs = nowMs + TICK_FRESH_MS / 2;
       ticker.tick(shard);
     }
@@ -139,8 +139,7 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
       Partial.parse(record.value()).ifPresent(partial -> keep(partial, record.value(), nowMs));
     }
     merger.inputHas(ticker.inputPartitions());
-    boolean caughtUp = isTick && nowMs - record.timestamp() < TICK_FRESH_MS;
-    merger.due(nowMs, caughtUp).ifPresent(this::publish);
+    merger.due(nowMs, isTick ? record.timestamp() : 0).ifPresent(this::publish);
   }
 
   private void keep(Partial partial, byte[] bytes, long nowMs) {

@@ -1,8 +1,11 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.Pulse;
+import dev.weir.core.merge.Vigil;
 import dev.weir.core.sample.Partial;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +22,6 @@ final class Seat {
 
   private static final long TRUCE_MS = 1000;
   private static final long STALL_MS = 1500;
-  private static final long RESUME_MS = 200;
   private static final long CLAIM_MS = 150;
   private static final long FLUSH_MS = 30;
   private static final int NO_CLAIM = -1;
@@ -32,6 +34,7 @@ final class Seat {
   private final int number;
   private final Shard shard;
   private final Merger merger;
+  private final Vigil vigil;
   private final Map<Long, Long> cellsOfWindow = new HashMap<>();
   private List<String> seated = List.of();
   private long nextOffset;
@@ -43,7 +46,7 @@ final class Seat {
   private long busyUntilMs;
   private long truceUntilMs;
   private long steppedMs;
-  private long resumedMs;
+  private long nextPulseMs;
 
   Seat(Cluster cluster, Node node, int number) {
     this.cluster = cluster;
@@ -53,6 +56,7 @@ final class Seat {
     var settings = new Merger.Settings(number, false, node.machine().room(), MOST_BYTES);
     int partitions = cluster.blueprint().partitions();
     merger = new Merger(cluster.layout(), settings, shard.ledger(), partitions, cluster.nowMs());
+    vigil = new Vigil(node.name());
     nextOffset = shard.ledger().resumeOffset();
     epochSeen = shard.epoch();
   }
@@ -75,7 +79,7 @@ final class Seat {
       return;
     }
     if (nowMs - steppedMs > STALL_MS) {
-      interrupted(nowMs);
+      merger.wasInterrupted(nowMs);
     }
     steppedMs = nowMs;
     if (isBusy(nowMs) || draftIsDue) {
@@ -84,8 +88,9 @@ final class Seat {
     followLedger(nowMs);
     for (; nextOffset < shard.end(); nextOffset++) {
       shard.partialAt(nextOffset).ifPresent(partial -> accept(partial, nowMs));
+      shard.pulseAt(nextOffset).ifPresent(pulse -> vigil.hear(pulse, merger.owedSinceMs(), nowMs));
     }
-    Optional<Long> due = merger.due(nowMs, nowMs - resumedMs > RESUME_MS);
+    Optional<Long> due = merger.due(nowMs, vigil.readToMs());
     draftIsDue = due.isPresent();
     if (draftIsDue && !merger.draft(due.get()).equals(draft)) {
       draft = merger.draft(due.get());
@@ -110,15 +115,18 @@ final class Seat {
     if (shard.epoch() > epochSeen && shard.epoch() != epoch) {
       epoch = NO_CLAIM;
       truceUntilMs = nowMs + TRUCE_MS;
+      vigil.ledgerMoved();
     }
     epochSeen = shard.epoch();
     if (shard.ledger().windowsMs() > merger.ledger().windowsMs()) {
       merger.settle(shard.ledger(), nowMs);
+      vigil.ledgerMoved();
     }
   }
 
-  /** Claims, begins a transaction or commits one. */
+  /** Sends a pulse if one is due, and claims, begins a transaction or commits one. */
   void send(long nowMs) {
+    pulse(nowMs);
     if (isBusy(nowMs) || !shard.leader().isUp(nowMs)) {
       return;
     }
@@ -135,6 +143,16 @@ final class Seat {
     draftIsDue = false;
   }
 
+  private void pulse(long nowMs) {
+    if (nowMs >= nextPulseMs) {
+      Job job = cluster.layout().job();
+      nextPulseMs = nowMs + Pulse.untilNextMs(nowMs - job.windowOf(nowMs), job.deadlineMs());
+      if (nowMs > merger.owedSinceMs() && node.hears() && shard.leader().isUp(nowMs)) {
+        shard.append(new Pulse(node.name(), epoch != NO_CLAIM, nowMs));
+      }
+    }
+  }
+
   private void considerClaim(long nowMs) {
     boolean own = shard.claimant().equals(node.name());
     boolean inherits =
@@ -142,7 +160,7 @@ final class Seat {
     long windowMs = draftIsDue ? draft.result().windowMs() : 0;
     boolean overdue =
         draftIsDue && !shard.ledger().has(windowMs) && merger.standbyShouldPublish(windowMs, nowMs);
-    if (inherits || overdue) {
+    if ((inherits && !vigil.hasRival(nowMs)) || overdue || vigil.publisherIsSilent()) {
       epoch = shard.claim(node.name());
       busyUntilMs = nowMs + CLAIM_MS + 4 * node.delayMs();
       if (!inherits) {
@@ -180,11 +198,6 @@ final class Seat {
   private void giveUpClaim(long nowMs) {
     epoch = NO_CLAIM;
     truceUntilMs = nowMs + TRUCE_MS / 2;
-    interrupted(nowMs);
-  }
-
-  private void interrupted(long nowMs) {
-    resumedMs = nowMs;
     merger.wasInterrupted(nowMs);
   }
 }

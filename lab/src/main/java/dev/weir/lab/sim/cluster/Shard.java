@@ -2,6 +2,7 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.control.Plan;
 import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Pulse;
 import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.model.Jobs;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ final class Shard {
   private final Broker leader;
   private final Map<Long, Partial> partials = new HashMap<>();
   private final NavigableMap<Long, Plan> plansByArrival = new TreeMap<>();
+  private final NavigableMap<Long, Pulse> pulses = new TreeMap<>();
   private long end;
   private Ledger ledger = Ledger.startingAt(Jobs.START_MS);
   private int epoch;
@@ -32,6 +34,14 @@ final class Shard {
   void append(byte[] partial) {
     Partial.parse(partial).ifPresent(parsed -> partials.put(end, parsed));
     end++;
+  }
+
+  void append(Pulse pulse) {
+    pulses.put(end++, pulse);
+  }
+
+  Optional<Pulse> pulseAt(long offset) {
+    return Optional.ofNullable(pulses.get(offset));
   }
 
   /** Empty if it is corrupt, or so old that no merger needs it. */
@@ -64,6 +74,7 @@ final class Shard {
   void commit(Ledger next) {
     ledger = next;
     partials.keySet().removeIf(offset -> offset < next.resumeOffset());
+    pulses.headMap(next.resumeOffset()).clear();
   }
 
   void announce(Plan plan, long arrivalMs) {
