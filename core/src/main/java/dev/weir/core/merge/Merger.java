@@ -34,7 +34,7 @@ public final class Merger {
 
   // For a publisher that is alive and stuck. A dead one is found sooner, by its silence.
   private static final long STANDBY_WAIT_MS = 1000;
-  private static final long STANDBY_WAIT_WHEN_LATE_MS = 1500;
+  private static final long STANDBY_WAIT_WHEN_LATE_MS = 3000;
 
   /**
    * What one merger is given.
@@ -178,13 +178,15 @@ public final class Merger {
     return windowMs;
   }
 
-  /** Whether a standby has waited long enough for the publisher to publish a due window. */
+  /**
+   * Whether a standby has waited long enough for a live publisher to publish a due window. It is
+   * patient unless it could still be on time, since fencing one that is merely slow adds to the delay.
+   */
   public boolean standbyShouldPublish(long windowMs, long nowMs) {
     long dueSinceMs = pending(windowMs).dueSinceMs;
-    if (schedule.isLate(windowMs, dueSinceMs)) {
-      return nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + STANDBY_WAIT_WHEN_LATE_MS;
-    }
-    return nowMs >= dueSinceMs + STANDBY_WAIT_MS;
+    return dueSinceMs + STANDBY_WAIT_MS <= schedule.abandonMs(windowMs)
+        ? nowMs >= dueSinceMs + STANDBY_WAIT_MS
+        : nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + STANDBY_WAIT_WHEN_LATE_MS;
   }
 
   /** The same object until another partial of the window arrives. */

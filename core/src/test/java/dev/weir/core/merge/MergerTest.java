@@ -206,6 +206,14 @@ class MergerTest {
   }
 
   @Test
+  void aStandbyThatCouldNotBeOnTimeItselfLetsASlowPublisherFinish() {
+    send(0, 0, 0, 10, true, true);
+    assertThat(due(CUTOFF_MS)).contains(window(0));
+    assertThat(merger.standbyShouldPublish(window(0), CUTOFF_MS + 2000)).isFalse();
+    assertThat(merger.standbyShouldPublish(window(0), CUTOFF_MS + 3000)).isTrue();
+  }
+
+  @Test
   void aCommitInsideTheMarginIsMarkedLateAndTheMarkIsRecorded() {
     sendWhole(0);
     Merger.Draft draft = merger.draft(window(0));
