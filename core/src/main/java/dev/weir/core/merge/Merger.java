@@ -180,7 +180,8 @@ public final class Merger {
 
   /**
    * Whether a standby has waited long enough for a live publisher to publish a due window. It is
-   * patient unless it could still be on time, since fencing one that is merely slow adds to the delay.
+   * patient unless it could still be on time, since fencing one that is merely slow adds to the
+   * delay.
    */
   public boolean standbyShouldPublish(long windowMs, long nowMs) {
     long dueSinceMs = pending(windowMs).dueSinceMs;
