@@ -6,6 +6,9 @@ package dev.weir.core.control;
  */
 public final class Costs {
 
+  /** Decoding fewer events than this would cost accuracy and save next to no time. */
+  static final double CHEAP_DECODE_SHARE = 0.03;
+
   private static final double HALF_LIFE_MS = 700;
 
   /** Rehearsals are few, so what they show must be kept longer. */
@@ -14,7 +17,8 @@ public final class Costs {
   /** A slow reader would take many seconds to see that many events. */
   private static final double SCAN_HALF_LIFE_MS = 300;
 
-  private static final double USUAL_HALF_LIFE_MS = 10_000;
+  /** Of a geometric mean, in which a moment at a hundred times the cost hardly shows. */
+  private static final double USUAL_HALF_LIFE_MS = 4000;
 
   private final Ratio fetch = new Ratio(40, 5000);
   private final Ratio exact = new Ratio(700, 1000);
@@ -39,12 +43,15 @@ public final class Costs {
     return scan.value();
   }
 
-  /**
-   * Fetching and scanning it once code is warm. The scan's part is a geometric mean over a long
-   * time, in which a second at a hundred times the cost hardly shows.
-   */
-  synchronized double usualNs() {
-    return Math.min(fetchNs(), usualScanNs) + usualScanNs;
+  /** Fetching and scanning it, once every decode that is worth cutting has been cut. */
+  synchronized double leanNs() {
+    double cut = Math.max(0, decodedShare() - CHEAP_DECODE_SHARE);
+    return fetchNs() + scanNs() - Math.min(scanNs() / 2, cut * decodeNs());
+  }
+
+  /** The same, if whatever is dearer than usual is only cold. */
+  synchronized double warmNs() {
+    return Math.min(leanNs(), Math.min(fetchNs(), usualScanNs) + usualScanNs);
   }
 
   /** About what one decode adds to a scan. The floor is for when a scan decodes nearly all. */

@@ -3,28 +3,57 @@ package dev.weir.core.control;
 /**
  * A queue of events and the CPU that serves it, if both go on as they are. <i>Lag</i> is how long
  * the queue would take to clear if no more events came, so the lag at a window's close is how long
- * its result must wait. A time ahead may be negative, for a close that has passed.
+ * its result must wait.
  *
  * @param debtCpuS counts just as the backlog that a quota would have left
+ * @param untilCloseS negative after the close
+ * @param readerLagS what the schedule allows at the close
  */
-record Forecast(double eventsPerSecond, double backlogEvents, double cores, double debtCpuS) {
+record Forecast(
+    double eventsPerSecond,
+    double backlogEvents,
+    double cores,
+    double debtCpuS,
+    double untilCloseS,
+    double readerLagS) {
 
-  /** The lag so many seconds ahead, if each event costs so much. */
-  double lagS(double aheadS, double eventNs) {
-    return (events(aheadS) * eventNs / 1e9 + debtCpuS) / cores - aheadS;
+  /** How far ahead the present arrival rate is trusted. */
+  static final double SOON_S = 0.5;
+
+  /**
+   * How much lag is borne before something is given up.
+   *
+   * @param atClose as a share of what the schedule allows
+   * @param perSecondLeft more before the close, since a spike may yet pass
+   */
+  record Patience(double atClose, double perSecondLeft) {
+    Patience spent() {
+      return new Patience(atClose, 0);
+    }
   }
 
-  /** What each event may cost if the lag so many seconds ahead is to be no more than this. */
-  double affordableNs(double aheadS, double lagS) {
-    return 1e9 * (cores * (aheadS + lagS) - debtCpuS) / Math.max(1, events(aheadS));
+  /** What each event may cost if the lag is soon to be no more than is borne. */
+  double soonNs(Patience patience) {
+    double extraS = patience.perSecondLeft() * Math.max(0, untilCloseS);
+    return affordableNs(SOON_S, patience.atClose() + extraS / readerLagS);
+  }
+
+  /** The same, or more if the lag would be worked off by the close. */
+  double bearableNs(Patience patience) {
+    return Math.max(soonNs(patience), affordableNs(untilCloseS, patience.atClose()));
+  }
+
+  /**
+   * What each event may cost if the lag so many seconds ahead is to be no more than a share of what
+   * the schedule allows.
+   */
+  double affordableNs(double aheadS, double lagShare) {
+    double cpuS = cores * (aheadS + lagShare * readerLagS) - debtCpuS;
+    return 1e9 * cpuS / Math.max(1, backlogEvents + eventsPerSecond * aheadS);
   }
 
   /** The share of the CPU that arrivals take, if each event costs so much. */
   double utilisation(double eventNs) {
     return eventsPerSecond * eventNs / 1e9 / cores;
-  }
-
-  private double events(double aheadS) {
-    return backlogEvents + eventsPerSecond * aheadS;
   }
 }

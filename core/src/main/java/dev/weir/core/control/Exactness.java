@@ -1,0 +1,58 @@
+package dev.weir.core.control;
+
+import dev.weir.core.control.Forecast.Patience;
+
+/** The {@link Governor}'s first step: whether to decode everything. */
+final class Exactness {
+
+  /** Little, since lag is slow to work off in a burst; but a pause or a merge is not a burst. */
+  private static final Patience PATIENCE = new Patience(0.2, 0.04);
+
+  /** Forecasts that favour exact must leave this much to spare. */
+  private static final double MARGIN = 1.15;
+
+  private static final long RETURN_AFTER_MS = 1000;
+
+  /**
+   * Exact cost cannot be measured while sampling, and the last figure may be from cold code. Once
+   * that figure is no longer trusted, exact is tried again if it would fit at this multiple of the
+   * scan's cost.
+   */
+  private static final double EXACT_OVER_SCAN = 2.5;
+
+  private static final double LONGEST_TRUST_S = 30;
+
+  private boolean exact = true;
+  private long fittedMs;
+  private long sampledMs;
+  private double exactBusyS;
+
+  boolean decide(Forecast forecast, Costs costs, long elapsedMs) {
+    exact = exact ? stays(forecast, costs, elapsedMs) : returns(forecast, costs, elapsedMs);
+    return exact;
+  }
+
+  private boolean stays(Forecast forecast, Costs costs, long elapsedMs) {
+    fittedMs = 0;
+    sampledMs = 0;
+    exactBusyS += Math.min(1, forecast.utilisation(costs.exactNs())) * elapsedMs / 1e3;
+    double exactNs = costs.fetchNs() + costs.exactNs();
+    double aheadS = Math.max(Forecast.SOON_S, forecast.untilCloseS());
+    return exactNs <= forecast.soonNs(PATIENCE)
+        || MARGIN * exactNs <= forecast.affordableNs(aheadS, PATIENCE.atClose());
+  }
+
+  private boolean returns(Forecast forecast, Costs costs, long elapsedMs) {
+    sampledMs += elapsedMs;
+    double ceilingNs = trustsExactCost() ? Double.MAX_VALUE : EXACT_OVER_SCAN * costs.logScanNs();
+    double exactNs = costs.fetchNs() + Math.min(costs.exactNs(), ceilingNs);
+    boolean fits = MARGIN * exactNs <= forecast.affordableNs(Forecast.SOON_S, 0);
+    fittedMs = fits ? fittedMs + elapsedMs : 0;
+    return fittedMs >= RETURN_AFTER_MS;
+  }
+
+  /** Code warms as it runs: one busy second earns two of trust, and four earn the most. */
+  private boolean trustsExactCost() {
+    return sampledMs / 1e3 < Math.min(LONGEST_TRUST_S, 2 * exactBusyS * exactBusyS);
+  }
+}
