@@ -52,7 +52,8 @@ final class Effort {
         load.nowMs() - sinceMs > MEASURED_AFTER_MS
             && passed > WELL_INTO_WINDOW
             && passed < END_OF_WINDOW;
-    cutForWantOfPlan = !load.planned() && (cutForWantOfPlan || (telling && isDear(forecast, costs)));
+    cutForWantOfPlan =
+        !load.planned() && (cutForWantOfPlan || (telling && isDear(forecast, costs)));
     double prompt = Math.max(passed, costing(forecast.soonNs(TO_BE_PROMPT), costs));
     effort = Math.min(cutForWantOfPlan ? UNPLANNED : prompt, costing(onTimeNs, costs));
     return effort;
