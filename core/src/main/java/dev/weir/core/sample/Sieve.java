@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  *
  * <p>A gate is 32 bytes for one summed field, at an address that follows from the hash. A cell is
  * eight objects, four deep, and when keys are spread they are seldom in the cache. {@code
- * journal/speed.md} has the measurements.
+ * journal/scan-layout.md} has the measurements.
  */
 final class Sieve {
 
