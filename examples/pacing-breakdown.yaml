@@ -27,8 +27,8 @@ queries:
       FROM impressions
       GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign_id, region
 
-  # These group by a field that is not in the key, so they are answered from a bounded sample of
-  # rows for each stratum, and their bounds are wider.
+  # These group by a field that is not in the key, which only a decode reveals. They are exact while
+  # every event is decoded, and have wider bounds than the query above when it is not.
   pacing_by_device:
     target: 25%
     sql: >

@@ -245,8 +245,7 @@ public final class Demo implements AutoCloseable {
 
   private int verify(long toMs) {
     out.println("\nChecking the results against exact answers from the log...");
-    out.println(
-        "(Good means on time and within 1%, which the two small-sample breakdowns seldom are.)");
+    out.println("(Good means on time and within 1%, which a breakdown seldom is in a burst.)");
     IntStream.rangeClosed(1, size.nodes()).forEach(node -> stage.kill("node-" + node));
     Child verifier = stage.start("verify", "verify", "--to", toMs);
     boolean passed = verifier.awaitExit(Duration.ofMinutes(30)) == 0;

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The questions that can be asked about one query's results. */
@@ -87,9 +88,18 @@ final class ResultsApi {
     if (!access.reader()) {
       throw Problem.forbidden("Your token grants no groups. Ask for one with a weir_groups claim.");
     }
-    throw Problem.badRequest(
-        "Set 'by', and filter, within one of this query's breakdowns: %s. The job file defines them."
-            .formatted(sources.stream().map(source -> Selection.names(job, source)).toList()));
+    throw Problem.badRequest(adviceOnBreakdowns(sources));
+  }
+
+  private String adviceOnBreakdowns(List<Query> sources) {
+    if (sources.isEmpty()) {
+      return "This query has no breakdown. Add a query to the job that groups by one more field.";
+    }
+    return sources.stream()
+        .map(source -> String.join(", ", Selection.names(job, source)))
+        .collect(
+            Collectors.joining(
+                "; or ", "Give 'by', and take it and any filters from among: ", "."));
   }
 
   /** The queries that measure the same events as this one, by some field that it lacks. */

@@ -76,6 +76,9 @@ final class History {
       latest = window.get();
     }
     notRolledUp.add(result);
+    if (notRolledUp.size() > 2 * shards) {
+      rollUp();
+    }
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     expire();
     return window.isPresent();

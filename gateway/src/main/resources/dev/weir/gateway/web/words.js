@@ -23,7 +23,7 @@ const finePercent = number({ style: 'percent', minimumFractionDigits: 2, maximum
 export const compact = number({ notation: 'compact', maximumSignificantDigits: 3 });
 export const percent = number({ style: 'percent', maximumSignificantDigits: 3 });
 export const seconds = ms => `${significant(Math.round(ms / 10) / 100)} s`;
-export const clock = ms => new Date(ms).toLocaleTimeString();
+export const clock = ms => new Date(ms).toLocaleTimeString([], { hourCycle: 'h23' });
 
 /** How to write a measure's values in full and on an axis, and a note on its unit. */
 export function unitOf(measure) {

@@ -2,7 +2,7 @@ package dev.weir.lab.bench;
 
 import dev.weir.cli.local.Home;
 import dev.weir.core.job.SetupException;
-import dev.weir.lab.traffic.Load;
+import dev.weir.lab.generate.LoadOptions;
 import dev.weir.lab.traffic.Scenario;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,17 +19,7 @@ final class BenchOptions {
       description = "The share of the reference load. Default: 0.05; in a sweep, 0.02.")
   private Double scale;
 
-  @Option(
-      names = "--rate",
-      paramLabel = "EVENTS",
-      description = "Events a second outside the burst, instead of the scale's.")
-  private Double rate;
-
-  @Option(names = "--campaigns", paramLabel = "N", description = "Instead of the scale's.")
-  private Integer campaigns;
-
-  @Option(names = "--partitions", paramLabel = "N", description = "Instead of the scale's.")
-  private Integer partitions;
+  @Mixin private LoadOptions load = new LoadOptions();
 
   @Option(
       names = "--scenario",
@@ -93,15 +83,10 @@ final class BenchOptions {
 
   /** The traffic of a run, counting from 0. */
   Workload workload(int run, double burstFactor) {
-    Load load = Load.reference(scale);
-    load = rate == null ? load : load.withRate(rate);
-    load = campaigns == null ? load : load.withCampaigns(campaigns);
-    load = partitions == null ? load : load.withPartitions(partitions);
-    if (!(load.eventsPerSecond() > 0) || burstFactor < 1 || burstSeconds < 1 || nodes < 1) {
-      throw new SetupException(
-          "The rate must be above 0, and --burst, its factor and --nodes at least 1.");
+    if (burstFactor < 1 || burstSeconds < 1 || nodes < 1) {
+      throw new SetupException("--burst, its factor and --nodes must be at least 1.");
     }
-    return new Workload(load, scenarios, burstFactor, seed + 2L * run);
+    return new Workload(load.at(scale), scenarios, burstFactor, seed + 2L * run);
   }
 
   Path workDir() {

@@ -8,6 +8,7 @@ import dev.weir.lab.traffic.Traffic;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that describe traffic, for any command that plays it. */
@@ -58,14 +59,7 @@ public final class TrafficOptions {
       description = "Keys hashed to partitions (the default), spread over them, or left out.")
   private Keying keying = Keying.HASHED;
 
-  @Option(names = "--rate", paramLabel = "EVENTS", description = "Events a second outside bursts.")
-  private Double rate;
-
-  @Option(names = "--campaigns", paramLabel = "N", description = "Instead of the scale's.")
-  private Integer campaigns;
-
-  @Option(names = "--partitions", paramLabel = "N", description = "Instead of the scale's.")
-  private Integer partitions;
+  @Mixin private LoadOptions load = new LoadOptions();
 
   @Option(
       names = "--burst-start",
@@ -94,14 +88,7 @@ public final class TrafficOptions {
   }
 
   public Load load() {
-    Load load = Load.reference(positive("--scale", scale));
-    if (rate != null) {
-      load = load.withRate(positive("--rate", rate));
-    }
-    if (campaigns != null) {
-      load = load.withCampaigns(positive("--campaigns", campaigns));
-    }
-    return partitions == null ? load : load.withPartitions(positive("--partitions", partitions));
+    return load.at(scale);
   }
 
   /** The traffic for a load, which may differ from {@link #load()} if the topic already exists. */

@@ -84,8 +84,11 @@ public final class SubscribersCommand implements Callable<Integer> {
       description = "never, between (two windows) or during (when half have received one).")
   private Kill kill = Kill.DURING;
 
-  @Option(names = "--gateway-cpus", paramLabel = "LIST", description = "Cores to pin gateways to.")
-  private String gatewayCpus;
+  @Option(
+      names = "--gateway-cpus",
+      paramLabel = "LIST",
+      description = "Cores to pin gateways to. Give it twice for each to have its own.")
+  private List<String> gatewayCpus = List.of();
 
   @Option(names = "--dir", description = "An empty folder for Kafka's data and all logs.")
   private Path folder;
@@ -195,8 +198,9 @@ public final class SubscribersCommand implements Callable<Integer> {
 
   private Child startGateway(LocalKafka kafka, int port) {
     List<String> command = new ArrayList<>();
-    if (gatewayCpus != null) {
-      command.addAll(List.of("taskset", "-c", gatewayCpus));
+    if (!gatewayCpus.isEmpty()) {
+      command.addAll(
+          List.of("taskset", "-c", gatewayCpus.get(gateways.size() % gatewayCpus.size())));
     }
     command.addAll(Home.weir("run", "--bootstrap", kafka.bootstrap(), "--roles", "gateway"));
     command.add("--job=" + folder.resolve("job.yaml"));
