@@ -21,10 +21,10 @@ public final class Balance {
   public record Move(int partition, int to) {}
 
   /** The weight of the latest figure in a partition's remembered demand. */
-  private static final double FORGETTING = 0.5;
+  private static final double FORGETTING = 0.3;
 
   /** A move must take at least this share off the busiest lane. */
-  private static final double LEAST_GAIN = 0.04;
+  private static final double LEAST_GAIN = 0.06;
 
   /** A lane that needs less of a core than this could meet even a tenfold burst. */
   private static final double IDLE_CORES = 0.08;

@@ -310,7 +310,8 @@ public final class Reader {
       flushIfDue(cursor, nowMs);
       if (nowMs - cursor.heardMs() < STALE_MS && !cursor.isParked(nowMs)) {
         rate += cursor.eventsPerSecond();
-        backlog += cursor.backlog();
+        long unseenMs = Math.max(0, Math.min(SILENT_MS, nowMs - cursor.heardMs()));
+        backlog += cursor.backlog() + (long) (cursor.eventsPerSecond() * unseenMs / 1e3);
         closeMs = cursor.backlog() > 0 ? Math.min(closeMs, cursor.windowEndMs()) : closeMs;
       }
     }

@@ -44,6 +44,8 @@ final class Feed {
   /** A broker this slow may be frozen, and someone else may lead its partitions by now. */
   private static final long SUSPECT_AFTER_MS = 300;
 
+  private static final int EVENTS_AT_A_TIME = 3000;
+
   /** A cursor as it stood when a broker was asked about it. */
   private record Asked(Cursor cursor, int leaderEpoch, long windowMs, long position) {}
 
@@ -183,15 +185,18 @@ final class Feed {
             if (fetched != null) {
               progressed |= !fetched.batches().isEmpty();
               line.moreWaits |= fetched.nextOffset(each.position()) < fetched.visibleEnd();
-              arrive(each, fetched);
+              arrive(each, fetched, nowMs);
             }
           }
           line.moreWaits &= progressed;
         });
   }
 
-  private void arrive(Asked asked, Fetcher.Fetched fetched) {
+  private void arrive(Asked asked, Fetcher.Fetched fetched, long askedMs) {
     arrivals.add(new Arrival(asked, fetched));
+    if (fetched.outcome() == Fetcher.Outcome.READ) {
+      asked.cursor().sawEnd(fetched.visibleEnd(), askedMs); // It may have lain unread since.
+    }
     if (!fetched.batches().isEmpty()) {
       Batch last = fetched.batches().get(fetched.batches().size() - 1);
       lastBatches.put(asked.cursor(), new LastBatch(last.nextOffset(), last.leaderEpoch()));
@@ -203,11 +208,16 @@ final class Feed {
     return !arrivals.isEmpty();
   }
 
-  /** Hands all that has arrived to the reader. */
-  void scan() {
+  /**
+   * Hands all that has arrived to the reader.
+   *
+   * @param meanwhile run every few thousand events, since a whole response can take longer than a
+   *     tick when code is cold or the quota small
+   */
+  void scan(Runnable meanwhile) {
     for (Arrival arrival : arrivals) {
       if (isCurrent(arrival.asked())) {
-        take(arrival.asked().cursor(), arrival.fetched());
+        take(arrival.asked().cursor(), arrival.fetched(), meanwhile);
       }
     }
     arrivals.clear();
@@ -223,14 +233,11 @@ final class Feed {
         asked.cursor().partition(), asked.leaderEpoch(), asked.position(), lastEpoch);
   }
 
-  private void take(Cursor cursor, Fetcher.Fetched fetched) {
-    long nowMs = clock.nowMs();
+  private void take(Cursor cursor, Fetcher.Fetched fetched, Runnable meanwhile) {
     switch (fetched.outcome()) {
       case READ -> {
-        cursor.sawEnd(fetched.visibleEnd(), nowMs);
         long expected = fetched.nextOffset(cursor.position());
-        reader.deliver(cursor, fetched.batches(), nowMs);
-        if (fetched.corruptUntil() >= 0 && cursor.position() == expected) {
+        if (deliver(cursor, fetched.batches(), meanwhile) && fetched.corruptUntil() >= 0) {
           lose(
               cursor,
               Math.max(expected + 1, Math.min(fetched.corruptUntil(), fetched.visibleEnd())),
@@ -241,6 +248,23 @@ final class Feed {
       case DIVERGED -> truncate(cursor);
       case RETRY -> {}
     }
+  }
+
+  /** Says whether the cursor took them all. */
+  private boolean deliver(Cursor cursor, List<Batch> batches, Runnable meanwhile) {
+    int from = 0;
+    for (int to = 1; to <= batches.size(); to++) {
+      long nextOffset = batches.get(to - 1).nextOffset();
+      if (to == batches.size() || nextOffset - cursor.position() >= EVENTS_AT_A_TIME) {
+        reader.deliver(cursor, batches.subList(from, to), clock.nowMs());
+        meanwhile.run();
+        if (cursor.position() != nextOffset || !reader.owns(cursor)) {
+          return false;
+        }
+        from = to;
+      }
+    }
+    return true;
   }
 
   private void locate(Node broker, Line line, List<Asked> asked) {

@@ -36,7 +36,7 @@ final class Lane implements Worker.Task {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   private static final long HANDOVER_MS = 1000;
-  private static final double CATCH_UP_S = 3;
+  private static final double CATCH_UP_S = 5;
 
   /**
    * What a node's lanes share.
@@ -141,24 +141,30 @@ final class Lane implements Worker.Task {
     for (Runnable order = inbox.poll(); order != null; order = inbox.poll()) {
       order.run();
     }
+    attend();
     long nowMs = clock.nowMs();
-    if (Math.abs(nowMs - tickedMs) >= Reader.TICK_MS) {
-      tick(nowMs);
-    }
-    outbox.pump();
     digestFeed.shelve(nowMs);
     long nextMs = ask(nowMs);
     boolean hasWork = liveFeed.hasArrivals() || lateFeed.hasArrivals();
     if (hasWork) { // What arrived in the last step is scanned once the next request is on its way.
       brokers.exchange(0);
-      liveFeed.scan();
-      lateFeed.scan();
+      liveFeed.scan(this::attend);
+      lateFeed.scan(this::attend);
     } else {
       meter.waitIn(() -> brokers.exchange(Math.max(0, nextMs - nowMs)));
     }
     if (!liveFeed.hasArrivals() && !lateFeed.hasArrivals()) {
       brokers.recycle();
     }
+  }
+
+  /** Does what must not wait behind a scan. */
+  private void attend() {
+    long nowMs = clock.nowMs();
+    if (Math.abs(nowMs - tickedMs) >= Reader.TICK_MS) {
+      tick(nowMs);
+    }
+    outbox.pump();
   }
 
   /** Asks the brokers whatever is due, and says when there will next be something to do. */
