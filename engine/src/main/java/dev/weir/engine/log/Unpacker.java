@@ -32,7 +32,8 @@ final class Unpacker implements Block.Events {
   /** A longer record is not held in memory. It keeps its key, and its value counts as invalid. */
   static final int LONGEST_RECORD = 16 << 20;
 
-  private static final int PIECE_BYTES = 64 << 10;
+  static final int PIECE_BYTES = 64 << 10;
+
   private static final int USUAL_BUFFER_BYTES = 4 * PIECE_BYTES;
   private static final int LONGEST_VARINT = 5;
 
@@ -41,6 +42,7 @@ final class Unpacker implements Block.Events {
 
   private final BufferSupplier supplier = BufferSupplier.create();
   private byte[] buffer = new byte[USUAL_BUFFER_BYTES];
+  private ZstdFrames zstd;
   private Source source;
   private long baseOffset;
   private int recordsLeft;
@@ -69,6 +71,10 @@ final class Unpacker implements Block.Events {
   private Source sourceOf(DefaultRecordBatch batch, ByteBuffer records) {
     if (batch.compressionType() == CompressionType.LZ4 && Lz4Frame.canRead(records)) {
       return new Lz4Frame(records);
+    }
+    if (batch.compressionType() == CompressionType.ZSTD) {
+      zstd = zstd == null ? new ZstdFrames() : zstd; // Only then is the native library loaded.
+      return zstd.open(records);
     }
     var stream = batch.recordInputStream(supplier);
     return new Source() {

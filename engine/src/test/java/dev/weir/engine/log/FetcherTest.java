@@ -119,6 +119,16 @@ class FetcherTest {
     assertThat(unpacker.buffer().length).isLessThan(2 * Unpacker.LONGEST_RECORD);
   }
 
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void aBatchLeftHalfReadDoesNotSpoilTheNext(CompressionType codec) {
+    List<MemoryRecords> log =
+        List.of(MemoryRecords.withRecords(Compression.of(codec).build(), awkward(2000)));
+    fetch(log).batches().get(0).open().next();
+
+    assertThat(walk(fetch(log))).isEqualTo(kafkasReading(log));
+  }
+
   @Test
   void lookingAheadShowsTheComingKeysAndLeavesTheWalkWhereItWas() {
     Batch batch = fetch(List.of(MemoryRecords.withRecords(LZ4, awkward(2000)))).batches().get(0);
