@@ -45,3 +45,20 @@ nearly everything is decoded.
 **Not built: peeking at only a share of a large stratum.** With the declared cap as every size, ±1%
 needs about 330,000 decodes of a group of 1.5M, and more while the threshold climbs. That would save
 a quarter of the peeks and cost more than that in decodes, or need a fourth stage of sampling.
+
+## Small batches
+
+The generator's batches hold hundreds of events. Producers on default settings send tens, and then
+what is paid for each batch counts. CPU ns for a sampled event, from a response's bytes onward:
+
+| Events in a batch | 500 | 40 | 10 |
+|---|---|---|---|
+| zstd through Kafka's stream, which makes a native context for each batch | 922 | 2,332 | 6,575 |
+| **zstd in one context** | 739 | 904 | 1,346 |
+| LZ4, per-batch code left to the quick compiler | 326-380 | 338-400 | 383-485 |
+| **LZ4, per-batch code optimised too** | 316-354 | 328-380 | 365-440 |
+| LZ4, everything optimised | 318-346 | 320-351 | 328-389 |
+| Snappy, and gzip, through Kafka's streams | 778, 1,709 | 937, 1,852 | 1,205, 2,680 |
+
+The LZ4 rows are four runs each, with the three JVMs sharing one core; the others are single runs.
+`-XX:-UseFPUForSpilling`, `-XX:-UseCompressedOops` and less unrolling changed nothing beyond noise.
