@@ -44,9 +44,6 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   /** If writing takes this long, readers were held up too, and what is missing may yet come. */
   private static final long HELD_UP_MS = 1500;
 
-  /** What will be published at the cutoff, unless more comes, is drafted this long before it. */
-  private static final long DRAFT_AHEAD_MS = 250;
-
   private static final long WATCH_MS = 10;
   private static final long IDLE_MS = 500;
 
@@ -76,7 +73,6 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private long truceUntilMs;
   private int trucesInARow;
   private long steppedMs;
-  private long draftedAheadMs;
   private long triedWindowMs;
   private long warnedMs;
 
@@ -185,9 +181,6 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     }
     long lastEnded = context.layout().job().windowOf(nowMs) - schedule.windowMs();
     boolean watching = !merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs);
-    if (watching && holdsClaim) {
-      draftAhead(lastEnded, nowMs);
-    }
     long untilEndMs = schedule.endMs(schedule.endMs(lastEnded)) - nowMs;
     return watching || due.isPresent() ? WATCH_MS : Math.min(IDLE_MS, untilEndMs);
   }
@@ -197,13 +190,6 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     List<String> nodes = seated;
     return claimant.equals(context.node())
         || (!nodes.contains(claimant) && nodes.get(0).equals(context.node()));
-  }
-
-  private void draftAhead(long windowMs, long nowMs) {
-    if (windowMs != draftedAheadMs && nowMs >= schedule.cutoffMs(windowMs) - DRAFT_AHEAD_MS) {
-      draftedAheadMs = windowMs;
-      render(merger.draft(windowMs));
-    }
   }
 
   private void claim() {

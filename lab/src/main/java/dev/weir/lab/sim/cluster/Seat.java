@@ -21,7 +21,8 @@ final class Seat {
   static final long MOST_BYTES = 256L << 20;
 
   private static final long TRUCE_MS = 1000;
-  private static final long STALL_MS = 1500;
+  private static final long STALL_MS = 5000;
+  private static final long HELD_UP_MS = 1500;
   private static final long CLAIM_MS = 150;
   private static final long FLUSH_MS = 30;
   private static final int NO_CLAIM = -1;
@@ -172,7 +173,7 @@ final class Seat {
   private void commit(long nowMs) {
     Transaction transaction = open;
     open = null;
-    boolean hasty = !transaction.draft().isWhole() && nowMs - transaction.beganMs() > STALL_MS;
+    boolean hasty = !transaction.draft().isWhole() && nowMs - transaction.beganMs() > HELD_UP_MS;
     if (epoch != shard.epoch()) {
       cluster.mark(Mark.PUBLISHER_FENCED);
       giveUpClaim(nowMs);

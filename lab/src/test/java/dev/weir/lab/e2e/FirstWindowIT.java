@@ -1,0 +1,41 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.watch.WindowSummary;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FirstWindowIT {
+
+  @TempDir private Path folder;
+
+  @Test
+  void aNewJobMissesNoEventAndOwesNothingForTheTimeBeforeItsInputExisted() throws Exception {
+    try (Site site = new Site(folder);
+        var producer = Impressions.producer(Map.of())) {
+      Child node = site.startNode();
+      await().atMost(Site.PATIENCE).until(() -> node.output().contains("Waiting for the input"));
+      long waitingMs = System.currentTimeMillis();
+      await().until(() -> System.currentTimeMillis() > waitingMs + Site.WINDOW_MS);
+
+      node.signal("STOP"); // So that the first events are in the log before the job begins.
+      site.createInput(2, "LogAppendTime");
+      Impressions sent = new Impressions(site.input());
+      sent.send(producer, 200, 2);
+      long sentMs = System.currentTimeMillis();
+      await().until(() -> System.currentTimeMillis() > sentMs + Site.WINDOW_MS);
+      node.signal("CONT");
+      List<WindowSummary> windows = site.awaitWindowsPast(sentMs);
+
+      assertThat(windows).allMatch(window -> window.windowStart() > waitingMs);
+      assertThat(Impressions.total(site.results(site.topics().results()), "spend"))
+          .isEqualTo(sent.spend());
+    }
+  }
+}
