@@ -6,7 +6,6 @@ import dev.weir.engine.group.Membership;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.merge.Seats;
-import dev.weir.engine.read.DigestFollower;
 import dev.weir.engine.read.Lanes;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -151,9 +150,6 @@ public final class Node implements AutoCloseable {
     closers.push(seats::close);
     closers.push(context.start("group", membership)::close);
     closers.push(lanes::close);
-    if (options.roles().contains(Role.READER) && !options.exact()) {
-      closers.push(context.start("digests", new DigestFollower(context, lanes))::close);
-    }
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     Vitals vitals = new Vitals(context, roles, cpu, lanes, seats, membership);

@@ -1,49 +1,37 @@
 package dev.weir.tap;
 
-import dev.weir.core.job.Decoder;
-
 /**
- * An event, kept from its send until the log says where it went. It has to be a copy, because an
- * application may reuse its arrays as soon as {@code send} returns.
+ * An event between its send and its acknowledgement, as a {@link Copier} left it. Its bytes are in
+ * a page, because an application may reuse its arrays as soon as {@code send} returns. All that an
+ * outline needs is here, so the page is read again only for the few events that are given whole.
  */
-public final class Copy {
+public class Copy {
 
-  private static final byte[] ABSENT = {};
+  /** Null if no copy was made. */
+  Pages.Page page;
 
-  private final byte[] bytes;
-  private final int keyLength;
-  private final int valueLength;
+  int start;
+  int keyLength;
+  int valueLength;
+  long keyHash;
 
-  /** Its size in each channel, or null until a {@link Peek} has found them. */
-  double[] sizes;
+  // Its size in each summed field. Most jobs have one, and an array would be a second object.
+  long firstSize;
+  long[] laterSizes;
 
-  private Copy(byte[] key, byte[] value) {
-    keyLength = key.length;
-    valueLength = value.length;
-    bytes = new byte[keyLength + valueLength + Decoder.PADDING];
-    System.arraycopy(key, 0, bytes, 0, keyLength);
-    System.arraycopy(value, 0, bytes, keyLength, valueLength);
+  /** The key, and then the value. Null if they were kept too long. */
+  final byte[] bytes() {
+    return page.read(start, length());
   }
 
-  /** Either may be null. */
-  public static Copy of(byte[] key, byte[] value) {
-    return new Copy(key == null ? ABSENT : key, value == null ? ABSENT : value);
-  }
-
-  /** The key, the value, and the padding that a peek needs. */
-  public byte[] bytes() {
-    return bytes;
-  }
-
-  public int keyLength() {
-    return keyLength;
-  }
-
-  public int valueLength() {
-    return valueLength;
-  }
-
-  int length() {
+  final int length() {
     return keyLength + valueLength;
+  }
+
+  /** Fills in every channel but the count's. */
+  final void sizesTo(double[] byChannel) {
+    for (int channel = 1; channel < byChannel.length; channel++) {
+      byChannel[channel] = (double) (channel == 1 ? firstSize : laterSizes[channel - 2]);
+    }
   }
 }

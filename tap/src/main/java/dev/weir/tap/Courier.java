@@ -1,5 +1,6 @@
 package dev.weir.tap;
 
+import dev.weir.core.digest.Rounds;
 import dev.weir.core.digest.Terms;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -13,12 +14,6 @@ import org.slf4j.LoggerFactory;
 final class Courier implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
-
-  /** Half of the time for which a reader waits, at the usual deadline. */
-  private static final long ROUND_MS = 100;
-
-  /** Rounds come just after round times, so that a window's last digests leave as it ends. */
-  private static final long PHASE_MS = 15;
 
   private static final long LOOK_AGAIN_MS = 1000;
   private static final long RETRY_MS = 5000;
@@ -65,10 +60,17 @@ final class Courier implements AutoCloseable {
     for (; terms.isEmpty() && running; terms = line.open()) {
       rest(LOOK_AGAIN_MS);
     }
-    terms.ifPresent(tap::begin);
+    if (terms.isPresent()) {
+      tap.begin(terms.get());
+      serve(line, terms.get().rounds());
+    }
+  }
+
+  private void serve(Line line, Rounds rounds) {
     while (running) {
       line.receive(tap::follow);
-      rest(ROUND_MS - Math.floorMod(System.currentTimeMillis() - PHASE_MS, ROUND_MS));
+      long nowMs = System.currentTimeMillis();
+      rest(rounds.nextPublishMs(nowMs) - nowMs);
       tap.take().forEach(line::publish);
     }
   }

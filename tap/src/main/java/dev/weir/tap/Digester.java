@@ -4,9 +4,12 @@ import dev.weir.core.control.Outlook;
 import dev.weir.core.control.Plan;
 import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Stratum;
-import dev.weir.core.sample.Foresight;
 import dev.weir.core.sample.Stage;
+import dev.weir.query.JsonDecoder;
+import dev.weir.tap.Slots.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,39 +24,16 @@ import java.util.Map;
  */
 public final class Digester {
 
-  /** Keeps a digest well under the size that a broker takes by default. */
-  private static final int MOST_DRAFT_BYTES = 512 << 10;
-
   /**
    * A digest that is more than this share of its events' bytes is not sent. It would save the
    * reader little, and this is what bounds a tap's output, whatever the traffic or the plan.
    */
   private static final double MOST_SHARE = 1 / 3.0;
 
-  /** About what a key takes in one partition's table, besides its own bytes. */
-  private static final int SLOT_BYTES = 400;
-
-  /** What is known of one key in one partition. */
-  private static final class Slot {
-    final byte[] key;
-    final Stratum stratum;
-    final Foresight foresight;
-    long windowMs = -1;
-    long plans = -1;
-    long draft = -1;
-    int label;
-
-    Slot(byte[] key, Stratum stratum, int channels) {
-      this.key = key;
-      this.stratum = stratum;
-      foresight = new Foresight(channels);
-    }
-  }
-
   private static final class Partition {
     final int number;
     final long ranks;
-    final Map<Key, Slot> slots = new HashMap<>();
+    final Slots slots = new Slots();
     long windowMs = Long.MIN_VALUE;
     long firstOffset;
     long events;
@@ -68,9 +48,11 @@ public final class Digester {
   }
 
   private final Terms terms;
-  private final Peek peek;
   private final long roomBytes;
-  private final Key probe = new Key();
+  private final JsonDecoder decoder;
+  private final int[] stratumFields;
+  private final byte[] name = new byte[Stratum.MAX_BYTES];
+  private final double[] sizes;
   private final Map<Integer, Partition> partitions = new HashMap<>();
   private final List<Draft> finished = new ArrayList<>();
 
@@ -88,7 +70,10 @@ public final class Digester {
   public Digester(Terms terms, long roomBytes) {
     this.terms = terms;
     this.roomBytes = roomBytes;
-    peek = new Peek(terms);
+    decoder = new JsonDecoder(terms);
+    stratumFields = terms.strata().stream().mapToInt(Integer::intValue).toArray();
+    sizes = new double[1 + terms.summed().size()];
+    sizes[0] = 1;
     outlook = new Outlook(terms);
   }
 
@@ -104,23 +89,22 @@ public final class Digester {
       beginWindow(in, offset, timeMs);
     }
     in.events++;
-    Slot slot = slot(in, copy);
-    boolean whole = slot == null || mightBeDrawn(in, slot, offset, copy);
-    if (copy.length() > MOST_DRAFT_BYTES / 2 || draftBytes > roomBytes) {
+    copy.sizesTo(sizes);
+    Slot known = in.slots.get(copy.keyHash);
+    Slot slot = known != null ? known : admit(in, copy);
+    byte[] whole = slot == null || mightBeDrawn(in, slot, offset) ? copy.bytes() : null;
+    if ((slot == null && whole == null) || draftBytes > roomBytes) {
       return;
     }
     if (in.draft == null) {
       in.draft = new Draft(terms, partition);
     }
     int before = in.draft.bytes();
-    if (whole) {
-      in.draft.addWhole(offset, timeMs, copy.bytes(), copy.keyLength(), copy.valueLength());
-    } else {
-      in.draft.addOutline(offset, timeMs, label(in, slot), copy.sizes);
-    }
+    int label = whole != null ? in.draft.whole(whole, copy.keyLength) : label(in, slot);
+    in.draft.add(offset, timeMs, label, sizes);
     in.coveredBytes += copy.length();
     draftBytes += in.draft.bytes() - before;
-    if (in.draft.bytes() > MOST_DRAFT_BYTES) {
+    if (in.draft.isFull()) {
       finish(in);
     }
   }
@@ -132,48 +116,42 @@ public final class Digester {
 
   private void beginWindow(Partition in, long offset, long timeMs) {
     finish(in);
-    slotBytes -= bytesOfSlots(in);
-    in.slots.values().removeIf(slot -> slot.windowMs != in.windowMs);
-    slotBytes += bytesOfSlots(in);
+    slotBytes -= in.slots.bytes();
+    in.slots.retain(slot -> slot.windowMs == in.windowMs);
+    slotBytes += in.slots.bytes();
     in.windowMs = Math.floorDiv(timeMs, terms.windowMs()) * terms.windowMs();
     in.firstOffset = offset;
     in.events = 0;
   }
 
-  private static long bytesOfSlots(Partition in) {
-    return in.slots.values().stream().mapToLong(slot -> bytesOf(slot.key)).sum();
-  }
-
-  private static long bytesOf(byte[] key) {
-    return SLOT_BYTES + 2L * key.length;
-  }
-
-  /** Null if the key is not well formed, or there is no room for it. */
-  private Slot slot(Partition in, Copy copy) {
-    Slot slot = in.slots.get(probe.at(copy.bytes(), copy.keyLength()));
-    if (slot != null || slotBytes > roomBytes) {
-      return slot;
-    }
-    Stratum stratum = peek.stratumOf(copy).orElse(null);
-    if (stratum == null) {
+  /** Null unless the key is well formed and short enough to name a stratum, and there is room. */
+  private Slot admit(Partition in, Copy copy) {
+    byte[] bytes = copy.keyLength == 0 || slotBytes > roomBytes ? null : copy.bytes();
+    if (bytes == null) {
       return null;
     }
-    byte[] key = Arrays.copyOf(copy.bytes(), copy.keyLength());
-    slot = new Slot(key, stratum, 1 + terms.summed().size());
-    in.slots.put(new Key().at(key, key.length), slot);
-    slotBytes += bytesOf(key);
+    Event fields = new Event(terms.fields().size());
+    byte[] padded = Arrays.copyOf(bytes, copy.keyLength + Decoder.PADDING);
+    if (!decoder.readKey(padded, 0, copy.keyLength, fields)) {
+      return null;
+    }
+    int length = Stratum.spell(stratumFields, fields, name);
+    if (length < 0) {
+      return null;
+    }
+    byte[] key = Arrays.copyOf(bytes, copy.keyLength);
+    Slot slot = new Slot(copy.keyHash, key, new Stratum(Arrays.copyOf(name, length)), sizes.length);
+    in.slots.add(slot);
+    slotBytes += slot.bytes();
     return slot;
   }
 
-  private boolean mightBeDrawn(Partition in, Slot slot, long offset, Copy copy) {
+  private boolean mightBeDrawn(Partition in, Slot slot, long offset) {
     if (slot.windowMs != in.windowMs || slot.plans != plans) {
       brief(in, slot);
     }
-    if (copy.sizes == null) {
-      peek.findSizes(copy);
-    }
     double rank = Stage.rank(in.ranks, offset);
-    return slot.foresight.mightDraw(copy.sizes, rank, in.events, offset + 1 - in.firstOffset);
+    return slot.foresight.mightDraw(sizes, rank, in.events, offset + 1 - in.firstOffset);
   }
 
   private void brief(Partition in, Slot slot) {
@@ -188,7 +166,7 @@ public final class Digester {
   private static int label(Partition in, Slot slot) {
     if (slot.draft != in.drafts) {
       slot.draft = in.drafts;
-      slot.label = in.draft.label(slot.key);
+      slot.label = in.draft.key(slot.key);
     }
     return slot.label;
   }

@@ -2,6 +2,7 @@ package dev.weir.tap;
 
 import dev.weir.core.control.Plan;
 import dev.weir.core.digest.Draft;
+import dev.weir.core.digest.Routing;
 import dev.weir.core.digest.Terms;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +43,7 @@ final class Line implements AutoCloseable {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private KafkaProducer<byte[], byte[]> producer;
   private String digests;
-  private int width;
+  private Routing routing;
 
   Line(Settings settings) {
     this.settings = settings;
@@ -72,8 +73,8 @@ final class Line implements AutoCloseable {
     if (partitionsOf(digests).isEmpty()) {
       createDigests(consumer.partitionsFor(terms.topic(), PATIENCE).size());
     }
-    width = partitionsOf(digests).size();
-    if (width == 0) {
+    routing = new Routing(partitionsOf(digests).size());
+    if (routing.width() == 0) {
       return Optional.empty();
     }
     List<TopicPartition> plans = partitionsOf(settings.topic("plan"));
@@ -136,7 +137,9 @@ final class Line implements AutoCloseable {
             "linger.ms",
             5,
             "batch.size",
-            4 << 10,
+            16 << 10,
+            "client.id",
+            "weir-tap-" + System.identityHashCode(this),
             "buffer.memory",
             Math.max(1 << 20, settings.memoryBytes() / 8),
             "max.block.ms",
@@ -158,7 +161,9 @@ final class Line implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The reader does without one that is lost.
   void publish(Draft draft) {
-    producer.send(new ProducerRecord<>(digests, draft.partition() % width, null, draft.seal()));
+    byte[] digest = draft.seal();
+    producer.send(
+        new ProducerRecord<>(digests, routing.of(draft.partition(), digest.length), null, digest));
   }
 
   @Override

@@ -3,13 +3,15 @@ package dev.weir.tap;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.RecordMetadata;
 
-/** Holds one event's copy until the log answers, and then passes the answer on. */
-final class Receipt implements Callback {
+/**
+ * A copy that hears the log's answer, and passes it on. The two are one object because it is all
+ * that a tap allocates for an event, and the collector may have to move it.
+ */
+final class Receipt extends Copy implements Callback {
 
   private final Tap tap;
   private final int transaction;
   private final Callback next;
-  private Copy copy;
 
   /**
    * Starts with no copy.
@@ -22,25 +24,11 @@ final class Receipt implements Callback {
     transaction = tap.transaction();
   }
 
-  void keep(byte[] key, byte[] value) {
-    abandon(); // A serializer may itself have sent something.
-    copy = tap.copy(key, value);
-  }
-
-  void abandon() {
-    if (copy != null) {
-      tap.abandon(copy);
-      copy = null;
-    }
-  }
-
   @Override
   public void onCompletion(RecordMetadata metadata, Exception error) {
-    if (error == null && copy != null) {
-      tap.settle(copy, transaction, metadata);
-      copy = null;
+    if (error == null) {
+      tap.settle(this, transaction, metadata);
     }
-    abandon();
     if (next != null) {
       next.onCompletion(metadata, error);
     }

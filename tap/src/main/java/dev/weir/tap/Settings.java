@@ -43,6 +43,10 @@ final class Settings {
     return effective.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null;
   }
 
+  long lingerMs() {
+    return effective.getLong(ProducerConfig.LINGER_MS_CONFIG);
+  }
+
   long memoryBytes() {
     return Long.parseLong(given.getOrDefault(MEMORY, USUAL_MEMORY_BYTES).toString().trim());
   }

@@ -5,16 +5,15 @@ import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where a tap's threads meet. The application's threads make copies and peek, and take no lock. The
- * producer's network thread digests them as they are acknowledged. The {@link Courier} holds the
- * lock just long enough to take what is ready.
+ * Where a tap's threads meet. The application's threads each borrow a {@link Copier}, and wait for
+ * nobody. The producer's network thread digests copies as they are acknowledged, a run at a time.
+ * The {@link Courier} holds the lock just long enough to take what is ready.
  *
  * <p>It does nothing until it is given a job's terms, and nothing more after a failure of its own.
  */
@@ -22,44 +21,57 @@ final class Tap {
 
   private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
 
-  /** The objects around a copy's bytes. */
-  private static final int COPY_OVERHEAD_BYTES = 160;
+  /** A power of two. A thread that finds them all in use sends its event untapped. */
+  private static final int COPIERS = 16;
 
-  /** Room is given back in lumps, so that the threads seldom write to the same counter. */
-  private static final int RETURN_BYTES = 16 << 10;
+  /** Copiers stand a cache line apart, so that threads do not slow each other. */
+  private static final int SPACING = 16;
+
+  /** An answer that takes longer than this gives a digest that no reader still waits for. */
+  private static final long SLOWEST_ANSWER_MS = 500;
 
   private final boolean transactional;
   private final long memoryBytes;
-  private final AtomicLong roomForCopies;
-  private final AtomicReference<Peek> peek = new AtomicReference<>();
+  private final Pages pages;
+  private final AtomicReferenceArray<Copier> copiers =
+      new AtomicReferenceArray<>(COPIERS * SPACING);
   private volatile String topic;
   private volatile int transaction;
 
-  // Guarded by this.
+  /** The last run that was acknowledged. Only the network thread replaces it, under the lock. */
+  private Saved latest;
+
+  /** The courier's own. */
   private Terms terms;
+
+  // Guarded by this.
   private Digester digester;
   private final List<Draft> committed = new ArrayList<>();
-  private long returnedBytes;
 
   /** Half of the memory is for copies; tables and three stages of drafts share the rest. */
-  Tap(boolean transactional, long memoryBytes) {
+  Tap(boolean transactional, long memoryBytes, long lingerMs) {
     this.transactional = transactional;
     this.memoryBytes = memoryBytes;
-    roomForCopies = new AtomicLong(memoryBytes / 2);
+    pages =
+        new Pages(
+            memoryBytes / 2, lingerMs + SLOWEST_ANSWER_MS, () -> System.nanoTime() / 1_000_000);
   }
 
   /** A tap serves one job for life, since copies in flight were sized on its terms. */
   void begin(Terms given) {
+    if (terms == null) {
+      for (int i = 0; i < COPIERS; i++) {
+        copiers.set(i * SPACING, new Copier(given, pages));
+      }
+    } else if (!terms.equals(given)) {
+      throw new IllegalStateException(
+          "The job has been replaced. Restart this producer to tap it.");
+    }
+    terms = given;
     Digester made = new Digester(given, memoryBytes / 8);
     synchronized (this) {
-      if (terms != null && !terms.equals(given)) {
-        throw new IllegalStateException(
-            "The job has been replaced. Restart this producer to tap it.");
-      }
-      terms = given;
       digester = made;
     }
-    peek.set(new Peek(given));
     topic = given.topic();
   }
 
@@ -78,43 +90,38 @@ final class Tap {
     return transaction;
   }
 
-  /** Null if there is no room. Otherwise {@link #settle} must be given the copy, once. */
-  Copy copy(byte[] key, byte[] value) {
-    long bytes = weight(key == null ? 0 : key.length, value == null ? 0 : value.length);
-    if (roomForCopies.addAndGet(-bytes) < 0) {
-      roomForCopies.addAndGet(bytes);
-      return null;
+  /** Copies an event that is about to be sent, if it can. */
+  void copy(byte[] key, byte[] value, Copy into) {
+    into.page = null; // A serializer may itself have sent something.
+    int favourite = Thread.currentThread().hashCode();
+    for (int tried = 0; tried < COPIERS; tried++) {
+      int place = ((favourite + tried) & (COPIERS - 1)) * SPACING;
+      Copier borrowed = copiers.getAndSet(place, null);
+      if (borrowed != null) {
+        borrowed.copy(key, value, into);
+        copiers.setRelease(place, borrowed);
+        return;
+      }
     }
-    Copy copy = Copy.of(key, value);
-    // The bytes are in this core's cache now, and will not be when they are acknowledged. If
-    // another thread has the peek, it is left until then all the same.
-    Peek borrowed = peek.getAndSet(null);
-    if (borrowed != null) {
-      borrowed.findSizes(copy);
-      peek.setRelease(borrowed);
-    }
-    return copy;
   }
 
-  private static long weight(long keyLength, long valueLength) {
-    return keyLength + valueLength + COPY_OVERHEAD_BYTES;
-  }
-
-  /** Gives back the room of a copy whose event was never sent. */
-  void abandon(Copy copy) {
-    roomForCopies.addAndGet(weight(copy.keyLength(), copy.valueLength()));
-  }
-
-  /** Digests an event that the log has acknowledged. Never throws. */
-  synchronized void settle(Copy copy, int sentInTransaction, RecordMetadata saved) {
-    returnedBytes += weight(copy.keyLength(), copy.valueLength());
-    if (returnedBytes >= RETURN_BYTES) {
-      roomForCopies.addAndGet(returnedBytes);
-      returnedBytes = 0;
+  /** Takes an event that the log has acknowledged. For the network thread. Never throws. */
+  void settle(Copy copy, int sentInTransaction, RecordMetadata where) {
+    if (describes(where, copy)
+        && (latest == null || !latest.extend(copy, sentInTransaction, where))) {
+      beginRun(new Saved(copy, sentInTransaction, where));
     }
-    if (digester != null && sentInTransaction == transaction && describes(saved, copy)) {
+  }
+
+  private synchronized void beginRun(Saved run) {
+    digestLatest();
+    latest = run;
+  }
+
+  private void digestLatest() {
+    if (digester != null && latest != null && latest.transaction() == transaction) {
       try {
-        digester.add(saved.partition(), saved.offset(), saved.timestamp(), copy);
+        latest.drainTo(digester);
       } catch (RuntimeException e) {
         LOG.error("The tap has failed, and is off. Events are sent as before.", e);
         end();
@@ -122,19 +129,25 @@ final class Tap {
     }
   }
 
+  private List<Draft> drafts() {
+    digestLatest();
+    return digester == null ? List.of() : digester.take();
+  }
+
   /** A broker may confirm a retried batch without saying where it is. */
   private static boolean describes(RecordMetadata saved, Copy copy) {
-    return saved.hasOffset()
+    return copy.page != null
+        && saved.hasOffset()
         && saved.hasTimestamp()
-        && Math.max(0, saved.serializedKeySize()) == copy.keyLength()
-        && Math.max(0, saved.serializedValueSize()) == copy.valueLength();
+        && Math.max(0, saved.serializedKeySize()) == copy.keyLength
+        && Math.max(0, saved.serializedValueSize()) == copy.valueLength;
   }
 
   /** Lets the transaction's digests go if it is known to be committed, and else forgets them. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
   synchronized void endTransaction(boolean isCommitted) {
+    List<Draft> drafts = drafts();
     transaction++;
-    List<Draft> drafts = digester == null ? List.of() : digester.take();
     if (isCommitted && committed.stream().mapToLong(Draft::bytes).sum() < memoryBytes / 16) {
       committed.addAll(drafts);
     }
@@ -143,7 +156,7 @@ final class Tap {
   /** The drafts that may be published now. */
   synchronized List<Draft> take() {
     if (!transactional) {
-      return digester == null ? List.of() : digester.take();
+      return drafts();
     }
     List<Draft> taken = List.copyOf(committed);
     committed.clear();

@@ -31,6 +31,9 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
   private static final Set<String> KNOWN_SERIALIZERS =
       Set.of(ByteArraySerializer.class.getName(), StringSerializer.class.getName());
 
+  /** What it takes to remember a send, headers and all. */
+  private static final int UNANSWERED_BYTES = 200;
+
   private record Identity(Headers headers) {
     @Override
     public boolean equals(Object other) {
@@ -45,18 +48,15 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
 
   private final Map<Identity, Copy> unanswered = new ConcurrentHashMap<>();
 
-  /**
-   * A send that fails early comes back with other headers, so its copy waits until room runs out.
-   */
-  private volatile boolean mayHaveLeaked;
-
+  private long mostUnanswered;
   private Tap tap;
   private Courier courier;
 
   @Override
   public void configure(Map<String, ?> config) {
     Settings settings = new Settings(config);
-    tap = new Tap(false, settings.memoryBytes());
+    tap = new Tap(false, settings.memoryBytes(), settings.lingerMs());
+    mostUnanswered = settings.memoryBytes() / 2 / UNANSWERED_BYTES;
     courier =
         Courier.start(settings, tap, settings.objection().or(() -> objection(settings, config)));
   }
@@ -89,15 +89,14 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
 
   @Override
   public ProducerRecord<Object, Object> onSend(ProducerRecord<Object, Object> record) {
-    Copy copy =
-        tap.watches(record.topic()) ? tap.copy(bytes(record.key()), bytes(record.value())) : null;
-    if (copy == null) {
-      if (mayHaveLeaked && tap.watches(record.topic())) {
-        mayHaveLeaked = false;
-        unanswered.keySet().forEach(this::abandon);
-      }
+    if (!tap.watches(record.topic())) {
       return record;
     }
+    if (unanswered.size() >= mostUnanswered) {
+      unanswered.clear(); // A send that fails early comes back with other headers, and stays here.
+    }
+    Copy copy = new Copy();
+    tap.copy(bytes(record.key()), bytes(record.value()), copy);
     // A record of its own, since an application may send the same one many times.
     var own =
         new ProducerRecord<>(
@@ -117,21 +116,9 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
 
   @Override
   public void onAcknowledgement(RecordMetadata metadata, Exception error, Headers headers) {
-    if (error != null) {
-      mayHaveLeaked = true;
-      abandon(new Identity(headers));
-      return;
-    }
     Copy copy = unanswered.remove(new Identity(headers));
-    if (copy != null) {
+    if (copy != null && error == null) {
       tap.settle(copy, tap.transaction(), metadata);
-    }
-  }
-
-  private void abandon(Identity identity) {
-    Copy copy = unanswered.remove(identity);
-    if (copy != null) {
-      tap.abandon(copy);
     }
   }
 

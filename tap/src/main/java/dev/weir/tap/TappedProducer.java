@@ -34,6 +34,7 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
 
   /** The send that a thread is making, for the serializers to find. */
   private static final class Sending {
+    String topic;
     Receipt receipt;
     byte[] key;
   }
@@ -57,7 +58,7 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
 
   public TappedProducer(Map<String, Object> config, Serializer<K> keys, Serializer<V> values) {
     Settings settings = new Settings(config);
-    tap = new Tap(settings.isTransactional(), settings.memoryBytes());
+    tap = new Tap(settings.isTransactional(), settings.memoryBytes(), settings.lingerMs());
     producer = new KafkaProducer<>(config, new Heard<>(keys, true), new Heard<>(values, false));
     courier = Courier.start(settings, tap, settings.objection());
   }
@@ -93,12 +94,10 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
     }
     Receipt receipt = new Receipt(tap, callback);
     Sending mine = sending.get();
+    mine.topic = record.topic();
     mine.receipt = receipt;
     try {
       return producer.send(record, receipt);
-    } catch (RuntimeException e) {
-      receipt.abandon(); // It will get no callback.
-      throw e;
     } finally {
       mine.receipt = null;
       mine.key = null;
@@ -123,12 +122,12 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
     @Override
     public byte[] serialize(String topic, Headers headers, T data) {
       byte[] bytes = serializer.serialize(topic, headers, data);
-      Sending mine = tap.watches(topic) ? sending.get() : null;
-      if (mine != null && mine.receipt != null) {
+      Sending mine = sending.get();
+      if (mine.receipt != null && topic.equals(mine.topic)) {
         if (forKeys) {
           mine.key = bytes;
         } else {
-          mine.receipt.keep(mine.key, bytes);
+          tap.copy(mine.key, bytes, mine.receipt);
         }
       }
       return bytes;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Draft;
+import dev.weir.core.digest.Rounds;
 import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Field;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -31,11 +33,20 @@ class TapTest {
   private static Terms terms(long seed) {
     List<Field> fields = List.of(Field.text("campaign"), Field.integer("cost", 0, 1000));
     return new Terms(
-        seed, "in", 10_000, fields, List.of(0), Optional.of('|'), List.of(1), true, 2, 1 / 64f);
+        seed,
+        "in",
+        new Rounds(10_000, 200),
+        fields,
+        List.of(0),
+        Optional.of('|'),
+        List.of(1),
+        true,
+        2,
+        1 / 64f);
   }
 
   private static Tap tap(boolean transactional) {
-    Tap tap = new Tap(transactional, MEMORY);
+    Tap tap = new Tap(transactional, MEMORY, 0);
     tap.begin(TERMS);
     return tap;
   }
@@ -52,7 +63,7 @@ class TapTest {
   private static void send(Tap tap, long from, long to, long timeMs) {
     for (long offset = from; offset < to; offset++) {
       Receipt receipt = new Receipt(tap, null);
-      receipt.keep(KEY, value(7));
+      tap.copy(KEY, value(7), receipt);
       receipt.onCompletion(saved(offset, timeMs, KEY, value(7)), null);
     }
   }
@@ -73,7 +84,7 @@ class TapTest {
     for (int offset = 0; offset < 1000; offset++) {
       byte[] value = value(offset);
       Receipt receipt = new Receipt(tap, null);
-      receipt.keep(KEY, value);
+      tap.copy(KEY, value, receipt);
       Arrays.fill(value, (byte) '9');
       receipt.onCompletion(saved(offset, 5, KEY, value), null);
     }
@@ -121,7 +132,7 @@ class TapTest {
             saved(-1, 5, KEY, value(7)),
             saved(500, 5, KEY, value(77)))) {
       Receipt receipt = new Receipt(tap, (saved, error) -> heard.add(error));
-      receipt.keep(KEY, value(7));
+      tap.copy(KEY, value(7), receipt);
       receipt.onCompletion(metadata, heard.isEmpty() ? failure : null);
     }
 
@@ -134,7 +145,7 @@ class TapTest {
     Tap tap = tap(true);
     send(tap, 0, 500, 5);
     Receipt straggler = new Receipt(tap, null);
-    straggler.keep(KEY, value(7));
+    tap.copy(KEY, value(7), straggler);
     tap.endTransaction(false);
     straggler.onCompletion(saved(500, 5, KEY, value(7)), null);
     send(tap, 502, 1000, 6);
@@ -146,17 +157,42 @@ class TapTest {
   }
 
   @Test
-  void copiesStopAtTheLimitAndResumeWhenThereIsRoom() {
+  void anEventWhosePageHasBeenReusedIsOnlyOutlined() {
     Tap tap = tap(false);
-    List<Copy> held =
-        Stream.generate(() -> tap.copy(KEY, new byte[1000]))
-            .limit(MEMORY)
-            .takeWhile(copy -> copy != null)
-            .toList();
+    send(tap, 0, 500, 5);
+    tap.take();
+    Receipt slow = new Receipt(tap, null);
+    tap.copy(KEY, value(1000), slow); // Dear enough to be drawn for certain.
+    for (long bytes = 0; bytes < MEMORY / 2; bytes += 1000) {
+      tap.copy(KEY, new byte[1000], new Copy());
+    }
+    slow.onCompletion(saved(500, 5, KEY, value(1000)), null);
+    send(tap, 501, 1000, 5);
 
-    assertThat(held.size() * 1000L).isBetween(MEMORY / 4, MEMORY / 2);
-    tap.abandon(held.get(0));
-    assertThat(tap.copy(KEY, new byte[1000])).isNotNull();
+    Digest.Events at = digests(tap).get(0).runs().get(0).events(500, 501);
+    assertThat(at.next()).isTrue();
+    assertThat(at.isWhole()).isFalse();
+    assertThat(at.size(1)).isEqualTo(1000);
+  }
+
+  @Test
+  void threadsThatSendAtOnceDoNotMixTheirEvents() {
+    Tap tap = new Tap(false, 64 * MEMORY, 60_000);
+    tap.begin(TERMS);
+    List<Receipt> sent = Stream.generate(() -> new Receipt(tap, null)).limit(50_000).toList();
+
+    IntStream.range(0, sent.size())
+        .parallel()
+        .forEach(i -> tap.copy(KEY, value(i % 1000), sent.get(i)));
+
+    for (int i = 0; i < sent.size(); i++) {
+      Receipt one = sent.get(i);
+      if (one.page != null) {
+        assertThat(one.bytes()).startsWith(KEY).endsWith(value(i % 1000));
+        assertThat(one.firstSize).isEqualTo(i % 1000);
+      }
+    }
+    assertThat(sent).filteredOn(one -> one.page != null).hasSizeGreaterThan(sent.size() / 2);
   }
 
   @Test
@@ -174,7 +210,7 @@ class TapTest {
     tap.take();
     send(tap, 1000, 21_000, 6);
 
-    assertThat(tap.take().get(0).seal().length).isLessThan(20_000 * 2 + 1000);
+    assertThat(tap.take().get(0).seal().length).isLessThan(20_000 * 4 + 1000);
   }
 
   @Test
@@ -182,7 +218,9 @@ class TapTest {
     Tap tap = tap(false);
     for (int offset = 0; offset < 2000; offset++) {
       byte[] key = ("c" + offset).getBytes(UTF_8);
-      tap.settle(tap.copy(key, value(7)), tap.transaction(), saved(offset, 5, key, value(7)));
+      Copy copy = new Copy();
+      tap.copy(key, value(7), copy);
+      tap.settle(copy, tap.transaction(), saved(offset, 5, key, value(7)));
     }
 
     assertThat(tap.take()).isEmpty();

@@ -64,7 +64,9 @@ public final class Pool {
     double used = fresh.stream().mapToDouble(each -> each.cpu().usedCores()).sum();
     Allowance allowed = allowance.get();
     double elapsedS = Math.max(0, Math.min(STALE_MS, nowMs - tickedMs)) / 1e3;
-    double owed = allowed.enforced() ? 0 : debtCpuS + (used - allowed.cores()) * elapsedS;
+    // Waiting costs something too, and must not keep a very small node in debt for ever.
+    double charged = controller.mayRead() ? used : Math.min(used, allowed.cores() / 2);
+    double owed = allowed.enforced() ? 0 : debtCpuS + (charged - allowed.cores()) * elapsedS;
     debtCpuS = Math.max(0, Math.min(owed, MOST_DEBT_S * allowed.cores()));
     tickedMs = nowMs;
 

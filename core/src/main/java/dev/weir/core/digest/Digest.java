@@ -11,7 +11,7 @@ import java.util.Optional;
 /**
  * A tap's abridged copy of some offsets of one partition. An event that a reader might draw is
  * given <i>whole</i>; of the rest there is an <i>outline</i>, its key and its sizes, which is all
- * that a reader looks at in an event that it sheds. That takes about four bytes.
+ * that a reader looks at in an event that it sheds. That takes about five bytes.
  *
  * <p>So a digest is a cache and not a sample. The reader makes its own draw, exactly as it would on
  * the log, and goes to the log if it draws an outline. Partials come out the same bit for bit, and
@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public final class Digest {
 
-  // What the table of slices holds for each key, and then for each whole event.
+  // What the table of slices holds for each label. One that is only a key has no value start.
   private static final int KEY_START = 0;
   private static final int KEY_LENGTH = 1;
   private static final int VALUE_START = 2;
@@ -41,11 +41,10 @@ public final class Digest {
 
   private final byte[] bytes;
   private final int partition;
-  private final int summed;
-  private final int firstWhole;
+  private final Outlines outlines;
   private final int[] slices;
-  private final int[] sliceOfEvent;
-  private final long[] sizes;
+  private final int tableStart;
+  private final int events;
   private final List<Run> runs = new ArrayList<>();
 
   /** Empty unless it is intact, well formed, and made on these terms. Never throws. */
@@ -61,29 +60,25 @@ public final class Digest {
 
   private Digest(byte[] bytes, In in, Terms terms) {
     this.bytes = bytes;
-    summed = terms.summed().size();
+    outlines = new Outlines(terms);
     partition = upTo(Integer.MAX_VALUE, in);
-    int events = upTo(in.remaining(), in);
-    int keys = upTo(events, in);
-    int wholes = upTo(events - keys, in);
-    int runCount = upTo(events, in);
-    require((long) (events - wholes) * summed <= in.remaining());
-    firstWhole = keys * SLICE;
-    slices = new int[(keys + wholes) * SLICE];
-    sliceOfEvent = new int[events];
-    sizes = new long[Math.multiplyExact(events, summed)];
+    int labels = upTo(Math.min(Outlines.LABELS, in.remaining()), in);
+    slices = new int[labels * SLICE];
     readSlices(in);
-    readRuns(in, runCount);
-    readLabels(in, keys);
-    readSizes(in, terms.summed().stream().mapToLong(f -> terms.fields().get(f).max()).toArray());
+    int tableBytes = upTo(in.remaining(), in);
+    tableStart = in.skip(tableBytes);
+    events = tableBytes / outlines.stride();
+    readRuns(in, upTo(events, in));
     require(in.remaining() >= Decoder.PADDING);
+    require(outlines.areSound(bytes, tableStart, events, labels));
   }
 
   private void readSlices(In in) {
     for (int slice = 0; slice < slices.length; slice += SLICE) {
+      boolean whole = in.flag();
       slices[slice + KEY_LENGTH] = upTo(in.remaining(), in);
       slices[slice + KEY_START] = in.skip(slices[slice + KEY_LENGTH]);
-      if (slice >= firstWhole) {
+      if (whole) {
         slices[slice + VALUE_LENGTH] = upTo(in.remaining(), in);
         slices[slice + VALUE_START] = in.skip(slices[slice + VALUE_LENGTH]);
       }
@@ -106,30 +101,6 @@ public final class Digest {
     require(first == events() && first > 0);
   }
 
-  private void readLabels(In in, int keys) {
-    int nextWhole = firstWhole;
-    for (int event = 0; event < sliceOfEvent.length; event++) {
-      int label = upTo(keys, in);
-      if (label == Draft.WHOLE) {
-        sliceOfEvent[event] = nextWhole;
-        nextWhole += SLICE;
-      } else {
-        sliceOfEvent[event] = (label - 1) * SLICE;
-      }
-    }
-    require(nextWhole == slices.length);
-  }
-
-  private void readSizes(In in, long[] caps) {
-    for (int event = 0; event < sliceOfEvent.length; event++) {
-      for (int i = 0; i < summed && sliceOfEvent[event] < firstWhole; i++) {
-        long size = in.number();
-        require(size >= 0 && size <= caps[i]);
-        sizes[event * summed + i] = size;
-      }
-    }
-  }
-
   private static int upTo(int most, In in) {
     long number = in.number();
     require(number >= 0 && number <= most);
@@ -147,7 +118,7 @@ public final class Digest {
   }
 
   public int events() {
-    return sliceOfEvent.length;
+    return events;
   }
 
   /** In log order, and never empty. */
@@ -157,20 +128,19 @@ public final class Digest {
 
   /** About how much memory it takes. */
   public long bytes() {
-    long tables = 4L * (slices.length + sliceOfEvent.length) + 8L * sizes.length;
-    return bytes.length + tables + 128L * (runs.size() + 1);
+    return bytes.length + 4L * slices.length + 128L * (runs.size() + 2);
   }
 
   /** Moves over part of a run. An outline has no value. */
   public final class Events implements Block.Events {
     private final long until;
     private long offset;
-    private int event;
+    private int at;
     private int slice;
 
     private Events(int first, long start, long until) {
       this.until = until;
-      event = first - 1;
+      at = tableStart + (first - 1) * outlines.stride();
       offset = start - 1;
     }
 
@@ -180,17 +150,23 @@ public final class Digest {
         return false;
       }
       offset++;
-      slice = sliceOfEvent[++event];
+      at += outlines.stride();
+      slice = outlines.label(bytes, at) * SLICE;
       return true;
     }
 
+    /** The same for all outlines in the digest that have one key. */
+    public int label() {
+      return slice / SLICE;
+    }
+
     public boolean isWhole() {
-      return slice >= firstWhole;
+      return slices[slice + VALUE_START] != 0;
     }
 
     /** An outline's size in a channel other than the count. */
     public long size(int channel) {
-      return sizes[event * summed + channel - 1];
+      return outlines.size(bytes, at, channel);
     }
 
     @Override

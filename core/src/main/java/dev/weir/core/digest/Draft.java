@@ -2,27 +2,23 @@ package dev.weir.core.digest;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.wire.Out;
+import java.util.Arrays;
 
-/**
- * Writes a {@link Digest}, one event at a time. Each kind of thing goes in a column of its own,
- * because like compresses best beside like. One thread at a time may use an instance.
- */
+/** Writes a {@link Digest}, one event at a time. One thread at a time may use an instance. */
 public final class Draft {
 
-  /** Stands in the column of labels for an event that is given whole. */
-  static final int WHOLE = 0;
+  /** Keeps a digest, with one more event of the longest, under what a broker takes by default. */
+  private static final int MOST_BYTES = 512 << 10;
 
   private final long seed;
   private final int partition;
-  private final Out keys = new Out();
-  private final Out wholes = new Out();
+  private final Outlines outlines;
+  private final Out entries = new Out();
   private final Out runs = new Out();
-  private final Out labels = new Out();
-  private final Out sizes = new Out();
-  private int keyCount;
-  private int wholeCount;
+  private byte[] table = new byte[512];
+  private int tableBytes;
+  private int entryCount;
   private int runCount;
-  private int events;
 
   private long runFrom;
   private long runTo;
@@ -33,39 +29,35 @@ public final class Draft {
   public Draft(Terms terms, int partition) {
     seed = terms.seed();
     this.partition = partition;
+    outlines = new Outlines(terms);
   }
 
-  /** Lists a key, and gives the label by which events refer to it. */
-  public int label(byte[] key) {
-    keys.bytes(key);
-    return ++keyCount;
+  /** Lists a key, and gives the label by which outlines refer to it. */
+  public int key(byte[] key) {
+    entries.flag(false).bytes(key);
+    return entryCount++;
   }
 
-  /** Adds an event as its key's label and its size in each channel but the count. */
-  public void addOutline(long offset, long timeMs, int label, double[] sizeByChannel) {
-    place(offset, timeMs);
-    labels.number(label);
-    for (int channel = 1; channel < sizeByChannel.length; channel++) {
-      sizes.number((long) sizeByChannel[channel]);
-    }
+  /** Lists a whole event, whose value follows its key, and gives its label. */
+  public int whole(byte[] event, int keyLength) {
+    entries.flag(true).bytes(event, 0, keyLength).bytes(event, keyLength, event.length - keyLength);
+    return entryCount++;
   }
 
-  /** Adds an event whose key starts a buffer, and whose value follows the key. */
-  public void addWhole(long offset, long timeMs, byte[] buffer, int keyLength, int valueLength) {
-    place(offset, timeMs);
-    labels.number(WHOLE);
-    wholes.bytes(buffer, 0, keyLength).bytes(buffer, keyLength, valueLength);
-    wholeCount++;
-  }
-
-  private void place(long offset, long timeMs) {
+  /** Adds an event as a label and its size in each channel but the count. */
+  public void add(long offset, long timeMs, int label, double[] sizeByChannel) {
     if (offset != runTo || timeMs != runTimeMs) {
       endRun();
       runFrom = offset;
       runTimeMs = timeMs;
     }
     runTo = offset + 1;
-    events++;
+    int end = tableBytes + outlines.stride();
+    if (end + Long.BYTES > table.length) {
+      table = Arrays.copyOf(table, 2 * (end + Long.BYTES));
+    }
+    outlines.write(table, tableBytes, label, sizeByChannel);
+    tableBytes = end;
   }
 
   private void endRun() {
@@ -83,14 +75,19 @@ public final class Draft {
 
   /** About how long the digest will be. */
   public int bytes() {
-    return keys.size() + wholes.size() + runs.size() + labels.size() + sizes.size();
+    return entries.size() + runs.size() + tableBytes;
+  }
+
+  /** Whether no more should be added. */
+  public boolean isFull() {
+    return bytes() > MOST_BYTES || entryCount == Outlines.LABELS;
   }
 
   public byte[] seal() {
     endRun();
-    Out out = new Out().number(Terms.VERSION).word(seed).number(partition).number(events);
-    out.number(keyCount).number(wholeCount).number(runCount);
-    out.append(keys).append(wholes).append(runs).append(labels).append(sizes);
-    return out.bytes(new byte[Decoder.PADDING]).seal();
+    Out out = new Out(bytes() + 4 * Decoder.PADDING);
+    out.number(Terms.VERSION).word(seed).number(partition);
+    out.number(entryCount).append(entries).bytes(table, 0, tableBytes);
+    return out.number(runCount).append(runs).bytes(new byte[Decoder.PADDING]).seal();
   }
 }

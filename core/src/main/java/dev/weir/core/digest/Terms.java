@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 public record Terms(
     long seed,
     String topic,
-    long windowMs,
+    Rounds rounds,
     List<Field> fields,
     List<Integer> strata,
     Optional<Character> keySeparator,
@@ -36,14 +36,14 @@ public record Terms(
   public static final String HEADER = "terms";
 
   /** Must change with the digest's format, and with anything that a peek would find differently. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   public static Terms of(Job job, long seed) {
     Layout layout = new Layout(job);
     return new Terms(
         seed,
         job.topic(),
-        job.windowMs(),
+        Rounds.of(job),
         job.fields(),
         job.strata(),
         job.keySeparator(),
@@ -53,8 +53,13 @@ public record Terms(
         Plans.keyedCountShare(layout));
   }
 
+  public long windowMs() {
+    return rounds.windowMs();
+  }
+
   public byte[] toBytes() {
-    Out out = new Out().number(VERSION).word(seed).text(topic).number(windowMs);
+    Out out = new Out().number(VERSION).word(seed).text(topic);
+    out.number(rounds.windowMs()).number(rounds.lengthMs());
     write(out, fields, field -> write(out, field));
     write(out, strata, field -> out.number(field));
     write(out, keySeparator.stream().toList(), separator -> out.number(separator));
@@ -71,7 +76,7 @@ public record Terms(
     return new Terms(
         in.word(),
         in.text(),
-        in.number(),
+        new Rounds(in.number(), in.number()),
         list(in, () -> field(in)),
         list(in, in::integer),
         list(in, () -> (char) in.integer()).stream().findFirst(),

@@ -1,7 +1,7 @@
 package dev.weir.core.read;
 
 import dev.weir.core.digest.Digest;
-import dev.weir.core.job.Schedule;
+import dev.weir.core.digest.Rounds;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
 import java.util.HashMap;
@@ -17,10 +17,8 @@ import java.util.Map;
  */
 public final class Digests {
 
-  /** How long a reader waits for a digest, as a share of the lag that it is allowed. */
-  private static final double WAIT_SHARE = 0.25;
-
-  private static final long LONGEST_WAIT_MS = 200;
+  /** Of a round: over half, so that a digest which misses one fetch is awaited until the next. */
+  private static final double WAIT_SHARE = 0.7;
 
   /** What the log last said: offsets before {@code until} are not in any later window. */
   private record Vouched(long windowMs, long until, boolean closed) {}
@@ -32,18 +30,35 @@ public final class Digests {
     long missedOffset = -1;
   }
 
+  private final Rounds rounds;
   private final long waitMs;
   private final Map<Integer, Tapped> partitions = new HashMap<>();
   private long roomBytes = 32 << 20;
   private long heldBytes;
+  private long heardMs;
 
-  Digests(Schedule schedule) {
-    waitMs = Math.min(LONGEST_WAIT_MS, (long) (WAIT_SHARE * (double) schedule.readerLagMs()));
+  Digests(Rounds rounds) {
+    this.rounds = rounds;
+    waitMs = (long) (WAIT_SHARE * (double) rounds.lengthMs());
   }
 
-  /** Sets how much memory digests may take. Those that do not fit are dropped. */
+  public Rounds rounds() {
+    return rounds;
+  }
+
+  /** Sets how much memory digests may take. */
   public void room(long bytes) {
     roomBytes = bytes;
+  }
+
+  /** Whether to fetch more. Half of the room is left for those that are on their way. */
+  public boolean hasRoom() {
+    return heldBytes < roomBytes / 2;
+  }
+
+  /** Notes that every digest published before a time has been shelved, or never will be. */
+  public void heardUntil(long timeMs) {
+    heardMs = timeMs;
   }
 
   /** Whether no tap has been heard from. */
@@ -67,7 +82,8 @@ public final class Digests {
     Tapped tapped = partitions.get(cursor.partition());
     if (tapped != null) {
       heldBytes -= tapped.shelf.bytes();
-      tapped.shelf.pass(cursor, nowMs, waitMs);
+      tapped.shelf.pass(cursor, nowMs, heardMs, waitMs);
+      tapped.shelf.clear(cursor, nowMs);
       heldBytes += tapped.shelf.bytes();
     }
   }
@@ -106,14 +122,14 @@ public final class Digests {
         vouched.closed()
             && vouched.windowMs() == cursor.windowMs()
             && cursor.position() >= vouched.until();
-    boolean unheard = nowMs - cursor.heardMs() > waitMs;
-    return atClose || unheard || cursor.isAtStart() || !mayWait(tapped, cursor, nowMs);
+    boolean unheard = nowMs - cursor.heardMs() > 2 * rounds.lengthMs();
+    return atClose || unheard || cursor.isAtStart() || !mayWait(tapped, cursor);
   }
 
-  private boolean mayWait(Tapped tapped, Cursor cursor, long nowMs) {
+  private boolean mayWait(Tapped tapped, Cursor cursor) {
     return cursor.position() != tapped.missedOffset
         && !tapped.shelf.isOverdue(cursor.position())
-        && nowMs < cursor.windowEndMs() + waitMs
+        && heardMs < cursor.windowEndMs() + waitMs
         && tapped.shelf.isWorthWaitingFor();
   }
 
@@ -142,7 +158,7 @@ public final class Digests {
       return true;
     }
     advance(tapped, cursor, block.nextOffset(), budget, nowMs);
-    return cursor.position() == block.nextOffset() || !mayWait(tapped, cursor, nowMs);
+    return cursor.position() == block.nextOffset() || !mayWait(tapped, cursor);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.weir.core.control.Controller;
 import dev.weir.core.control.Costs;
 import dev.weir.core.control.Plans;
 import dev.weir.core.digest.Digest;
+import dev.weir.core.digest.Rounds;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Block;
@@ -119,7 +120,7 @@ public final class Reader {
     schedule = new Schedule(setup.scanning().layout().job());
     allocation = new Plans(setup.scanning().layout(), setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
-    digests = new Digests(schedule);
+    digests = new Digests(Rounds.of(setup.scanning().layout().job()));
     work = new Work(costs, setup.cpuNs());
   }
 

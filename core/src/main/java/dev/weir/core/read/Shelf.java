@@ -1,17 +1,16 @@
 package dev.weir.core.read;
 
 import dev.weir.core.digest.Digest;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** One partition's digests that wait to be used, and what is known of whether more will come. */
 final class Shelf {
 
-  /**
-   * A digest that is still unused after this is of a stalled tap, or of offsets that never were.
-   */
-  private static final long KEPT_MS = 3000;
+  /** A digest of offsets that the log has still not shown after this is of some that never were. */
+  private static final long UNFOUNDED_MS = 3000;
 
   private static final double HALF_LIFE_MS = 2000;
 
@@ -21,7 +20,7 @@ final class Shelf {
   private record Held(Digest digest, long sinceMs) {}
 
   private final TreeMap<Long, Digest.Run> runs = new TreeMap<>();
-  private final ArrayDeque<Held> held = new ArrayDeque<>();
+  private final List<Held> held = new ArrayList<>();
   private long bytes;
 
   // Fading counts of the events in digests and of those in the log.
@@ -48,18 +47,32 @@ final class Shelf {
     return entry != null && offset < entry.getValue().to() ? entry.getValue() : null;
   }
 
+  /** Drops what the cursor has left behind. However far behind it is, the rest is kept for it. */
+  void clear(Cursor cursor, long nowMs) {
+    held.removeIf(one -> isSpent(one, cursor, nowMs) && drop(one.digest()));
+  }
+
+  private boolean isSpent(Held one, Cursor cursor, long nowMs) {
+    List<Digest.Run> its = one.digest().runs();
+    Digest.Run last = its.get(its.size() - 1);
+    boolean unfounded = last.to() > visibleEnd && Math.abs(nowMs - one.sinceMs()) > UNFOUNDED_MS;
+    return last.to() <= cursor.position() || last.timestampMs() < cursor.windowMs() || unfounded;
+  }
+
+  private boolean drop(Digest digest) {
+    digest.runs().forEach(run -> runs.remove(run.from(), run));
+    bytes -= digest.bytes();
+    return true;
+  }
+
   /**
-   * Lets time pass, and drops what the cursor has left behind.
+   * Lets time pass.
    *
+   * @param heardMs every digest that was published before this has been shelved
    * @param waitMs an offset becomes overdue between one and two of these after it is seen. Steps so
    *     long keep down what is fetched only to be found too young to read.
    */
-  void pass(Cursor cursor, long nowMs, long waitMs) {
-    while (!held.isEmpty() && isSpent(held.peek(), cursor.position(), nowMs)) {
-      Digest digest = held.remove().digest();
-      digest.runs().forEach(run -> runs.remove(run.from(), run));
-      bytes -= digest.bytes();
-    }
+  void pass(Cursor cursor, long nowMs, long heardMs, long waitMs) {
     long end = cursor.position() + cursor.backlog();
     if (nowMs != fadedMs && cursor.isLocated()) {
       double kept = Math.pow(0.5, (double) Math.abs(nowMs - fadedMs) / HALF_LIFE_MS);
@@ -68,16 +81,11 @@ final class Shelf {
       visibleEnd = end;
       fadedMs = nowMs;
     }
-    if (Math.abs(nowMs - markedMs) >= waitMs) {
+    if (heardMs - markedMs >= waitMs || markedMs > nowMs) {
       overdueEnd = markedEnd;
       markedEnd = end;
-      markedMs = nowMs;
+      markedMs = cursor.heardMs();
     }
-  }
-
-  private static boolean isSpent(Held one, long position, long nowMs) {
-    var its = one.digest().runs();
-    return its.get(its.size() - 1).to() <= position || Math.abs(nowMs - one.sinceMs()) > KEPT_MS;
   }
 
   /** Whether a digest of an offset would have come by now. */

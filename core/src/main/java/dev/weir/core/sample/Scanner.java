@@ -160,11 +160,12 @@ public final class Scanner {
     }
     strata.effort(effort);
     rows.beginBlock(from, 1);
+    Sieve gates = strata.gatesForDigest();
     int taken = 0;
     for (; at.next(); taken++) {
       if (at.isWhole()) {
         sampleOne(at, effort, false);
-      } else if (!shedOutline(at, effort)) {
+      } else if (!shedOutline(at, gates, effort)) {
         break;
       }
     }
@@ -177,15 +178,15 @@ public final class Scanner {
   }
 
   /** Leaves no trace if it returns false. */
-  private boolean shedOutline(Digest.Events at, double effort) {
+  private boolean shedOutline(Digest.Events at, Sieve gates, double effort) {
     for (int channel = 1; channel < sizes.length; channel++) {
       sizes[channel] = (double) at.size(channel);
     }
     double rank = Stage.rank(decodeStream, at.offset());
-    Sieve gate = gateOfKey(at);
-    if (gate != null && gate.sheds(sizes, rank)) {
-      return true;
-    }
+    return (gates.seek(at) && gates.sheds(sizes, rank)) || shedAtCell(at, rank, effort);
+  }
+
+  private boolean shedAtCell(Digest.Events at, double rank, double effort) {
     int entered = strata();
     Cell cell = cellOfKey(at);
     if (cell != null && cell.sheds(sizes, rank, effort)) {

@@ -1,6 +1,8 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.digest.Digest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -27,6 +29,9 @@ final class Sieve {
 
   private static final int AHEAD = 64;
 
+  /** Keys come early in a digest, so few have a later label than this. */
+  private static final int LABELS = 512;
+
   private final CellTable table = new CellTable();
   private final List<Cell> opened = new ArrayList<>();
   private final double[] collected;
@@ -42,6 +47,9 @@ final class Sieve {
   /** Written only so that the compiler cannot drop the loads of {@link #prefetch}. */
   @SuppressWarnings("unused")
   private long touched;
+
+  /** For labels of the digest in hand, one more than the place of the gate; 0 if not known. */
+  private final int[] gateOfLabel = new int[LABELS];
 
   private int sought;
   private double effort;
@@ -81,6 +89,25 @@ final class Sieve {
   boolean seek(byte[] buffer, int start, int length) {
     sought = table.slot(buffer, start, length) * width;
     return gates[sought + THRESHOLD] > 0;
+  }
+
+  /** The same for an outline, whose key is looked up only once. */
+  boolean seek(Digest.Events at) {
+    int label = at.label();
+    if (label < LABELS && gateOfLabel[label] > 0) {
+      sought = gateOfLabel[label] - 1;
+      return gates[sought + THRESHOLD] > 0;
+    }
+    boolean open = at.keyLength() > 0 && seek(at.buffer(), at.keyStart(), at.keyLength());
+    if (open && label < LABELS) {
+      gateOfLabel[label] = sought + 1;
+    }
+    return open;
+  }
+
+  /** Call before the outlines of another digest. */
+  void forgetLabels() {
+    Arrays.fill(gateOfLabel, 0);
   }
 
   /** Sheds an event at the gate just sought, unless it might be drawn. */
@@ -159,6 +186,7 @@ final class Sieve {
   void put(byte[] buffer, int start, int length, Cell cell) {
     if (table.isFull()) {
       closeAll(); // Cells are about to move.
+      forgetLabels();
     }
     table.put(buffer, start, length, cell);
     fitGates();

@@ -92,6 +92,12 @@ final class Strata {
     return length >= 0 && unkeyed.seek(name, 0, length) ? unkeyed : null;
   }
 
+  /** The gates that outlines go to, ready for those of another digest. */
+  Sieve gatesForDigest() {
+    keyed.forgetLabels();
+    return keyed;
+  }
+
   /** Lets a cell's next events use its gate. The overflow has none. */
   void open(Cell cell) {
     if (cell != overflow) {

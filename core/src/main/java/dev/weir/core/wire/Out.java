@@ -8,8 +8,16 @@ import java.util.zip.CRC32C;
 /** Writes the compact form in which nodes talk to each other. {@link In} reads it. */
 public final class Out {
 
-  private byte[] bytes = new byte[256];
+  private byte[] bytes;
   private int size;
+
+  public Out() {
+    this(256);
+  }
+
+  public Out(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
 
   /** Seven bits a byte: small for small non-negative values, and correct for all. */
   public Out number(long value) {

@@ -5,10 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -66,12 +68,14 @@ public final class Brokers implements AutoCloseable {
   private final NetworkClient client;
   private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
   private final Map<Integer, Call> inFlight = new HashMap<>();
-  private final Map<Integer, Optional<Leader>> leaders = new HashMap<>();
+  private final Set<String> topics = new LinkedHashSet<>();
+  private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
   private int leadersVersion = -1;
 
   public Brokers(KafkaSettings kafka, String topic) {
     this.topic = topic;
+    topics.add(topic);
     AdminClientConfig config = new AdminClientConfig(kafka.with(Map.of()));
     LogContext log = new LogContext("[weir-fetch] ");
     metadata =
@@ -83,7 +87,7 @@ public final class Brokers implements AutoCloseable {
             new ClusterResourceListeners()) {
           @Override
           protected MetadataRequest.Builder newMetadataRequestBuilder() {
-            return new MetadataRequest.Builder(List.of(topic), false);
+            return new MetadataRequest.Builder(List.copyOf(topics), false);
           }
         };
     metadata.bootstrap(
@@ -128,26 +132,31 @@ public final class Brokers implements AutoCloseable {
     return topic;
   }
 
-  Uuid topicId() {
-    return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID);
+  Uuid topicId(String name) {
+    return metadata.topicIds().getOrDefault(name, Uuid.ZERO_UUID);
   }
 
   /** If there is none, it is being looked for. */
   public Optional<Leader> leaderOf(int partition) {
+    return leaderOf(new TopicPartition(topic, partition));
+  }
+
+  /** The same in another topic. That is watched from then on, but a leader is not hunted for. */
+  public Optional<Leader> leaderOf(TopicPartition partition) {
     if (leadersVersion != metadata.updateVersion()) {
       leadersVersion = metadata.updateVersion();
       leaders.clear();
     }
     Optional<Leader> leader = leaders.computeIfAbsent(partition, this::lookUp);
-    if (leader.isEmpty()) {
+    if (leader.isEmpty() && (partition.topic().equals(topic) || topics.add(partition.topic()))) {
       refresh();
     }
     return leader;
   }
 
-  private Optional<Leader> lookUp(int partition) {
+  private Optional<Leader> lookUp(TopicPartition partition) {
     return metadata
-        .partitionMetadataIfCurrent(new TopicPartition(topic, partition))
+        .partitionMetadataIfCurrent(partition)
         .flatMap(
             found -> {
               List<Node> inSync =

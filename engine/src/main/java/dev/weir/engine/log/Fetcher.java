@@ -70,10 +70,23 @@ public final class Fetcher {
   }
 
   private final Brokers brokers;
+  private final String topicName;
+  private final boolean essential;
   private final Unpacker unpacker = new Unpacker();
 
   public Fetcher(Brokers brokers) {
+    this(brokers, brokers.topic(), true);
+  }
+
+  private Fetcher(Brokers brokers, String topicName, boolean essential) {
     this.brokers = brokers;
+    this.topicName = topicName;
+    this.essential = essential;
+  }
+
+  /** For a topic that can be done without: being refused it is an error like any other. */
+  public static Fetcher ofOptional(Brokers brokers, String topicName) {
+    return new Fetcher(brokers, topicName, false);
   }
 
   /**
@@ -90,9 +103,9 @@ public final class Fetcher {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
     for (Want want : wants) {
       data.put(
-          new TopicPartition(brokers.topic(), want.partition()),
+          new TopicPartition(topicName, want.partition()),
           new FetchRequest.PartitionData(
-              brokers.topicId(),
+              brokers.topicId(topicName),
               want.offset(),
               FetchRequest.INVALID_LOG_START_OFFSET,
               wants.size() == 1 ? Brokers.FETCH_BYTES : PARTITION_BYTES,
@@ -118,8 +131,8 @@ public final class Fetcher {
 
   private Fetched parse(FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
-    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
-      throw error.exception("Not authorised to read " + brokers.topic());
+    if (error == Errors.TOPIC_AUTHORIZATION_FAILED && essential) {
+      throw error.exception("Not authorised to read " + topicName);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       return Fetched.failed(Outcome.OUT_OF_RANGE);
     } else if (error != Errors.NONE) {

@@ -40,18 +40,50 @@ public final class Offsets {
    */
   public record Place(long offset, long logStart, long visibleEnd) {}
 
+  /** As much of a {@link Place} as two questions give. */
+  public record Reach(long offset, long visibleEnd) {}
+
   private final Brokers brokers;
+  private final String topicName;
 
   public Offsets(Brokers brokers) {
-    this.brokers = brokers;
+    this(brokers, brokers.topic());
   }
 
-  /** The order matters: the end is taken before the search, and the start after it. */
-  public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+  public Offsets(Brokers brokers, String topicName) {
+    this.brokers = brokers;
+    this.topicName = topicName;
+  }
+
+  /** How far each partition can be read. */
+  public void ends(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    list(broker, at(questions, ListOffsetsRequest.LATEST_TIMESTAMP), handler);
+  }
+
+  /** The order matters: the end is taken before the search. */
+  public void reach(Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
     Map<Integer, Long> ends = new HashMap<>();
-    Map<Integer, Long> found = new HashMap<>();
-    list(broker, at(questions, ListOffsetsRequest.LATEST_TIMESTAMP), ends::putAll);
-    list(broker, questions, found::putAll);
+    ends(broker, questions, ends::putAll);
+    list(
+        broker,
+        questions,
+        found -> {
+          Map<Integer, Reach> reaches = new HashMap<>();
+          ends.forEach(
+              (partition, end) -> {
+                Long offset = found.get(partition);
+                if (offset != null) {
+                  reaches.put(partition, new Reach(offset < 0 ? end : offset, end));
+                }
+              });
+          handler.accept(reaches);
+        });
+  }
+
+  /** The start is taken after the search. */
+  public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    Map<Integer, Reach> reaches = new HashMap<>();
+    reach(broker, questions, reaches::putAll);
     list(
         broker,
         at(questions, ListOffsetsRequest.EARLIEST_TIMESTAMP),
@@ -59,10 +91,9 @@ public final class Offsets {
           Map<Integer, Place> places = new HashMap<>();
           starts.forEach(
               (partition, start) -> {
-                Long end = ends.get(partition);
-                Long offset = found.get(partition);
-                if (end != null && offset != null) {
-                  places.put(partition, new Place(offset < 0 ? end : offset, start, end));
+                Reach reach = reaches.get(partition);
+                if (reach != null) {
+                  places.put(partition, new Place(reach.offset(), start, reach.visibleEnd()));
                 }
               });
           handler.accept(places);
@@ -76,7 +107,7 @@ public final class Offsets {
   }
 
   private void list(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
-    ListOffsetsTopic topic = new ListOffsetsTopic().setName(brokers.topic());
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(topicName);
     for (Question question : questions) {
       topic
           .partitions()
@@ -119,7 +150,7 @@ public final class Offsets {
     DescribeProducersRequest.Builder barrier =
         new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
     barrier
-        .addTopic(brokers.topic())
+        .addTopic(topicName)
         .setPartitionIndexes(questions.stream().map(Question::partition).toList());
     Set<Integer> waitedOut = new HashSet<>();
     brokers.send(
@@ -154,7 +185,7 @@ public final class Offsets {
               .setLeaderEpoch(question.leaderEpoch()));
     }
     OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
-    topics.add(new OffsetForLeaderTopic().setTopic(brokers.topic()).setPartitions(partitions));
+    topics.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(partitions));
     brokers.send(
         broker,
         OffsetsForLeaderEpochRequest.Builder.forConsumer(topics),

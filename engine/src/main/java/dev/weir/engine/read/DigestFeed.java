@@ -1,6 +1,5 @@
 package dev.weir.engine.read;
 
-import dev.weir.core.digest.Digest;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Digests;
 import dev.weir.core.read.Reader;
@@ -12,10 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.Node;
 
 /**
@@ -24,62 +20,44 @@ import org.apache.kafka.common.Node;
  */
 final class DigestFeed {
 
-  private static final long PAUSE_MS = 100;
-  private static final long PAUSE_AT_CLOSE_MS = 25;
-  private static final long CLOSE_LASTS_MS = 300;
-
   private record Asked(Cursor cursor, int leaderEpoch, long windowMs) {}
 
   private final Reader reader;
+  private final DigestFollower follower;
   private final Digests digests;
   private final Brokers brokers;
   private final Offsets offsets;
   private final LogClock clock;
-  private final long roomBytes;
-  private final Queue<Digest> arrived = new ConcurrentLinkedQueue<>();
-  private final AtomicLong arrivedBytes = new AtomicLong();
   private final Map<Integer, Integer> leaderEpochs = new HashMap<>();
   private final Set<Node> busy = new HashSet<>();
   private long askedMs;
 
-  DigestFeed(Reader reader, Brokers brokers, LogClock clock, long roomBytes) {
+  DigestFeed(
+      Reader reader, DigestFollower follower, Brokers brokers, LogClock clock, long roomBytes) {
     this.reader = reader;
+    this.follower = follower;
     this.brokers = brokers;
     this.clock = clock;
-    this.roomBytes = roomBytes;
     offsets = new Offsets(brokers);
     digests = reader.digests();
     digests.room(roomBytes);
   }
 
-  /** For any thread. Drops the digest if the lane is too far behind. */
-  void offer(Digest digest) {
-    if (arrivedBytes.get() + digest.bytes() <= roomBytes) {
-      arrivedBytes.addAndGet(digest.bytes());
-      arrived.add(digest);
-    }
-  }
-
-  void shelve(long nowMs) {
-    for (Digest digest = arrived.poll(); digest != null; digest = arrived.poll()) {
-      arrivedBytes.addAndGet(-digest.bytes());
-      reader.shelve(digest, nowMs);
-    }
-  }
-
   /** Does whatever is due for these live cursors, and says when something next will be. */
   long serve(List<Cursor> cursors, Feed feed, long nowMs) {
+    return Math.min(
+        follower.ask(nowMs),
+        digests.isEmpty() ? feed.ask(cursors, nowMs) : follow(cursors, feed, nowMs));
+  }
+
+  private long follow(List<Cursor> cursors, Feed feed, long nowMs) {
     List<Cursor> needLog = new ArrayList<>();
     List<Cursor> following = new ArrayList<>();
-    long pauseMs = PAUSE_MS;
     for (Cursor cursor : cursors) {
       brokers.leaderOf(cursor.partition()).ifPresent(leader -> notice(cursor, leader, nowMs));
       boolean follows = reader.followDigests(cursor, nowMs);
       if (follows) {
         following.add(cursor);
-        long sinceEndMs = nowMs - cursor.windowEndMs();
-        pauseMs =
-            sinceEndMs > -PAUSE_MS && sinceEndMs < CLOSE_LASTS_MS ? PAUSE_AT_CLOSE_MS : pauseMs;
       }
       // No fetching ahead, since what has just arrived may be all that digests left wanting.
       if (!follows || (!feed.hasArrivals() && digests.needsLog(cursor, nowMs))) {
@@ -87,14 +65,12 @@ final class DigestFeed {
       }
     }
     long nextMs = feed.ask(needLog, nowMs);
-    if (following.isEmpty()) {
-      return nextMs;
-    }
-    if (Math.abs(nowMs - askedMs) >= pauseMs) {
+    // In step with the fetch of digests, which then cover nothing that is not vouched for.
+    if (digests.rounds().isFetchDue(askedMs, nowMs)) {
       askedMs = nowMs;
       ask(following);
     }
-    return Math.min(nextMs, askedMs + pauseMs);
+    return nextMs;
   }
 
   private void notice(Cursor cursor, Brokers.Leader leader, long nowMs) {
@@ -121,7 +97,7 @@ final class DigestFeed {
 
   private void ask(Node broker, List<Asked> asked) {
     busy.add(broker);
-    offsets.locate(
+    offsets.reach(
         broker,
         asked.stream()
             .map(
@@ -129,21 +105,18 @@ final class DigestFeed {
                     new Offsets.Question(
                         a.cursor().partition(), a.leaderEpoch(), a.cursor().windowEndMs()))
             .toList(),
-        places -> {
+        reaches -> {
           busy.remove(broker);
-          asked.forEach(each -> hear(each, places.get(each.cursor().partition())));
+          asked.forEach(each -> hear(each, reaches.get(each.cursor().partition())));
         });
   }
 
   /** An answer that does not fit is left for the feed, which gets any cursor that hears nothing. */
-  private void hear(Asked asked, Offsets.Place place) {
+  private void hear(Asked asked, Offsets.Reach reach) {
     Cursor cursor = asked.cursor();
-    if (place != null
-        && reader.owns(cursor)
-        && place.logStart() <= cursor.position()
-        && cursor.position() <= place.visibleEnd()) {
-      cursor.sawEnd(place.visibleEnd(), clock.nowMs());
-      digests.vouch(cursor.partition(), asked.windowMs(), place.offset(), place.visibleEnd());
+    if (reach != null && reader.owns(cursor) && cursor.position() <= reach.visibleEnd()) {
+      cursor.sawEnd(reach.visibleEnd(), clock.nowMs());
+      digests.vouch(cursor.partition(), asked.windowMs(), reach.offset(), reach.visibleEnd());
     }
   }
 }

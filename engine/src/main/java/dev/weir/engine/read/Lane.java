@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.control.Plans;
 import dev.weir.core.control.Pool;
-import dev.weir.core.digest.Digest;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
@@ -49,6 +48,7 @@ final class Lane implements Worker.Task {
       Supplier<Plans> plans,
       IntSupplier room,
       BiConsumer<Integer, Checkpoint> checkpoints,
+      DigestTopic digests,
       long outboxBytes) {}
 
   private final Shared shared;
@@ -93,7 +93,8 @@ final class Lane implements Worker.Task {
     Fetcher fetcher = new Fetcher(brokers);
     liveFeed = new Feed(reader, brokers, fetcher, clock);
     lateFeed = new Feed(reader, brokers, fetcher, clock);
-    digestFeed = new DigestFeed(reader, brokers, clock, shared.outboxBytes());
+    DigestFollower follower = new DigestFollower(context, shared.digests(), reader, brokers);
+    digestFeed = new DigestFeed(reader, follower, brokers, clock, shared.outboxBytes());
     proofs = new IdleProofs(reader, brokers, clock);
     stats = reader.stats();
   }
@@ -128,10 +129,6 @@ final class Lane implements Worker.Task {
     return demand;
   }
 
-  void offer(Digest digest) {
-    digestFeed.offer(digest);
-  }
-
   Reader.Stats stats() {
     return stats;
   }
@@ -143,7 +140,6 @@ final class Lane implements Worker.Task {
     }
     attend();
     long nowMs = clock.nowMs();
-    digestFeed.shelve(nowMs);
     long nextMs = ask(nowMs);
     boolean hasWork = liveFeed.hasArrivals() || lateFeed.hasArrivals();
     if (hasWork) { // What arrived in the last step is scanned once the next request is on its way.
@@ -182,8 +178,7 @@ final class Lane implements Worker.Task {
       return Long.MAX_VALUE;
     }
     proofs.attempt(cursors, nowMs);
-    boolean tapped = feed == liveFeed && !reader.digests().isEmpty();
-    return tapped ? digestFeed.serve(cursors, feed, nowMs) : feed.ask(cursors, nowMs);
+    return feed == liveFeed ? digestFeed.serve(cursors, feed, nowMs) : feed.ask(cursors, nowMs);
   }
 
   private void tick(long nowMs) {

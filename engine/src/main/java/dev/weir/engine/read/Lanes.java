@@ -4,7 +4,6 @@ import dev.weir.core.control.Balance;
 import dev.weir.core.control.Governor;
 import dev.weir.core.control.Plans;
 import dev.weir.core.control.Pool;
-import dev.weir.core.digest.Digest;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
@@ -60,7 +59,9 @@ public final class Lanes implements AutoCloseable {
     Governor governor = new Governor(new Schedule(context.layout().job()), context.exact());
     Pool pool = new Pool(governor, cpu::forLanes);
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
-    shared = new Lane.Shared(cpu, pool, plans, () -> room, this::reached, outboxBytes);
+    shared =
+        new Lane.Shared(
+            cpu, pool, plans, () -> room, this::reached, new DigestTopic(context), outboxBytes);
   }
 
   public synchronized void assign(int partition, Checkpoint checkpoint) {
@@ -118,13 +119,6 @@ public final class Lanes implements AutoCloseable {
     if (moving.remove(partition, ticket)) {
       laneOf.put(partition, to);
       to.assign(partition, checkpoint);
-    }
-  }
-
-  synchronized void offer(Digest digest) {
-    Lane lane = laneOf.get(digest.partition());
-    if (lane != null) {
-      lane.offer(digest);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.weir.lab.alternatives;
 
 import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.Out;
@@ -12,11 +13,14 @@ import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
+import dev.weir.tap.Copier;
 import dev.weir.tap.Copy;
 import dev.weir.tap.Digester;
+import dev.weir.tap.Pages;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -93,11 +97,16 @@ public final class InProducerBench implements Runnable {
   }
 
   private static final class Tapping implements Design {
-    private final Digester digester = new Digester(Terms.of(JOB, 1), 64 << 20);
+    private final Terms terms = Terms.of(JOB, 1);
+    private final Pages pages = new Pages(32 << 20, 500, System::currentTimeMillis);
+    private final Copier copier = new Copier(terms, pages);
+    private final Digester digester = new Digester(terms, 64 << 20);
 
     @Override
     public void add(Sent event, long offset, long timeMs) {
-      digester.add(event.partition(), offset, timeMs, Copy.of(event.key(), event.value()));
+      Copy copy = new Copy();
+      copier.copy(event.key(), event.value(), copy);
+      digester.add(event.partition(), offset, timeMs, copy);
     }
 
     @Override
@@ -126,7 +135,7 @@ public final class InProducerBench implements Runnable {
     }
 
     private long decodedCost(byte[] value) {
-      byte[] padded = Copy.of(null, value).bytes();
+      byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
       return decoder.decode(padded, 0, value.length, fields) == null ? fields.number(costField) : 0;
     }
 

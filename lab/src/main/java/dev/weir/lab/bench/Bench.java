@@ -84,6 +84,9 @@ final class Bench {
       out.println(title + ": " + workload);
       List<Measurement> found = attempt(heat, workload);
       Tables.trial(found, out);
+      if (options.producers.areStock()) {
+        out.println(lastUpstream.describe(found.get(0).burstEvents()));
+      }
       measurements.addAll(found);
       everything.addAll(found);
       Files.write(folder.resolve("measurements.json"), Json.write(everything));

@@ -25,10 +25,25 @@ final class Producers {
   @Option(names = "--linger-ms", paramLabel = "MS", description = "Theirs. Default: 50.")
   private Integer lingerMs;
 
+  boolean areStock() {
+    return tapped || stock;
+  }
+
+  /**
+   * Stock producers share one JVM here, so it gets the heap that as many small applications would
+   * have. With 128 MB for them all, half of their CPU went on collecting, with taps or without.
+   */
+  String javaOptions(Workload workload) {
+    int producers = count != null ? count : workload.threads();
+    return areStock()
+        ? " -Xmn%dm -Xms%dm -XX:+AlwaysPreTouch".formatted(256 * producers, 384 * producers)
+        : "";
+  }
+
   /** A command for the generator, with these options. */
   List<String> applyTo(List<String> generate, String namespace, Path folder) throws IOException {
     List<String> command = new ArrayList<>(generate);
-    if (tapped || stock) {
+    if (areStock()) {
       command.add(tapped ? "--tap=" + namespace : "--stock-producer");
     }
     if (count != null) {

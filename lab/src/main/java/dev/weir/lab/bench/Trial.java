@@ -130,7 +130,7 @@ final class Trial {
     Child generator =
         Child.start(
             options.producers.applyTo(command, namespace, folder),
-            Map.of("WEIR_JAVA_OPTS", KEEP_COMPILERS),
+            Map.of("WEIR_JAVA_OPTS", KEEP_COMPILERS + options.producers.javaOptions(workload)),
             folder.resolve(log));
     generators.add(generator);
     return generator;

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** What producers and the broker have spent. A tap moves work here, and is charged for it. */
@@ -21,6 +22,15 @@ record Upstream(double producerSeconds, double brokerSeconds, long inputBytes, l
         brokerSeconds - earlier.brokerSeconds,
         inputBytes - earlier.inputBytes,
         digestBytes - earlier.digestBytes);
+  }
+
+  String describe(long events) {
+    return String.format(
+        Locale.ROOT,
+        "Producers took %.0f ns an event and the broker %.0f. Digests added %.1f%% to the log.",
+        1e9 * producerSeconds / (double) events,
+        1e9 * brokerSeconds / (double) events,
+        100.0 * (double) digestBytes / (double) inputBytes);
   }
 
   private static double seconds(long pid) {

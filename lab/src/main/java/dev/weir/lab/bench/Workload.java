@@ -36,6 +36,10 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
     return Math.max(1, (int) Math.ceil(peakRate() / EVENTS_PER_LOAD_CORE));
   }
 
+  int threads() {
+    return (int) Math.ceil(peakRate() / EVENTS_PER_THREAD);
+  }
+
   List<String> warmUp(String bootstrap, Schedule schedule, long rehearsalMs) {
     long lengthMs = schedule.warmMs() - schedule.startMs();
     Workload gentle = new Workload(load, scenarios, Math.min(burstFactor, REHEARSAL_FACTOR), seed);
@@ -83,7 +87,7 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
         "--burst-start=" + burstAfterMs / 1000.0,
         "--burst-length=" + burstMs / 1000.0,
         "--burst-factor=" + (burstMs == 0 ? 1 : burstFactor),
-        "--threads=" + (int) Math.ceil(peakRate() / EVENTS_PER_THREAD),
+        "--threads=" + threads(),
         "--max-lag=" + lagMs / 1000.0);
   }
 

@@ -37,7 +37,7 @@ final class Forgeries {
     this.kafka = kafka;
     input = new TopicPartition(inputTopic, 1);
     partials = new TopicPartition(topics.partials(), 0);
-    digests = new TopicPartition(topics.digests(), input.partition());
+    digests = new TopicPartition(topics.digests(), 0); // Both large and small digests go by it.
   }
 
   int repeatPartials() {

@@ -39,6 +39,9 @@ class TapIT {
   private static final String DIGESTED = "weir_events_digested_total";
   private static final int DIGESTED_ENOUGH = 100_000;
 
+  /** So that on any machine, a node with enough CPU to work at all has too little to be exact. */
+  private static final String DEAR_TO_DECODE = "\"seen\":[" + "{\"a\":1},".repeat(200) + "{}]";
+
   @TempDir private Path folder;
   private final List<CompletableFuture<Void>> applications = new ArrayList<>();
   private volatile boolean stopping;
@@ -47,7 +50,7 @@ class TapIT {
   void everyKindOfTapSparesTheReaderAndLeavesVerifyAndReplayAsTheyWere() throws Exception {
     try (Site site = new Site(folder, "2s")) {
       site.createInput(2, "LogAppendTime");
-      Child node = site.startNode("--cpus", 0.02);
+      Child node = site.startNode("--cpus", 0.06);
       site.awaitWindows(windows -> !windows.isEmpty());
 
       run(site, KafkaProducer::new, Map.of("interceptor.classes", TapInterceptor.class.getName()));
@@ -140,7 +143,9 @@ class TapIT {
         String value =
             "{\"type\":\"impression\",\"campaign_id\":\""
                 + campaign
-                + "\",\"region\":\"eu\",\"ad\":{\"cost_micros\":7},\"cost_micros\":"
+                + "\",\"region\":\"eu\",\"ad\":{\"cost_micros\":7},"
+                + DEAR_TO_DECODE
+                + ",\"cost_micros\":"
                 + random.nextInt(5000)
                 + "}";
         producer.send(new ProducerRecord<>(topic, campaign + "|eu|impression", value));

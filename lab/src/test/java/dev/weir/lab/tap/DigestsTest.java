@@ -113,7 +113,7 @@ class DigestsTest {
     Budget desperate = new Budget(0.01, 0.05);
     Post notAtFirst =
         (producer, nowMs, digest) ->
-            nowMs % WINDOW_MS < 500 ? List.of() : List.of(new Letter(digest, 0));
+            (nowMs - 100) % WINDOW_MS < 400 ? List.of() : List.of(new Letter(digest, 0));
     TappedRun run =
         new TappedRun(PACING, traffic("REFERENCE", 7), 4, 7, timeMs -> desperate)
             .play(WINDOWS, notAtFirst);

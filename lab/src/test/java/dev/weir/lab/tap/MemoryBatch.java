@@ -1,20 +1,32 @@
 package dev.weir.lab.tap;
 
+import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.Block;
-import dev.weir.tap.Copy;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** A record batch in memory. */
-record MemoryBatch(long baseOffset, long timestampMs, List<Copy> copies) implements Block {
+record MemoryBatch(long baseOffset, long timestampMs, List<Sent> sent) implements Block {
+
+  /** The key, the value, and the padding that a decoder needs. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Sent(byte[] bytes, int keyLength, int valueLength) {
+    static Sent of(byte[] keyOrNull, byte[] valueOrNull) {
+      byte[] key = keyOrNull == null ? new byte[0] : keyOrNull;
+      byte[] value = valueOrNull == null ? new byte[0] : valueOrNull;
+      ByteBuffer bytes = ByteBuffer.allocate(key.length + value.length + Decoder.PADDING);
+      return new Sent(bytes.put(key).put(value).array(), key.length, value.length);
+    }
+  }
 
   @Override
   public long nextOffset() {
-    return baseOffset + copies.size();
+    return baseOffset + sent.size();
   }
 
   @Override
   public int events() {
-    return copies.size();
+    return sent.size();
   }
 
   @Override
@@ -24,7 +36,7 @@ record MemoryBatch(long baseOffset, long timestampMs, List<Copy> copies) impleme
 
       @Override
       public boolean next() {
-        return ++index < copies.size();
+        return ++index < sent.size();
       }
 
       @Override
@@ -34,7 +46,7 @@ record MemoryBatch(long baseOffset, long timestampMs, List<Copy> copies) impleme
 
       @Override
       public byte[] buffer() {
-        return copies.get(index).bytes();
+        return sent.get(index).bytes();
       }
 
       @Override
@@ -44,7 +56,7 @@ record MemoryBatch(long baseOffset, long timestampMs, List<Copy> copies) impleme
 
       @Override
       public int keyLength() {
-        return copies.get(index).keyLength();
+        return sent.get(index).keyLength();
       }
 
       @Override
@@ -54,7 +66,7 @@ record MemoryBatch(long baseOffset, long timestampMs, List<Copy> copies) impleme
 
       @Override
       public int valueLength() {
-        return copies.get(index).valueLength();
+        return sent.get(index).valueLength();
       }
     };
   }

@@ -26,8 +26,10 @@ import dev.weir.lab.traffic.AdEvent;
 import dev.weir.lab.traffic.EventWriter;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JsonDecoder;
+import dev.weir.tap.Copier;
 import dev.weir.tap.Copy;
 import dev.weir.tap.Digester;
+import dev.weir.tap.Pages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -70,6 +72,7 @@ final class TappedRun {
   private final Scanner.Setup scanning;
   private final Reader reader;
   private final Planner planner;
+  private final Copier copier;
   private final List<Digester> taps;
   private final List<List<MemoryBatch>> log;
   private final TreeMap<Long, List<byte[]>> inTransit = new TreeMap<>();
@@ -90,6 +93,7 @@ final class TappedRun {
         new Reader(
             new Reader.Setup(scanning, controller, false, outbox, random::nextLong, () -> 0));
     planner = new Planner(layout);
+    copier = new Copier(terms, new Pages(8 << 20, STEP_MS, () -> nowMs));
     taps = Stream.generate(() -> new Digester(terms, 8 << 20)).limit(producers).toList();
     log =
         Stream.<List<MemoryBatch>>generate(ArrayList::new)
@@ -105,14 +109,19 @@ final class TappedRun {
         throw new AssertionError("Window " + results.size() + " was not read in time");
       }
       produce();
-      if (nowMs % Reader.TICK_MS == 0) {
+      if (terms.rounds().nextPublishMs(nowMs - STEP_MS) <= nowMs) {
         publish(post);
+      }
+      if (nowMs % Reader.TICK_MS == 0) {
         reader.tick(nowMs, 1);
       }
       while (!inTransit.isEmpty() && inTransit.firstKey() <= nowMs) {
         for (byte[] bytes : inTransit.pollFirstEntry().getValue()) {
           Digest.parse(bytes, terms).ifPresent(digest -> reader.shelve(digest, nowMs));
         }
+      }
+      if (terms.rounds().isFetchDue(nowMs - STEP_MS, nowMs)) {
+        reader.digests().heardUntil(nowMs);
       }
       reader.liveToRead(nowMs).forEach(this::read);
       merge();
@@ -130,21 +139,21 @@ final class TappedRun {
     long to = traffic.eventsBefore(nowMs - START_MS + STEP_MS);
     AdEvent event = new AdEvent();
     for (int producer = 0; producer < taps.size(); producer++) {
-      TreeMap<Integer, List<Copy>> batches = new TreeMap<>();
+      TreeMap<Integer, List<MemoryBatch.Sent>> batches = new TreeMap<>();
       for (long number = from + producer; number < to; number += taps.size()) {
         traffic.describe(number, nowMs - START_MS, event);
-        Copy copy = Copy.of(writer.key(event), writer.value(event));
-        inputBytes += copy.keyLength() + copy.valueLength();
-        batches.computeIfAbsent(event.partition(), p -> new ArrayList<>()).add(copy);
+        byte[] key = writer.key(event);
+        byte[] value = writer.value(event);
+        var batch = batches.computeIfAbsent(event.partition(), p -> new ArrayList<>());
+        Copy copy = new Copy();
+        copier.copy(key, value, copy);
+        long offset = end(event.partition()) + batch.size();
+        taps.get(producer).add(event.partition(), offset, nowMs, copy);
+        MemoryBatch.Sent sent = MemoryBatch.Sent.of(key, value);
+        inputBytes += sent.keyLength() + sent.valueLength();
+        batch.add(sent);
       }
-      Digester tap = taps.get(producer);
-      batches.forEach(
-          (partition, copies) -> {
-            long base = end(partition);
-            log.get(partition).add(new MemoryBatch(base, nowMs, copies));
-            IntStream.range(0, copies.size())
-                .forEach(i -> tap.add(partition, base + i, nowMs, copies.get(i)));
-          });
+      batches.forEach((p, batch) -> log.get(p).add(new MemoryBatch(end(p), nowMs, batch)));
     }
   }
 
@@ -172,8 +181,10 @@ final class TappedRun {
             .mapToLong(MemoryBatch::baseOffset)
             .findFirst()
             .orElse(end);
-    cursor.sawEnd(end, nowMs);
-    reader.digests().vouch(cursor.partition(), cursor.windowMs(), until, end);
+    if (terms.rounds().isFetchDue(nowMs - STEP_MS, nowMs)) {
+      cursor.sawEnd(end, nowMs);
+      reader.digests().vouch(cursor.partition(), cursor.windowMs(), until, end);
+    }
     if (!reader.followDigests(cursor, nowMs) || reader.digests().needsLog(cursor, nowMs)) {
       reader.deliver(cursor, batches(cursor.partition(), cursor.position(), end), nowMs);
     }
