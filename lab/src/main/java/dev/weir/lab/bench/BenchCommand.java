@@ -56,7 +56,7 @@ public final class BenchCommand {
               split = ",",
               paramLabel = "SYSTEM",
               converter = Contender.Converter.class,
-              defaultValue = "weir:1.3,weir:1.6,weir:2,exact:4",
+              defaultValue = "weir:1.1,weir:1.25,weir:1.6,exact",
               description = {SYSTEMS, "Default: ${DEFAULT-VALUE}."})
           List<Contender> systems,
       @Option(names = "--runs", paramLabel = "N", defaultValue = "1", description = "Default: 1.")
@@ -93,15 +93,13 @@ public final class BenchCommand {
       @Option(names = "--runs", paramLabel = "N", defaultValue = "3", description = "Default: 3.")
           int runs)
       throws IOException, InterruptedException {
-    Stream<String> weir =
-        Stream.of(
-            "weir:50%", "weir:60%", "weir:70%", "weir:80%", "weir:90%", "weir:flink", "exact");
-    Stream<String> flink = Stream.of("flink", "flink:5", "flink-fastest", "flink-sql");
+    // The first three fill one trial on 32 cores, so the ratios that matter most are within it.
+    Stream<String> main = Stream.of("flink", "exact", "weir:58%");
+    Stream<String> more = Stream.of("weir:50%", "weir:70%", "weir:90%", "weir:flink");
     Stream<String> other =
-        options.checkout == null
-            ? Stream.of()
-            : Stream.of("checkout:60%", "checkout:90%", "checkout:150%");
-    var systems = Stream.of(weir, other, flink).flatMap(names -> names).map(Contender::parse);
+        options.checkout == null ? Stream.of() : Stream.of("checkout:70%", "checkout:90%");
+    Stream<String> flinks = Stream.of("flink-fastest", "flink-sql");
+    var systems = Stream.of(main, more, other, flinks).flatMap(all -> all).map(Contender::parse);
     return capacity(options, systems.toList(), runs, 5);
   }
 

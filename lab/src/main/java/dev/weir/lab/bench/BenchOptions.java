@@ -52,8 +52,13 @@ final class BenchOptions {
       description = "For Weir's nodes, such as a profiler's.")
   String javaOptions = "";
 
-  @Option(names = "--flink-java-opts", paramLabel = "FLAGS", description = "For Flink's JVM.")
+  @Option(names = "--flink-java-opts", paramLabel = "FLAGS", description = "More for Flink's JVM.")
   String flinkJavaOptions = "";
+
+  @Option(
+      names = "--replay",
+      description = "After a trial, delete each Weir's results and partials, replay, and compare.")
+  boolean replay;
 
   @Option(
       names = "--nodes",

@@ -30,7 +30,12 @@ enum Engine {
   /** Enough cores to be exact at a rate, with room to spare but not so many that idling counts. */
   int ampleCores(double eventsPerSecond) {
     int eventsPerCore =
-        this == FLINK || this == FLINK_SQL ? 200_000 : this == FLINK_FASTEST ? 400_000 : 500_000;
+        switch (this) {
+          case FLINK -> 125_000;
+          case FLINK_SQL -> 100_000;
+          case FLINK_FASTEST -> 200_000;
+          case WEIR, EXACT, CHECKOUT, UNIFORM -> 500_000;
+        };
     return (int) Math.ceil(eventsPerSecond / eventsPerCore);
   }
 

@@ -2,6 +2,7 @@ package dev.weir.lab.bench;
 
 import dev.weir.cli.local.Child;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,31 +16,27 @@ final class Entrant implements AutoCloseable {
   private final Contender contender;
   private final Cores cores;
   private final List<Child> processes;
-  private final String results;
+  private final Topics topics;
   private final Arrivals arrivals;
   private final List<CpuQuota> quotas = new ArrayList<>();
   private final List<CpuTime.Meter> meters = new ArrayList<>();
   private final NavigableMap<Long, CpuTime> readings = new TreeMap<>();
 
   Entrant(
-      Contender contender,
-      Cores cores,
-      List<Child> processes,
-      KafkaSettings kafka,
-      String results) {
+      Contender contender, Cores cores, List<Child> processes, KafkaSettings kafka, Topics topics) {
     this.contender = contender;
     this.cores = cores;
     this.processes = processes;
-    this.results = results;
-    this.arrivals = new Arrivals(kafka, results);
+    this.topics = topics;
+    this.arrivals = new Arrivals(kafka, topics.results());
   }
 
   Contender contender() {
     return contender;
   }
 
-  String results() {
-    return results;
+  Topics topics() {
+    return topics;
   }
 
   Arrivals arrivals() {

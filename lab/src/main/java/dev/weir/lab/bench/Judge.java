@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -36,13 +37,16 @@ final class Judge {
     this.schedule = schedule;
   }
 
-  List<Measurement> measure(List<Entrant> entrants) throws InterruptedException {
+  /** Each is audited before its {@code rerun}, which may delete its results. */
+  List<Measurement> measure(List<Entrant> entrants, Function<Entrant, Rerun> rerun)
+      throws InterruptedException {
     int threads = Runtime.getRuntime().availableProcessors();
     Census census = verifier(entrants.get(0)).census(Part.WHOLE, List.of(), threads);
     long burstEvents = eventsBefore(schedule.burstEndMs()) - eventsBefore(schedule.burstStartMs());
     List<Measurement> measurements = new ArrayList<>();
     for (Entrant entrant : entrants) {
-      measurements.add(score(entrant, verifier(entrant).audit(List.of(census)), burstEvents));
+      Report report = verifier(entrant).audit(List.of(census));
+      measurements.add(score(entrant, report, burstEvents, rerun.apply(entrant)));
     }
     return measurements;
   }
@@ -52,14 +56,14 @@ final class Judge {
         kafka,
         job,
         new Verifier.Options(
-            Optional.of(entrant.results()),
+            Optional.of(entrant.topics().results()),
             OptionalLong.of(schedule.firstWindowMs()),
             OptionalLong.of(schedule.burstEndMs()),
             Audit.Scope.EVERYTHING,
             Duration.ZERO));
   }
 
-  private Measurement score(Entrant entrant, Report report, long burstEvents) {
+  private Measurement score(Entrant entrant, Report report, long burstEvents, Rerun rerun) {
     List<Report.Window> burst =
         report.windows().stream()
             .filter(w -> w.windowStart() >= schedule.firstBurstWindowMs())
@@ -93,7 +97,8 @@ final class Judge {
             .median(),
         burst.stream().map(window -> delayMs(entrant, window)).sorted().toList(),
         burst.size() - published.size(),
-        report.violations());
+        report.violations(),
+        rerun);
   }
 
   private long delayMs(Entrant entrant, Report.Window window) {

@@ -50,7 +50,7 @@ final class Launcher {
     Map<String, String> environment =
         Map.of(
             "WEIR_JAVA_OPTS", jvm + " -Xmx" + options.heap + " " + options.javaOptions,
-            "FLINK_JAVA_OPTS", jvm + " " + options.flinkJavaOptions);
+            "FLINK_JAVA_OPTS", jvm + " " + flinkMemory(contender) + " " + options.flinkJavaOptions);
 
     List<Child> children = new ArrayList<>();
     for (int i = 0; i < processes; i++) {
@@ -71,6 +71,13 @@ final class Launcher {
       children.add(Child.start(command, environment, log));
     }
     return children;
+  }
+
+  /** On its script's 2 GiB, a Flink of many tasks is late. It is also spared every page fault. */
+  private static String flinkMemory(Contender contender) {
+    int gibibytes = Math.max(2, (contender.cores() + 2) / 3);
+    return "-Xms%dg -Xmx%dg -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages"
+        .formatted(gibibytes, gibibytes);
   }
 
   private String program(Engine engine) {

@@ -36,7 +36,8 @@ record Measurement(
     double medianArm,
     List<Long> delaysMs,
     long absent,
-    List<Report.Violation> violations) {
+    List<Report.Violation> violations,
+    Rerun rerun) {
 
   static final double GOOD_ENOUGH = 0.99;
 
@@ -48,7 +49,10 @@ record Measurement(
   /** Whether {@link #eventsPerCpuSecond} counts as good capacity. */
   @JsonProperty
   boolean qualifies() {
-    return goodByGroup >= GOOD_ENOUGH && goodBySpend >= GOOD_ENOUGH && violations.isEmpty();
+    return goodByGroup >= GOOD_ENOUGH
+        && goodBySpend >= GOOD_ENOUGH
+        && violations.isEmpty()
+        && rerun.identical();
   }
 
   long longestDelayMs() {

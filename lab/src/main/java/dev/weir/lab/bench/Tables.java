@@ -46,6 +46,11 @@ final class Tables {
             "    %s x%d, such as %s%n",
             violation.breach(), violation.count(), violation.examples().get(0));
       }
+      if (m.rerun().records() > 0) {
+        out.printf(
+            "    replay of its %d records %s%n",
+            m.rerun().records(), m.rerun().identical() ? "is identical" : "DIFFERS");
+      }
     }
     if (!measurements.stream().allMatch(Measurement::heldToBudget)) {
       out.println("* No CPU quota could be set here, so the kernel held it only to whole cores.");

@@ -76,7 +76,8 @@ final class Trial {
         generators.forEach(Child::kill);
         entrants.parallelStream().forEach(Entrant::close);
       }
-      return new Judge(kafka.settings(), workload, schedule).measure(entrants);
+      return new Judge(kafka.settings(), workload, schedule)
+          .measure(entrants, entrant -> rerun(entrant, kafka.settings()));
     } finally {
       try (Stream<Path> files = Files.walk(log)) {
         files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
@@ -94,7 +95,7 @@ final class Trial {
       free = free.skip(own.count());
       Path home = folder.resolve(topics.namespace());
       var processes = new Launcher(options).start(contender, kafka.bootstrap(), topics, home);
-      entrants.add(new Entrant(contender, own, processes, kafka, topics.results()));
+      entrants.add(new Entrant(contender, own, processes, kafka, topics));
     }
   }
 
@@ -123,6 +124,13 @@ final class Trial {
     watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;
+  }
+
+  private Rerun rerun(Entrant entrant, KafkaSettings kafka) {
+    Topics topics = entrant.topics();
+    return options.replay && entrant.contender().engine() == Engine.WEIR
+        ? Rerun.of(kafka, topics, folder.resolve(topics.namespace()).resolve("replay.log"))
+        : Rerun.NOT_TRIED;
   }
 
   private Child generate(List<String> command, String log) throws IOException {

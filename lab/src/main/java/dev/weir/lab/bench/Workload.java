@@ -20,12 +20,12 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
 
   private static final long LAG_MS = 3000;
 
+  /** Any more, and a slow engine would still be behind when the real burst began. */
+  private static final double REHEARSAL_FACTOR = 5;
+
   Workload withoutBurst() {
     return new Workload(load, scenarios, 1, seed);
   }
-
-  /** Any more, and a slow engine would still be behind when the real burst began. */
-  private static final double REHEARSAL_FACTOR = 5;
 
   double peakRate() {
     return load.eventsPerSecond() * burstFactor;

@@ -17,26 +17,29 @@ import picocli.CommandLine;
 class BenchIT {
 
   @Test
-  void aTrialMetersAndVerifiesARealNode(@TempDir Path folder) throws Exception {
+  void aTrialMetersVerifiesAndReplaysARealNode(@TempDir Path folder) throws Exception {
     BenchOptions options =
         CommandLine.populateCommand(
             new BenchOptions(),
             "--warm-up=5",
             "--rehearsal=0",
             "--burst=15",
+            "--replay",
             "--work-dir=" + folder);
     options.defaultScale(0.0005);
     StringWriter output = new StringWriter();
 
-    Measurement exact =
+    Measurement weir =
         new Bench(options, new PrintWriter(output))
-            .measure("Test", List.of(Contender.parse("exact:1")), options.workload(0, 5))
+            .measure("Test", List.of(Contender.parse("weir:1")), options.workload(0, 5))
             .get(0);
 
-    assertThat(exact.violations()).as(output.toString()).isEmpty();
-    assertThat(exact.burstEvents()).isCloseTo(15 * 5 * 4000, withinPercentage(25));
-    assertThat(exact.cpuSeconds()).isPositive();
-    assertThat(exact.decodedShare()).isOne();
-    assertThat(exact.delaysMs()).hasSize(2).allMatch(delay -> delay > 0);
+    assertThat(weir.violations()).as(output.toString()).isEmpty();
+    assertThat(weir.burstEvents()).isCloseTo(15 * 5 * 4000, withinPercentage(25));
+    assertThat(weir.cpuSeconds()).isPositive();
+    assertThat(weir.decodedShare()).isPositive();
+    assertThat(weir.delaysMs()).hasSize(2).allMatch(delay -> delay > 0);
+    assertThat(weir.rerun().records()).isPositive();
+    assertThat(weir.rerun().identical()).isTrue();
   }
 }

@@ -75,6 +75,7 @@ class BenchTest {
         0,
         List.of(100L),
         0,
-        violations);
+        violations,
+        Rerun.NOT_TRIED);
   }
 }
