@@ -2,6 +2,7 @@ package dev.weir.engine.log;
 
 import dev.weir.core.sample.Block;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /** A Kafka record batch as it came off the wire, still compressed. */
@@ -48,6 +49,11 @@ public final class Batch implements Block {
   /** Whether it is the commit or abort marker of a transaction. */
   public boolean isMarker() {
     return header.isControlBatch();
+  }
+
+  public boolean isAbortMarker() {
+    return isMarker()
+        && ControlRecordType.parse(header.iterator().next().key()) == ControlRecordType.ABORT;
   }
 
   public boolean isTransactional() {

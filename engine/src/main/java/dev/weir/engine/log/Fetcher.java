@@ -72,21 +72,28 @@ public final class Fetcher {
   private final Brokers brokers;
   private final String topicName;
   private final boolean essential;
+  private final IsolationLevel isolation;
   private final Unpacker unpacker = new Unpacker();
 
   public Fetcher(Brokers brokers) {
-    this(brokers, brokers.topic(), true);
+    this(brokers, brokers.topic(), true, IsolationLevel.READ_COMMITTED);
   }
 
-  private Fetcher(Brokers brokers, String topicName, boolean essential) {
+  private Fetcher(Brokers brokers, String topicName, boolean essential, IsolationLevel isolation) {
     this.brokers = brokers;
     this.topicName = topicName;
     this.essential = essential;
+    this.isolation = isolation;
   }
 
   /** For a topic that can be done without: being refused it is an error like any other. */
   public static Fetcher ofOptional(Brokers brokers, String topicName) {
-    return new Fetcher(brokers, topicName, false);
+    return new Fetcher(brokers, topicName, false, IsolationLevel.READ_COMMITTED);
+  }
+
+  /** Also fetches open and aborted transactions, which the caller must judge by their markers. */
+  public static Fetcher ofUncommitted(Brokers brokers) {
+    return new Fetcher(brokers, brokers.topic(), true, IsolationLevel.READ_UNCOMMITTED);
   }
 
   /**
@@ -114,7 +121,7 @@ public final class Fetcher {
     }
     FetchRequest.Builder request =
         FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
-            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .isolationLevel(isolation)
             .setMaxBytes(Brokers.FETCH_BYTES);
     brokers.send(
         broker,

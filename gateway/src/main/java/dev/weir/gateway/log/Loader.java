@@ -11,7 +11,10 @@ import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts the results in one run of the results topic into the store. For one thread. */
+/**
+ * Puts the results in one run of the results topic into the store, each once its commit marker has
+ * been seen. For one thread.
+ */
 final class Loader {
 
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
@@ -19,6 +22,7 @@ final class Loader {
   private final Store store;
   private final long[] starts;
   private final ResultParser[] parsers;
+  private final boolean[] inTransaction;
   private final Runnable onWindow;
   private boolean warned;
 
@@ -26,6 +30,7 @@ final class Loader {
     this.store = store;
     this.starts = starts.clone();
     this.onWindow = onWindow;
+    inTransaction = new boolean[starts.length];
     parsers = new ResultParser[starts.length];
     Arrays.setAll(parsers, shard -> new ResultParser(store.job(), groups));
   }
@@ -36,10 +41,13 @@ final class Loader {
         read(at, shard);
       }
     }
-    if (batch.isMarker()) {
-      parsers[shard].endTransaction();
+    if (batch.isTransactional()) {
+      inTransaction[shard] = !batch.isMarker();
     }
-    if (batch.isMarker() || !batch.isTransactional()) {
+    if (batch.isMarker()) {
+      parsers[shard].endTransaction(batch.isAbortMarker());
+    }
+    if (!inTransaction[shard]) {
       boolean completed = false;
       for (Result result : parsers[shard].commit(batch.timestampMs())) {
         completed |= store.add(result);

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Turns the committed records of one shard's partition into results, a transaction at a time. A
- * shard has one writer at a time, so its transactions never interleave. Owned by one thread.
+ * Turns the records of one shard's partition into results, a transaction at a time. A shard has one
+ * writer at a time, so its transactions never interleave. Owned by one thread.
  */
 public final class ResultParser {
 
@@ -120,8 +120,11 @@ public final class ResultParser {
   }
 
   /** Forgets rows whose window record never came, so that they cannot join the next window. */
-  void endTransaction() {
+  void endTransaction(boolean aborted) {
     rowsByQuery.clear();
+    if (aborted) {
+      uncommitted.clear();
+    }
   }
 
   /** Whether every record read so far has been given out in a result. */

@@ -18,7 +18,8 @@ import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 /**
  * Reads a topic onward from given offsets. It uses the engine's fetcher because {@code
  * KafkaConsumer} hides two things that a gateway needs: commit markers, whose timestamps say when a
- * result became visible, and whether a quiet broker is idle or gone. For one thread.
+ * result became visible, and whether a quiet broker is idle or gone. It hands over a transaction's
+ * batches before their marker, so that they are parsed while Kafka commits them. For one thread.
  */
 final class Tail implements AutoCloseable {
 
@@ -39,7 +40,7 @@ final class Tail implements AutoCloseable {
   /** Advances {@code positions}, one for each partition, in place. */
   Tail(KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<Batch> onBatch) {
     this.brokers = new Brokers(kafka, topic);
-    this.fetcher = new Fetcher(brokers);
+    this.fetcher = Fetcher.ofUncommitted(brokers);
     this.onBatch = onBatch;
     this.positions = positions;
     this.atEndMs = new long[positions.length];

@@ -55,17 +55,20 @@ public final class MadeUpResults implements AutoCloseable {
   /** Writes a window's records to the log, and leaves their transactions open. */
   public void write(long startMs) {
     int[] rows = new int[shards.size()];
-    shards.forEach(KafkaProducer::beginTransaction);
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (int campaign = 0; campaign < campaigns; campaign++) {
       for (int region = 0; region < REGIONS; region++) {
         int shard = (campaign + region) % shards.size();
-        send(shard, row(startMs, shard, campaign, region));
+        records.add(record(shard, row(startMs, shard, campaign, region)));
         rows[shard]++;
       }
     }
     for (int shard = 0; shard < rows.length; shard++) {
-      send(shard, window(startMs, shard, rows[shard]));
+      records.add(record(shard, window(startMs, shard, rows[shard])));
     }
+    // All at once, as a merger does: a trickle would give gateways a head start.
+    shards.forEach(KafkaProducer::beginTransaction);
+    records.forEach(this::send);
     shards.forEach(KafkaProducer::flush);
   }
 
@@ -79,8 +82,12 @@ public final class MadeUpResults implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed send fails the commit.
-  private void send(int shard, Object record) {
-    shards.get(shard).send(new ProducerRecord<>(topic, shard, null, Json.write(record)));
+  private void send(ProducerRecord<byte[], byte[]> record) {
+    shards.get(record.partition()).send(record);
+  }
+
+  private ProducerRecord<byte[], byte[]> record(int shard, Object value) {
+    return new ProducerRecord<>(topic, shard, null, Json.write(value));
   }
 
   record Bound(double estimate, double low, double high) {

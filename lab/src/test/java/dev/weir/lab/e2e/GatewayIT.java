@@ -62,9 +62,13 @@ class GatewayIT {
         assertThat(late.get("committed_at").asLong()).isGreaterThan(deadlineMs);
         assertThat(ask(gateway.port(), "history?from=0").get("windows")).hasSize(1);
 
+        results.write(startMs + 7_200_000);
+        results.abort();
         results.write(startMs + 3_600_000);
         results.commit();
-        awaitAnswer(gateway.port(), "latest", answer -> !answer.path("late").asBoolean(true));
+        JsonNode onTime =
+            awaitAnswer(gateway.port(), "latest", answer -> !answer.path("late").asBoolean(true));
+        assertThat(onTime.get("window_start").asLong()).isEqualTo(startMs + 3_600_000);
       }
     }
   }
@@ -148,6 +152,7 @@ class GatewayIT {
             .isEqualTo(totals);
         Map<String, Long> truth = spendByCampaign(site);
         assertThat(totals.get("rows"))
+            .as("%s over %s", totals, windows)
             .hasSize(truth.size())
             .allSatisfy(
                 row -> {
