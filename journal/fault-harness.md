@@ -32,9 +32,11 @@ so delay is a narrow link with a long queue, which starves bandwidth too.
 **A full disk** is a file size limit of 0 on the running process. It needs no root and no mount.
 Writes fail with another error than a full disk gives, and Kafka halts on either.
 
-**CPU.** Nodes are limited by `--cpus`, not by a cgroup. At scale 0.005 a node must have about a
-sixth of a core before it sheds, and on such a quota a JVM would take over a minute to start. So the
-shedding is real, but nodes are throttled only by each other and by the brokers on the same cores.
+**CPU.** Nodes are limited by `--cpus`, and the report gives the CPU that they really used, by the
+kernel's count, beside the share shed: 0.19 when told 0.15, restarts included. At scale 0.005 a node
+must have about a sixth of a core before it sheds, and on such a quota a JVM would take over a minute
+to start. So `--quota` imposes a cgroup limit only once a node is running. The report also gives the
+time that a hypervisor stole, which reached half and explained runs that were slow on idle cores.
 With 0.12 they shed 93% of a burst, blocks included; with 0.16, 53 to 64%; with 0.4, nothing.
 
 ## Wrong guesses
@@ -52,5 +54,7 @@ With 0.12 they shed 93% of a burst, blocks included; with 0.16, 53 to 64%; with 
   recorded here. A separate review agreed that the old rule was wrong, and found the new one too
   wide: it also excused an unmarked row in a result marked late. That is now a breach of its own.
   The same change had doubled the time allowed for a restart, which is now put back.
+- Seats' pulses now share a topic with the partials, so the forgeries take the last 120 records
+  instead of 40, to reach at least as many partials.
 
 What the runs found is in [the audit](audit.md).

@@ -90,5 +90,5 @@ Streams merger also uses its own clock and a cached partition count, which a pro
 The fencing standby. It was on time for all 120 faults, never above 850 ms, on 30-40% of the CPU,
 and it needs no broker settings, which matters because Weir runs against any Kafka 4.x. The price is
 a claim protocol of our own, `Seat`, `Publisher` and `ShardLog`, and that most of a takeover is a
-fixed wait: the claim itself took a median of 38 ms. The wait stays at 600 ms: with no fault
-a result took up to 447 ms, so a much shorter one would risk fencing a healthy publisher.
+fixed wait: the claim itself took a median of 38 ms. That wait has since given way to
+[pulses](takeover.md), which tell a dead publisher from a slow one.

@@ -47,7 +47,7 @@ A node whose clock is five seconds fast would publish windows before they end. S
 median of the brokers' clocks from the same probes, and carries it forward with the monotonic clock.
 At first, readings with a round trip over 100 ms were thrown away, which left a node on a slow link
 with its own clock. A stamp was made during the round trip however long that took, so each reading
-now just clamps the offset to that interval.
+now just clamps the offset to that interval. Only [fresh readings](late-margin.md) can move it.
 
 ## New partitions
 

@@ -1,0 +1,69 @@
+# Taking over before the cutoff
+
+**Problem.** Over 88 faults, 175 of 177 windows were on time, and the goal is 99%. Both misses lost
+the publisher just before a close, when it was a reader too. Its input never came, so the window
+was not due until the cutoff at 1.3 s, and only a due window made the standby suspect anything. It
+claimed at 1.55 s, with 0.35 s left for a claim and a result.
+
+A run on four starved cores showed a second fault in that rule: 28 of 31 on time, and in two of the
+three misses the standby had fenced a publisher that was alive and writing. A claim took 0.1 to 1.2 s
+there, so the rescue was slower than the patient.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Claim at a fixed time, such as 1 s | Not built. It fences a healthy publisher whenever readers are slow |
+| The publisher sends heartbeats, and the standby times them | Not built. A paused standby or a slow broker looks like a dead publisher |
+| Both seats send pulses, and the standby counts its own | Chosen |
+| Draft the result 0.25 s before the cutoff | Built and removed. Once partitions were added as they closed it saved little, and a window that then completed had to be added up again |
+| An earlier cutoff | Not built. On a starved machine whole windows came due at 1.1 to 1.3 s, and would be flagged |
+
+While a result is owed, each seat writes a pulse among the shard's partials every 100 ms, from a
+thread of its own. A standby that reads five of its own in a row, with none from a publisher, claims.
+That is 0.5 s after the close or the death, whichever is later, so the claim overlaps the wait for
+input. A publisher that pulses is fenced only if a due window stays unpublished: for 1 s if the
+standby could still be on time, else for 3 s.
+
+A pulse that comes back also proves that every earlier partial has been read. That replaced a
+question to the admin client just before each cutoff.
+
+## Runs
+
+`./weir faults --profile nodes --cpus 0.15`, five minutes or less each. The hypervisor took a third
+to a half of the CPU time, and the generator often fell short of the burst's rate.
+
+| Engine | Seed, cores | Faults | On time | Flagged `missing_input` |
+|---|---|--:|---|--:|
+| Before | 4, four | 16 | 28 of 31 | 4 |
+| Pulses | 4, four | 14 | 29 of 31 | 5 |
+| Pulses | 4, eight | 15 | 25 of 25 | 2 |
+| Pulses, and one leader for a shard | 5, eight | 18 | 34 of 34 | 4 |
+| The same, under a quota of 0.25 CPU at scale 0.002 | 6, five | 16 | **34 of 41** | 8 |
+
+The first two rows are the only like pair, and they are too short to differ. What they show is the
+cause: with pulses no miss involved a takeover. Both lost a reader, and drafting and writing after
+the cutoff did not fit. In the runs on eight cores a lost publisher's shard was claimed by 0.98 s.
+The long runs are in [the audit](audit.md).
+
+Under the quota a claim took up to 1.5 s, and nodes that had been restarted stayed slow for a minute
+or more, so later windows missed input as well. No promise broke, but a JVM on a quarter of a core
+does not fail over in time.
+
+## One leader for a shard
+
+Writing a result took about five times as long as committing it. It goes to three topics, and each
+leader asks the transaction coordinator to add its partition; the coordinator serves one at a time.
+Results and decisions now get the ledger's replicas, so there is one request. The runs before and
+after differed too much in stolen time to put a figure on it: the median was about 130 ms before and
+85 ms after. Topics that already exist stay where they are.
+
+## Found on the way, by reading
+
+- A seat would not publish at the cutoff in its first 10 s, so two faults 10 s apart could make a
+  window late. That grace is for a cluster that is starting, and now runs from the node's start.
+- An incomplete result whose writing took over 1.5 s was aborted, in case the rest was on its way.
+  If writing always took that long it was never published. Now it is aborted once. No test covers it.
+- A new job owed a late result for every window between the launch and the moment when it could run,
+  which took 9 s in a trial and had no limit while it waited for its input. It now skips those that are
+  empty. One that holds events is still owed, and is late if it ends while the node is starting.
