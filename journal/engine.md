@@ -41,8 +41,8 @@ partial that cannot be made again.
 
 After an outage, reading in order makes every later window late too. So a cursor that cannot make
 its deadline is left behind to work with spare CPU, and a new one starts at the present. Windows can
-therefore be published out of order, and the ledger holds runs rather than one number. The cost: at
-full load there is no spare CPU, and a backlog drains only when the burst is over.
+therefore be published out of order, and the ledger holds runs rather than one number. At full
+load there is no spare CPU; [the governor](governor.md) says what happens then.
 
 ## A pause between "on time" and the commit
 

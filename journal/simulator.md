@@ -34,7 +34,7 @@ No run gave a wrong answer even at first. But 7 of the first 40 did not *finish*
 The first fix computed the block keep at which the backlog would be done in time. It mended one seed
 and not the other, because it counted on spare CPU that the next burst took away. The second has no
 model: once a backlog has lost a minute of ground, its block keep halves with every ten seconds more.
-Both seeds pass, and a backfill that is gaining keeps its blocks.
+Both seeds pass, and a backfill that is gaining keeps its blocks. Both times were [shortened later](governor.md).
 
 ## Losing a node at peak
 

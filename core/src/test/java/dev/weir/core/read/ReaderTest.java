@@ -139,6 +139,30 @@ class ReaderTest {
   }
 
   @Test
+  void aPartitionMovedToAnotherReaderCarriesOnWhereItWas() {
+    read(block(0, 5, window(0)));
+    Checkpoint next = reader.release(0).orElseThrow();
+    assertThat(reader.release(0)).isEmpty();
+
+    reader = reader(Toy.LAYOUT, next);
+    assertThat(live().position()).isEqualTo(5);
+    read(block(5, 9, window(0) + 1), block(9, 12, window(1)));
+
+    assertExact(0, 0, 9);
+  }
+
+  @Test
+  void whatHasComeSinceTheLogWasLastHeardFromCountsAsBacklog() {
+    live().located(0, 0, nowMs);
+    for (int tenth = 0; tenth <= 20; tenth++) {
+      live().sawEnd(1000L * tenth, nowMs + 100L * tenth);
+    }
+    reader.tick(nowMs + 2300, 1);
+
+    assertThat(reader.stats().backlogEvents()).isBetween(22_900L, 23_000L);
+  }
+
+  @Test
   void aLossIsNotForgottenWhenThePartitionChangesHands() {
     read(block(0, 5, window(0)));
     nowMs = window(5);
