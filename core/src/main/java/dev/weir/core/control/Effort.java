@@ -12,7 +12,7 @@ import dev.weir.core.control.Forecast.Patience;
 final class Effort {
 
   /** More early on, since reservoirs refill at each window's start and that passes by itself. */
-  private static final Patience TO_BE_PROMPT = new Patience(0.4, 0.08);
+  private static final Patience TO_BE_PROMPT = new Patience(0.5, 0.09);
 
   /**
    * With no plan, each partition tries to meet the target alone. If most events are decoded well

@@ -20,6 +20,9 @@ record Forecast(
   /** How far ahead the present arrival rate is trusted. */
   static final double SOON_S = 0.5;
 
+  /** What is left of a window is not worth a cut if it takes less than this, however late. */
+  private static final double NEARLY_DONE_S = 0.1;
+
   /**
    * How much lag is borne before something is given up.
    *
@@ -40,7 +43,8 @@ record Forecast(
 
   /** The same, or more if the lag would be worked off by the close. */
   double bearableNs(Patience patience) {
-    return Math.max(soonNs(patience), affordableNs(untilCloseS, patience.atClose()));
+    double lagShare = Math.max(patience.atClose(), (NEARLY_DONE_S - untilCloseS) / readerLagS);
+    return Math.max(soonNs(patience), affordableNs(untilCloseS, lagShare));
   }
 
   /**

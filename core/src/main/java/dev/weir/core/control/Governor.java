@@ -26,16 +26,16 @@ public final class Governor implements Controller {
   private static final Patience FOR_DECODES = new Patience(1.1, 0.25);
   private static final Patience FOR_BLOCKS = new Patience(1.3, 0.25);
 
-  /** A load this far beyond a warm scan, for long enough, is not waited out. */
+  /**
+   * A load this far beyond a warm scan, for long enough, is not waited out. Under any less, each
+   * window starts with all its blocks.
+   */
   private static final double PLAIN_OVERLOAD = 1.15;
 
   private static final double STEADY_RATE_HALF_LIFE_MS = 1000;
 
   /** Until this long before the close, code that is dearer than usual is taken to be warming up. */
   private static final double WARMING_S = 1;
-
-  /** Below this, a window that starts with little lag can end on time with all its blocks. */
-  private static final double LASTING_OVERLOAD = 1.08;
 
   /** Using less of its CPU than this, a reader is waiting for brokers, and shedding is no help. */
   private static final double BUSY = 0.6;
@@ -52,7 +52,7 @@ public final class Governor implements Controller {
   private static final double WORTH_RAISING = 1.5;
 
   private static final double LEAST_BLOCK_KEEP = 0.005;
-  private static final double EFFORT_WITH_BLOCKS_SHED = 0.02;
+  private static final double EFFORT_WITH_BLOCKS_SHED = 0.015;
 
   /** Late windows are read exactly if the spare CPU can do that in this time. */
   private static final double EXACT_BACKLOG_S = 20;
@@ -114,7 +114,7 @@ public final class Governor implements Controller {
     long closeMs = load.live().closeMs();
     if (closeMs <= spoiledBeforeMs || onTimeNs(FOR_BLOCKS) < costs.leanNs()) {
       double keep = blockKeep();
-      boolean lasting = keep < 1 && forecast.utilisation(costs.warmNs()) > LASTING_OVERLOAD;
+      boolean lasting = keep < 1 && isPlainOverload();
       spoiledBeforeMs = closeMs + (lasting ? schedule.windowMs() : 0);
       if (keep < 1) {
         return sheddingBlocks(keep);
@@ -128,10 +128,13 @@ public final class Governor implements Controller {
     if (load.cpu().usedCores() < BUSY * forecast.cores() && forecast.debtCpuS() == 0) {
       return Double.POSITIVE_INFINITY;
     }
-    double steadyCores = steadyEventsPerSecond * costs.warmNs() / 1e9;
-    boolean plain = steadyCores > PLAIN_OVERLOAD * forecast.cores();
     double coldness = forecast.untilCloseS() > WARMING_S ? costs.leanNs() / costs.warmNs() : 1;
-    return coldness * forecast.bearableNs(plain ? patience.spent() : patience);
+    return coldness * forecast.bearableNs(isPlainOverload() ? patience.spent() : patience);
+  }
+
+  private boolean isPlainOverload() {
+    double eventsPerSecond = Math.min(steadyEventsPerSecond, forecast.eventsPerSecond());
+    return eventsPerSecond * costs.warmNs() / 1e9 > PLAIN_OVERLOAD * forecast.cores();
   }
 
   /** Exact counts are lost whatever happens, so the share kept is what leaves results prompt. */

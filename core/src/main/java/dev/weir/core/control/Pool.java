@@ -71,9 +71,12 @@ public final class Pool {
     tickedMs = nowMs;
 
     // The node is done when its slowest reader is, however much CPU the others leave.
-    double cores = allowed.cores();
+    // One that gets less than they do is being crowded by them, and the system will even that out.
+    double canGet = fresh.stream().mapToDouble(each -> each.cpu().cores()).sum();
+    double cores = Math.min(allowed.cores(), canGet);
     for (Load each : fresh) {
-      cores = Math.min(cores, each.cpu().cores() * demand(live) / demand(each.live()));
+      double core = Math.max(each.cpu().cores(), canGet / fresh.size());
+      cores = Math.min(cores, core * demand(live) / demand(each.live()));
     }
     controller.tick(
         new Load(nowMs, new Cpu(cores, used, debtCpuS), live, late, load.planned()), costs);

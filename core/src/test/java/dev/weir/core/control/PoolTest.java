@@ -37,6 +37,14 @@ class PoolTest {
   }
 
   @Test
+  void aWindowThatIsAllButReadKeepsItsBlocksHoweverLate() {
+    report(light, CLOSE_MS + 1100, 0.3, 1_000_000, 1_100_000);
+    report(hot, CLOSE_MS + 1100, 1, 3_400_000, 3_900_000);
+
+    assertThat(hot.budget().blockKeep()).isEqualTo(1);
+  }
+
+  @Test
   void cpuThatTheSlowestReaderCannotUseIsNoHelp() {
     allowance = new Pool.Allowance(8, true);
     report(light, 19_900, 0.1, 100_000, 0);

@@ -33,7 +33,7 @@ public final class Lanes implements AutoCloseable {
 
   private static final int MOST_LANES = 16;
 
-  /** More than one, since partitions never divide evenly and a lane sometimes waits. */
+  /** At least this, since partitions never divide evenly and a lane sometimes waits. */
   private static final double LANES_PER_CPU = 1.3;
 
   // Strata in one partition's partial: bounded by the heap, and by the size of a Kafka record.
@@ -54,14 +54,19 @@ public final class Lanes implements AutoCloseable {
 
   public Lanes(Context context, CpuLimit cpu, Supplier<Plans> plans) {
     this.context = context;
-    double cpus = cpu.cpus();
-    mostLanes = cpus <= 1 ? 1 : (int) Math.min(MOST_LANES, Math.ceil(LANES_PER_CPU * cpus));
+    mostLanes = lanesFor(cpu.cpus());
     Governor governor = new Governor(new Schedule(context.layout().job()), context.exact());
     Pool pool = new Pool(governor, cpu::forLanes);
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
     shared =
         new Lane.Shared(
             cpu, pool, plans, () -> room, this::reached, new DigestTopic(context), outboxBytes);
+  }
+
+  /** As many for each core: of three lanes on two cores, two fall behind together. */
+  private static int lanesFor(double cpus) {
+    int cores = (int) Math.ceil(cpus);
+    return cores == 1 || cores >= LANES_PER_CPU * cpus ? cores : Math.min(MOST_LANES, 2 * cores);
   }
 
   public synchronized void assign(int partition, Checkpoint checkpoint) {

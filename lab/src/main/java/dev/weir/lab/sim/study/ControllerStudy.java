@@ -23,7 +23,7 @@ public final class ControllerStudy extends Study {
   /** What a case is held to. Each includes those before it, and every promise. */
   private enum Aim {
     DEADLINE,
-    /** For a reader that is only a little too small, and so waits to see if a burst lasts. */
+    /** For a reader that must shed blocks, and first waits to see whether the burst lasts. */
     NO_RINGING,
     QUICK_SETTLING
   }
@@ -89,8 +89,7 @@ public final class ControllerStudy extends Study {
     List<Case> cases = new ArrayList<>();
     cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, Fleet.SPREAD, first, false));
     cases.add(new Case("5x, undersized", Aim.NO_RINGING, Fleet.UNDERSIZED, first, false));
-    cases.add(
-        new Case("20x", Aim.QUICK_SETTLING, Fleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
+    cases.add(new Case("20x", Aim.NO_RINGING, Fleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
     cases.add(new Case("flapping", Aim.DEADLINE, Fleet.SIZED, flapping, false));
     cases.add(new Case("flapping, undersized", Aim.DEADLINE, Fleet.UNDERSIZED, flapping, false));
     cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, Fleet.SPREAD, first, true));
