@@ -51,6 +51,7 @@ final class Founding {
   private final Topics topics;
   private final List<Integer> brokers;
   private final int partitions;
+  private boolean waitedForInput;
 
   /** Returns once the input topic exists and is fit to read. */
   Founding(KafkaSettings kafka, Admin admin, Job job) {
@@ -65,11 +66,12 @@ final class Founding {
   }
 
   private int awaitInput() {
-    for (boolean first = true; ; first = false) {
+    while (true) {
       try {
         return partitionsOf(job.topic()).size();
       } catch (RetriableException e) {
-        if (first && e instanceof UnknownTopicOrPartitionException) {
+        if (!waitedForInput && e instanceof UnknownTopicOrPartitionException) {
+          waitedForInput = true;
           LOG.info("Waiting for the input topic {} to be created", job.topic());
         }
         Worker.rest(200);
@@ -244,16 +246,19 @@ final class Founding {
   }
 
   /**
-   * Unless told otherwise, a job misses no event of the window in which this process started. But
-   * it owes nothing for empty windows that ended while it was starting, or waiting for its input.
+   * Unless told otherwise, a job begins with the window in which this process started. If there was
+   * no input topic yet, it owes nothing for the empty windows before its first event.
    */
   private long startMs(OptionalLong asked, long nowMs) {
     if (asked.isPresent() && asked.getAsLong() != Node.EARLIEST) {
       return asked.getAsLong();
     }
     long launchedMs = nowMs - ManagementFactory.getRuntimeMXBean().getUptime();
-    long sinceMs = asked.isPresent() ? 0 : job.windowOf(launchedMs);
-    return Math.min(nowMs, firstEventMs(sinceMs).orElse(nowMs));
+    if (asked.isEmpty() && !waitedForInput) {
+      return launchedMs;
+    }
+    return Math.min(
+        nowMs, firstEventMs(asked.isPresent() ? 0 : job.windowOf(launchedMs)).orElse(nowMs));
   }
 
   private OptionalLong firstEventMs(long sinceMs) {

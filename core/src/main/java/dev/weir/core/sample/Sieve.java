@@ -182,23 +182,27 @@ final class Sieve {
     return table.get(buffer, start, length);
   }
 
-  /** Adds a name that is not in the table. */
+  /**
+   * Adds a name that is not in the table. If the table grows, gates move with their cells and are
+   * not collected: a replay's table grows at other times, and huge sums must round alike.
+   */
   void put(byte[] buffer, int start, int length, Cell cell) {
-    if (table.isFull()) {
-      closeAll(); // Cells are about to move.
-      forgetLabels();
+    if (!table.isFull()) {
+      table.put(buffer, start, length, cell);
+      return;
     }
+    double[] oldGates = gates;
+    int[] oldSlots = opened.stream().mapToInt(open -> open.slot).toArray();
     table.put(buffer, start, length, cell);
-    fitGates();
+    gates = new double[table.slots() * width];
+    for (int i = 0; i < oldSlots.length; i++) {
+      System.arraycopy(oldGates, oldSlots[i] * width, gates, opened.get(i).slot * width, width);
+    }
   }
 
   void retain(Predicate<Cell> wanted) {
     closeAll();
     table.retain(wanted);
-    fitGates();
-  }
-
-  private void fitGates() {
     if (gates.length != table.slots() * width) {
       gates = new double[table.slots() * width];
     }
