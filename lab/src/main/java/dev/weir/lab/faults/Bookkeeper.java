@@ -100,6 +100,10 @@ final class Bookkeeper {
     return verifier(span).audit(List.of(new Census(partitions, span, span.fromMs(), truth, acks)));
   }
 
+  synchronized NavigableMap<Long, WindowTruth> truth() {
+    return new TreeMap<>(truth);
+  }
+
   synchronized Replayed replayed(long windowMs) {
     return replays.getOrDefault(windowMs, Replayed.ABSENT);
   }

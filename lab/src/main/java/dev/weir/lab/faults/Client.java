@@ -8,10 +8,12 @@ import dev.weir.engine.kafka.Topics;
 import dev.weir.lab.faults.judge.Arrival;
 import dev.weir.lab.faults.rig.Subscription;
 import dev.weir.lab.generate.AckedRange;
+import dev.weir.lab.verify.audit.Bound;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -22,10 +24,13 @@ final class Client implements AutoCloseable {
 
   private record Part(long windowMs, int shard) {}
 
+  private record Rows(String query, long windowMs) {}
+
   private final int recordsPerWindow;
   private final Subscription subscription;
   private final Map<Long, List<Arrival>> arrivals = new HashMap<>();
   private final Map<Part, Long> checksums = new HashMap<>();
+  private final Map<Rows, Long> rowsHashes = new HashMap<>();
 
   Client(KafkaSettings kafka, Job job, int shards) {
     recordsPerWindow = shards * job.queries().size();
@@ -50,7 +55,28 @@ final class Client implements AutoCloseable {
                   nowMs - json.path("window_end").asLong(),
                   json.path("late").asBoolean(),
                   reasons));
+    } else {
+      Rows rows = new Rows(json.path("query").asText(), part.windowMs());
+      rowsHashes.merge(rows, hashOfRow(json), Long::sum);
     }
+  }
+
+  /** The same on the topic and from a gateway, which may spell a number differently. */
+  static long hashOfRow(JsonNode row) {
+    List<Bound> bounds = row.path("measures").valueStream().map(Client::bound).toList();
+    return Objects.hash(row.path("group"), bounds, row.path("reasons"));
+  }
+
+  static Bound bound(JsonNode measure) {
+    return new Bound(
+        measure.path("estimate").asDouble(Double.NaN),
+        measure.path("low").asDouble(Double.NaN),
+        measure.path("high").asDouble(Double.NaN));
+  }
+
+  /** The sum of {@link #hashOfRow} over a result. */
+  synchronized long rowsHash(String query, long windowMs) {
+    return rowsHashes.getOrDefault(new Rows(query, windowMs), 0L);
   }
 
   private static long fold(long checksum, byte[] record) {

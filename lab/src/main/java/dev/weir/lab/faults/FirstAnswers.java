@@ -32,7 +32,8 @@ final class FirstAnswers {
     long knownEndMs = client.latestEndMs();
     Matcher answer = ANSWER.matcher("");
     boolean answered =
-        Wait.until(Effects.RECOVERY_PATIENCE, () -> answer.reset(rig.httpGet(node, path)).find());
+        Wait.until(
+            Effects.RECOVERY_PATIENCE, () -> answer.reset(rig.httpGet(node, path, "")).find());
     answers.add(
         new FirstAnswer(node.name(), knownEndMs, answered ? Long.parseLong(answer.group(1)) : -1));
   }

@@ -9,6 +9,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.lab.faults.judge.Logbook;
+import dev.weir.lab.faults.judge.Served;
 import dev.weir.lab.faults.judge.Strike;
 import dev.weir.lab.faults.judge.Window;
 import dev.weir.lab.faults.rig.CpuMeter;
@@ -64,7 +65,7 @@ final class Trial implements AutoCloseable {
   private final Rig rig;
   private final CpuMeter cpuMeter;
   private final Topics topics;
-  private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(9);
+  private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(11);
   private final List<Strike> strikes = new CopyOnWriteArrayList<>();
   private final List<Logbook.Vitals> vitals = new CopyOnWriteArrayList<>();
 
@@ -95,6 +96,9 @@ final class Trial implements AutoCloseable {
       Child generator = generate(acks);
       long loadedMs = System.currentTimeMillis();
       every(WINDOW_MS, bookkeeper::keepUp);
+      GatewayClient gateways = new GatewayClient(rig, plan.job());
+      every(100, gateways::stream);
+      every(1000, gateways::ask);
       Wait.untilTime(loadedMs + WARM_UP_MS);
       news.accept("The cluster is up and under load");
       FirstAnswers firstAnswers = new FirstAnswers(rig, client, plan.job());
@@ -111,11 +115,17 @@ final class Trial implements AutoCloseable {
           LongStream.iterate(charter.firstWindowMs(), w -> w < toMs, w -> w + WINDOW_MS).toArray();
       news.accept("All is healed; waiting for the last results");
       Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(client::has));
+      Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
       chores.shutdown();
       Report report = bookkeeper.finish(toMs);
       crashes.addAll(rig.crashes());
       return logbook(
-          loadedMs, windows(owed, report, client, bookkeeper), report, crashes, firstAnswers.all());
+          loadedMs,
+          windows(owed, report, client, bookkeeper),
+          report,
+          crashes,
+          firstAnswers.all(),
+          gateways.served(client, bookkeeper.truth(), toMs));
     }
   }
 
@@ -227,7 +237,8 @@ final class Trial implements AutoCloseable {
       List<Window> windows,
       Report report,
       List<String> crashes,
-      List<Logbook.FirstAnswer> firstAnswers) {
+      List<Logbook.FirstAnswer> firstAnswers,
+      Served served) {
     return new Logbook(
         new Logbook.Setup(
             plan.profile().name(),
@@ -246,6 +257,7 @@ final class Trial implements AutoCloseable {
         report.acks(),
         crashes,
         firstAnswers,
+        served,
         List.copyOf(vitals),
         cpuMeter.uses(),
         cpuMeter.stolenShare());

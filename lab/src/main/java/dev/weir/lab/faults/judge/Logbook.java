@@ -26,6 +26,7 @@ public record Logbook(
     AckTally acks,
     List<String> crashes,
     List<FirstAnswer> firstAnswers,
+    Served served,
     List<Vitals> vitals,
     List<CpuUse> cpuUse,
     double stolenShare) {

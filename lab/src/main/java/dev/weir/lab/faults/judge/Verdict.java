@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Holds the logbooks of one or more runs against the promises and their goals. It is pure. */
@@ -22,6 +23,7 @@ public final class Verdict {
     this.runs = runs;
     findings.addAll(
         List.of(fired(), bounds(), saved(), replayed(), once(), flagged(), caughtUp(), survived()));
+    findings.addAll(List.of(streamed(), fresh(), totalled()));
     for (Goal goal : Goal.values()) {
       List<Logbook> aiming =
           runs.stream().filter(run -> run.setup().goals().contains(goal)).toList();
@@ -127,6 +129,36 @@ public final class Verdict {
                     .map(Object::toString)),
         "A node that returns catches up before it answers",
         all(Logbook::firstAnswers).count() + " first answers");
+  }
+
+  private Finding streamed() {
+    return Finding.unless(
+        cases(run -> run.served().streamBreaches(run.windows())),
+        "A stream gives each window once, as on the topic, and late if it was committed late",
+        "%d windows over %d connections"
+            .formatted(served(s -> s.stream().size()), served(Served::connections)));
+  }
+
+  private Finding fresh() {
+    return Finding.unless(
+        cases(run -> run.served().staleAnswers(run.windows()).map(Object::toString)),
+        "A gateway that is five seconds behind refuses to answer",
+        served(s -> s.latest().size()) + " answers");
+  }
+
+  private Finding totalled() {
+    return Finding.unless(
+        cases(run -> run.served().totals().breaches()),
+        "Totals hold the exact sum, and are the same on every gateway",
+        "%d exact; %d of %d other bounds held"
+            .formatted(
+                served(s -> s.totals().exact()),
+                served(s -> s.totals().bounded() - s.totals().missed()),
+                served(s -> s.totals().bounded())));
+  }
+
+  private long served(ToLongFunction<Served> count) {
+    return runs.stream().map(Logbook::served).mapToLong(count).sum();
   }
 
   private Finding survived() {

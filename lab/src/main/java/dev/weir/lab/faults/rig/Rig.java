@@ -168,17 +168,23 @@ public final class Rig implements AutoCloseable {
     return spare;
   }
 
-  /** The whole response, or nothing. A gateway listens on the loopback of its own namespace. */
-  public String httpGet(Host node, String path) {
+  /**
+   * All of the response that comes in ten seconds. A gateway listens on the loopback of its own
+   * namespace.
+   *
+   * @param headers each with its line end
+   */
+  public String httpGet(Host node, String path, String headers) {
     String get =
-        "exec 3<>/dev/tcp/127.0.0.1/$0; printf 'GET %s HTTP/1.0\\r\\nHost: localhost\\r\\n\\r\\n' $1 >&3; cat <&3";
+        "exec 3<>/dev/tcp/127.0.0.1/$0; printf 'GET %s HTTP/1.0\\r\\nHost: localhost\\r\\n%s\\r\\n' \"$1\" \"$2\" >&3; cat <&3";
     String enter = spec.linked() ? String.join(" ", node.link().prefix()) : "";
     return Shell.run(
-        "$1 timeout 10 bash -c \"$2\" $3 $4 2>/dev/null || true",
+        "$1 timeout 10 bash -c \"$2\" $3 \"$4\" \"$5\" 2>/dev/null || true",
         enter,
         get,
         httpPorts.get(node.name()),
-        path);
+        path,
+        headers);
   }
 
   /** Does what a supervisor would. Call it every second or so. */

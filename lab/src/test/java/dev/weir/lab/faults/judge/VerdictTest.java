@@ -9,6 +9,7 @@ import dev.weir.lab.verify.audit.Report;
 import dev.weir.lab.verify.truth.AckTally;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,9 @@ class VerdictTest {
   private final List<Logbook.FirstAnswer> firstAnswers = new ArrayList<>();
   private final List<Logbook.Vitals> vitals = new ArrayList<>();
   private final List<Logbook.CpuUse> cpuUse = new ArrayList<>();
+  private final List<Served.Latest> latest = new ArrayList<>();
+  private Consumer<List<Served.Event>> spoilStream = events -> {};
+  private Served.Sums totals = new Served.Sums(1, 100, 4, 0.95, List.of());
 
   @Test
   void aLateOrFlaggedResultBreaksNoPromise() {
@@ -88,6 +92,41 @@ class VerdictTest {
     assertThat(broken()).isEmpty();
     set(window(20_000, new Arrival("pacing", 0, 2001, false, List.of())));
     assertThat(broken()).singleElement().asString().startsWith("3.");
+  }
+
+  @Test
+  void aStreamMayNotSkipRepeatOrAlterAWindow() {
+    List<Consumer<List<Served.Event>>> spoilers =
+        List.of(
+            List::clear,
+            events -> events.remove(2),
+            events -> events.add(events.get(2)),
+            events -> events.set(2, new Served.Event(30_000, false, false)),
+            events -> events.set(2, new Served.Event(30_000, true, true)));
+    for (Consumer<List<Served.Event>> spoiler : spoilers) {
+      spoilStream = spoiler;
+      assertThat(broken()).singleElement().asString().startsWith("A stream");
+    }
+  }
+
+  @Test
+  void aGatewayMustServeAWindowAsLateIfItsCommitWas() {
+    set(new Window(20_000, BURST_EVENTS, 0, 2001L, 1, List.of(GOOD), Replayed.SAME));
+    assertThat(broken()).singleElement().asString().startsWith("A stream");
+  }
+
+  @Test
+  void aGatewayMayBeBehindForFiveSecondsAndNoLonger() {
+    latest.add(new Served.Latest("node-0", 35_000 + GOOD.delayMs(), 20_000));
+    assertThat(broken()).isEmpty();
+    latest.add(new Served.Latest("node-0", 35_001 + GOOD.delayMs(), 20_000));
+    assertThat(broken()).singleElement().asString().contains("behind");
+  }
+
+  @Test
+  void totalsMayMissNoMoreOftenThanTheirConfidenceAllows() {
+    totals = new Served.Sums(1, 100, 6, 0.95, List.of());
+    assertThat(broken()).singleElement().asString().startsWith("Totals");
   }
 
   @Test
@@ -164,6 +203,15 @@ class VerdictTest {
     }
   }
 
+  private List<Served.Event> stream() {
+    List<Served.Event> events = new ArrayList<>();
+    for (Window window : windows) {
+      events.add(new Served.Event(window.endMs(), window.arrivals().contains(LATE), true));
+    }
+    spoilStream.accept(events);
+    return events;
+  }
+
   private List<String> broken(Goal... goals) {
     return findings(goals).stream().filter(f -> !f.holds()).map(Finding::claim).toList();
   }
@@ -181,6 +229,7 @@ class VerdictTest {
             new AckTally(1, 0, 0),
             crashes,
             firstAnswers,
+            new Served(stream(), 1, latest, totals),
             vitals,
             cpuUse,
             0);

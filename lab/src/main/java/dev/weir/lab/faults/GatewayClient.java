@@ -1,0 +1,174 @@
+package dev.weir.lab.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.engine.kafka.Json;
+import dev.weir.lab.faults.judge.Served;
+import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.verify.audit.Bound;
+import dev.weir.lab.verify.truth.Totals;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A user of the first query's API, who goes to each node in turn, whether it is well or not. One
+ * thread may {@link #stream} while another may {@link #ask}.
+ */
+final class GatewayClient {
+
+  private static final Pattern OK = Pattern.compile("\\AHTTP/1.. 200 ");
+  private static final Pattern EVENT = Pattern.compile("event: window\ndata: (.*)\nid: (.*)\n\n");
+
+  private record Streamed(long startMs, boolean late, long rowsHash) {}
+
+  private final Rig rig;
+  private final Query query;
+  private final List<String> groupFields;
+  private final List<Streamed> streamed = new CopyOnWriteArrayList<>();
+  private final List<Served.Latest> latest = new CopyOnWriteArrayList<>();
+  private final Set<JsonNode> totals = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger connections = new AtomicInteger();
+  private String resumeHeader = "";
+  private int streamTurn;
+  private int askTurn;
+
+  GatewayClient(Rig rig, Job job) {
+    this.rig = rig;
+    query = job.queries().get(0);
+    groupFields = query.groupBy().stream().map(field -> job.fields().get(field).name()).toList();
+  }
+
+  /** Resumes the stream on the next node, until that fails or the request times out. */
+  void stream() {
+    Host node = node(streamTurn++);
+    String response = rig.httpGet(node, path("stream"), resumeHeader);
+    if (OK.matcher(response).find()) {
+      connections.incrementAndGet();
+    }
+    for (Matcher event = EVENT.matcher(response); event.find(); ) {
+      JsonNode window = parse(event.group(1));
+      long rowsHash = window.path("rows").valueStream().mapToLong(Client::hashOfRow).sum();
+      streamed.add(
+          new Streamed(
+              window.path("window_start").asLong(), window.path("late").asBoolean(), rowsHash));
+      resumeHeader = "Last-Event-ID: " + event.group(2) + "\r\n";
+    }
+  }
+
+  /** Whether the stream has given a window, or began after it. */
+  boolean isPast(long windowMs) {
+    return !streamed.isEmpty()
+        && (windowMs < streamed.get(0).startMs()
+            || streamed.stream().anyMatch(event -> event.startMs() == windowMs));
+  }
+
+  /** Asks the next node for the latest window, and for the last minute's totals. */
+  void ask() {
+    Host node = node(askTurn++);
+    long askedMs = System.currentTimeMillis();
+    get(node, "latest")
+        .map(window -> new Served.Latest(node.name(), askedMs, window.path("window_end").asLong()))
+        .ifPresent(latest::add);
+    get(node, "totals?last=1m&by=" + String.join(",", groupFields)).ifPresent(totals::add);
+  }
+
+  private Optional<JsonNode> get(Host node, String resource) {
+    String response = rig.httpGet(node, path(resource), "");
+    try {
+      return OK.matcher(response).find()
+          ? Optional.of(parse(response.substring(response.indexOf("\r\n\r\n") + 1)))
+          : Optional.empty();
+    } catch (UncheckedIOException cutShort) {
+      return Optional.empty();
+    }
+  }
+
+  private Host node(int turn) {
+    return rig.nodes().get(turn % rig.nodes().size());
+  }
+
+  private String path(String resource) {
+    return "/api/queries/" + query.name() + "/" + resource;
+  }
+
+  private static JsonNode parse(String json) {
+    return Json.read(json.getBytes(UTF_8), JsonNode.class);
+  }
+
+  /** All that it was given, beside what the results topic and the input log really hold. */
+  Served served(Client client, NavigableMap<Long, WindowTruth> truth, long toMs) {
+    List<Served.Event> events = new ArrayList<>();
+    for (Streamed event : streamed) {
+      boolean sameRows = event.rowsHash() == client.rowsHash(query.name(), event.startMs());
+      events.add(new Served.Event(event.startMs() + Track.WINDOW_MS, event.late(), sameRows));
+    }
+    List<JsonNode> counted = totals.stream().filter(t -> t.path("to").asLong() <= toMs).toList();
+    return new Served(events, connections.get(), List.copyOf(latest), check(counted, truth));
+  }
+
+  private Served.Sums check(List<JsonNode> answers, NavigableMap<Long, WindowTruth> truth) {
+    List<String> wrong = new ArrayList<>(disagreements(answers));
+    long exact = 0;
+    long bounded = 0;
+    long missed = 0;
+    for (JsonNode answer : answers) {
+      var windows = truth.subMap(answer.path("from").asLong(), answer.path("to").asLong()).values();
+      for (JsonNode row : answer.path("rows")) {
+        for (int measure = 0; measure < query.measures().size(); measure++) {
+          if (query.measures().get(measure).denominator().isPresent()) {
+            continue; // Exact ratios do not add up.
+          }
+          Bound bound = Client.bound(row.path("measures").path(nameOf(measure)));
+          double sum = sum(windows, row.path("group"), measure);
+          boolean misses = sum < bound.low() || sum > bound.high();
+          exact += bound.isExact() ? 1 : 0;
+          bounded += bound.isExact() ? 0 : 1;
+          missed += !bound.isExact() && misses ? 1 : 0;
+          if (bound.isExact() && misses) {
+            wrong.add("%s is %s, given as %s".formatted(nameOf(measure), sum, row));
+          }
+        }
+      }
+    }
+    return new Served.Sums(exact, bounded, missed, query.confidence(), wrong);
+  }
+
+  private static List<String> disagreements(List<JsonNode> distinctAnswers) {
+    return distinctAnswers.stream()
+        .filter(answer -> answer.path("missing_windows").asLong() == 0)
+        .collect(groupingBy(answer -> List.of(answer.path("from"), answer.path("to"))))
+        .entrySet()
+        .stream()
+        .filter(range -> range.getValue().size() > 1)
+        .map(range -> "Gateways gave different totals for " + range.getKey())
+        .toList();
+  }
+
+  private String nameOf(int measure) {
+    return query.measures().get(measure).name();
+  }
+
+  private double sum(Collection<WindowTruth> windows, JsonNode group, int measure) {
+    List<String> values = groupFields.stream().map(name -> group.path(name).asText(null)).toList();
+    return windows.stream()
+        .map(window -> window.groups(query).getOrDefault(values, Totals.zero(query)))
+        .mapToDouble(exact -> exact.value(query, measure))
+        .sum();
+  }
+}
