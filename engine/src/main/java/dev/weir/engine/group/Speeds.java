@@ -37,6 +37,10 @@ final class Speeds {
     final ArrayDeque<NodeStatus> recent = new ArrayDeque<>();
     int heard;
     int windowsMisjudged;
+
+    boolean isSampling() {
+      return recent.stream().allMatch(status -> status.decodedShare() < 1);
+    }
   }
 
   private final Map<String, Reports> byNode = new HashMap<>();
@@ -82,7 +86,10 @@ final class Speeds {
       wrong |= reports.windowsMisjudged >= LASTING_WINDOWS;
     }
     if (wrong) {
-      believed.putAll(measured);
+      // Only half way for a node at its limit, which looks slower than it will once relieved.
+      measured.forEach(
+          (node, now) ->
+              believed.put(node, byNode.get(node).isSampling() ? Math.sqrt(now * of(node)) : now));
     }
     return wrong;
   }
@@ -94,24 +101,22 @@ final class Speeds {
   private Map<String, Double> measure() {
     List<Reports> warm =
         byNode.values().stream().filter(each -> each.recent.size() == REPORTS_COMPARED).toList();
-    List<Reports> sampling =
-        warm.stream()
-            .filter(each -> each.recent.stream().allMatch(status -> status.decodedShare() < 1))
-            .toList();
+    List<Reports> sampling = warm.stream().filter(Reports::isSampling).toList();
     if (mean(warm, status -> status.eventsPerSecond() / status.exactCapacity()) < BUSY_ENOUGH) {
       return Map.of();
     }
     return 2 * sampling.size() > warm.size()
-        ? compare(sampling, NodeStatus::scanCapacity)
-        : compare(warm, NodeStatus::exactCapacity);
+        ? compare(sampling, NodeStatus::scanCapacity, 1)
+        : compare(warm, NodeStatus::exactCapacity, DAMPING);
   }
 
   /** Spreads these nodes around the geometric mean that they have now. */
-  private Map<String, Double> compare(List<Reports> peers, ToDoubleFunction<NodeStatus> capacity) {
+  private Map<String, Double> compare(
+      List<Reports> peers, ToDoubleFunction<NodeStatus> capacity, double damping) {
     // A partition is read by one thread, so a node with few of them cannot show all its CPUs.
     ToDoubleFunction<NodeStatus> pace =
         s ->
-            DAMPING
+            damping
                 * Math.log(capacity.applyAsDouble(s) / Math.min(s.cpus(), s.partitions().size()));
     double shift = mean(peers, status -> Math.log(of(status.node()))) - mean(peers, pace);
     Map<String, Double> speeds = new HashMap<>();

@@ -48,12 +48,14 @@ class BalancerTest {
   }
 
   @Test
-  void aNodeThatSlowsDownInABurstIsRelieved() {
+  void aNodeThatSlowsDownInABurstIsRelievedByHalfMeasures() {
     run(6, BURST);
     speeds.put("c", 0.5);
     run(3, BURST);
+    assertThat(partitionsOf("c")).hasSizeBetween(8, 9);
 
-    assertThat(partitionsOf("c")).hasSizeLessThan(8);
+    run(6, BURST);
+    assertThat(partitionsOf("c")).hasSizeBetween(6, 7);
   }
 
   @Test

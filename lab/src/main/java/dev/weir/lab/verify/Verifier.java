@@ -15,11 +15,13 @@ import dev.weir.lab.verify.truth.Span;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * Verifies a job on a cluster in two steps: a census of the input, which can be spread over
@@ -86,7 +88,9 @@ public final class Verifier {
     return input.census(new Span(firstWindowMs(toMs), toMs), part, acked, threads);
   }
 
-  /** Checks the results against censuses that together cover every partition once. */
+  /**
+   * Checks the results against censuses that together cover each window of every partition once.
+   */
   public Report audit(List<Census> parts) throws InterruptedException {
     Census census = merge(parts);
     OptionalInt shards =
@@ -138,7 +142,24 @@ public final class Verifier {
     return census.span().intersect(new Span(fromMs, toMs));
   }
 
+  /** One thread reads a partition, so a hot one is read sooner if parts split the time as well. */
   private Census merge(List<Census> parts) {
+    Map<Long, List<Census>> byStart = new TreeMap<>();
+    parts.forEach(
+        part -> byStart.computeIfAbsent(part.span().fromMs(), ms -> new ArrayList<>()).add(part));
+    Census all = null;
+    for (List<Census> together : byStart.values()) {
+      Census next = mergePartitions(together);
+      if (all != null && all.span().toMs() != next.span().fromMs()) {
+        throw new SetupException(
+            "The saved parts leave out or repeat windows. Make each --from the last --to.");
+      }
+      all = all == null ? next : all.followedBy(next);
+    }
+    return all;
+  }
+
+  private Census mergePartitions(List<Census> parts) {
     List<Integer> read = parts.stream().flatMap(part -> part.partitions().stream()).toList();
     int partitions = input.partitionCount();
     if (read.size() != partitions || read.stream().distinct().count() != partitions) {

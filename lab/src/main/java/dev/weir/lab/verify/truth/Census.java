@@ -8,7 +8,7 @@ import java.util.TreeSet;
 
 /**
  * Everything that a full read of some partitions found. It can be saved as JSON, and those of
- * different partitions add up.
+ * different partitions, or of consecutive spans, add up.
  *
  * @param span the windows that were read
  * @param intactFromMs retention may have deleted events from windows that start before this
@@ -45,5 +45,20 @@ public record Census(
         Math.max(intactFromMs, other.intactFromMs),
         merged,
         acks.plus(other.acks));
+  }
+
+  /** This and the same partitions' next windows. It takes over their windows too. */
+  public Census followedBy(Census next) {
+    if (!partitions.equals(next.partitions) || span.toMs() != next.span.fromMs()) {
+      throw new IllegalArgumentException("a census does not go on where the last one ended");
+    }
+    NavigableMap<Long, WindowTruth> both = new TreeMap<>(windows);
+    both.putAll(next.windows);
+    return new Census(
+        partitions,
+        new Span(span.fromMs(), next.span.toMs()),
+        next.intactFromMs > next.span.fromMs() ? next.intactFromMs : intactFromMs,
+        both,
+        acks.plus(next.acks));
   }
 }

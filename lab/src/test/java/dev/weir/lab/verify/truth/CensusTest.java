@@ -2,6 +2,7 @@ package dev.weir.lab.verify.truth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -72,6 +73,18 @@ class CensusTest {
   }
 
   @Test
+  void consecutiveSpansJoinAndAGapBetweenThemIsRefused() {
+    Census later = feed(span(10_000, 20_000, 2), 2, 10_000, 20_000).finish(4);
+    Census both = feed(span(0, 10_000, 0), 0, 1, 2, 10_000).finish(3).followedBy(later);
+
+    assertThat(both.span()).isEqualTo(new Span(0, 20_000));
+    assertThat(both.intactFromMs()).isZero();
+    assertThat(both.windows().values()).extracting(WindowTruth::events).containsExactly(2L, 1L);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> both.followedBy(span(30_000, 40_000, 4).finish(4)));
+  }
+
+  @Test
   void evaluatesFiltersAveragesAndScalesAsSqlDoes() throws IOException {
     Job cdn = JobFile.parse(Files.readString(Path.of("../examples/cdn.yaml")));
     WindowTruth truth = new WindowTruth();
@@ -97,6 +110,10 @@ class CensusTest {
 
   private static PartitionCensus partition(int number, List<AckedRange> acked) {
     return new PartitionCensus(PACING, number, SPAN, 0, acked);
+  }
+
+  private static PartitionCensus span(long fromMs, long toMs, long offset) {
+    return new PartitionCensus(PACING, 0, new Span(fromMs, toMs), offset, List.of());
   }
 
   private static PartitionCensus feed(PartitionCensus partition, long offset, long... stamps) {
