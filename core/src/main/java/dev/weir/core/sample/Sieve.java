@@ -198,6 +198,7 @@ final class Sieve {
     for (int i = 0; i < oldSlots.length; i++) {
       System.arraycopy(oldGates, oldSlots[i] * width, gates, opened.get(i).slot * width, width);
     }
+    forgetLabels();
   }
 
   void retain(Predicate<Cell> wanted) {
