@@ -6,6 +6,7 @@ import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides, offset by offset, between a digest, the log, and waiting a moment for a digest. Only
@@ -26,6 +27,7 @@ public final class Digests {
   private static final class Tapped {
     final Shelf shelf = new Shelf();
     Vouched vouched = new Vouched(-1, 0, false);
+    boolean moreWaits;
     long trustedFromMs;
     long missedOffset = -1;
   }
@@ -51,14 +53,24 @@ public final class Digests {
     roomBytes = bytes;
   }
 
-  /** Whether to fetch more. Half of the room is left for those that are on their way. */
-  public boolean hasRoom() {
-    return heldBytes < roomBytes / 2;
+  /**
+   * Whether to fetch more for a partition. Each has a share, or one that is stuck at a gap would
+   * crowd out the rest. Half of the room is left for those that are on their way.
+   */
+  public boolean hasRoom(int partition) {
+    Tapped tapped = partitions.get(partition);
+    return tapped == null || tapped.shelf.bytes() < roomBytes / 2 / partitions.size();
   }
 
-  /** Notes that every digest published before a time has been shelved, or never will be. */
-  public void heardUntil(long timeMs) {
-    heardMs = timeMs;
+  /**
+   * Takes the word of whoever fetches digests.
+   *
+   * @param untilMs every digest published before this has been shelved, or never will be
+   * @param behind the partitions excepted, because some of theirs are still in the topic
+   */
+  public void heard(long untilMs, Set<Integer> behind) {
+    heardMs = untilMs;
+    partitions.forEach((partition, tapped) -> tapped.moreWaits = behind.contains(partition));
   }
 
   /** Whether no tap has been heard from. */
@@ -81,11 +93,15 @@ public final class Digests {
   void pass(Cursor cursor, long nowMs) {
     Tapped tapped = partitions.get(cursor.partition());
     if (tapped != null) {
-      heldBytes -= tapped.shelf.bytes();
       tapped.shelf.pass(cursor, nowMs, heardMs, waitMs);
-      tapped.shelf.clear(cursor, nowMs);
-      heldBytes += tapped.shelf.bytes();
+      clear(tapped, cursor, nowMs);
     }
+  }
+
+  private void clear(Tapped tapped, Cursor cursor, long nowMs) {
+    heldBytes -= tapped.shelf.bytes();
+    tapped.shelf.clear(cursor, nowMs);
+    heldBytes += tapped.shelf.bytes();
   }
 
   /**
@@ -111,7 +127,9 @@ public final class Digests {
   /** Whether a cursor should hold its fetches back for digests. */
   boolean areExpected(Cursor cursor) {
     Tapped tapped = partitions.get(cursor.partition());
-    return tapped != null && cursor.isLocated() && tapped.shelf.isWorthWaitingFor();
+    return tapped != null
+        && cursor.isLocated()
+        && (tapped.moreWaits || tapped.shelf.isWorthWaitingFor());
   }
 
   /** Whether a cursor that expects digests, and has taken all that it can, must fetch. */
@@ -127,10 +145,12 @@ public final class Digests {
   }
 
   private boolean mayWait(Tapped tapped, Cursor cursor) {
-    return cursor.position() != tapped.missedOffset
-        && !tapped.shelf.isOverdue(cursor.position())
-        && heardMs < cursor.windowEndMs() + waitMs
-        && tapped.shelf.isWorthWaitingFor();
+    boolean unfetched = tapped.moreWaits && hasRoom(cursor.partition());
+    boolean unpublished =
+        !tapped.shelf.isOverdue(cursor.position())
+            && heardMs < cursor.windowEndMs() + waitMs
+            && tapped.shelf.isWorthWaitingFor();
+    return cursor.position() != tapped.missedOffset && (unfetched || unpublished);
   }
 
   /** Whether a cursor that expects digests is at an offset for which the log has vouched. */
@@ -144,6 +164,7 @@ public final class Digests {
   void advance(Cursor cursor, Budget budget, long nowMs) {
     Tapped tapped = partitions.get(cursor.partition());
     advance(tapped, cursor, tapped.vouched.until(), budget, nowMs);
+    clear(tapped, cursor, nowMs);
   }
 
   /**
@@ -158,6 +179,9 @@ public final class Digests {
       return true;
     }
     advance(tapped, cursor, block.nextOffset(), budget, nowMs);
+    if (tapped.moreWaits) {
+      clear(tapped, cursor, nowMs); // A shelf that is full of spent digests proves no gap.
+    }
     return cursor.position() == block.nextOffset() || !mayWait(tapped, cursor);
   }
 

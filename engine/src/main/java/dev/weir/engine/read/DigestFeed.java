@@ -45,9 +45,9 @@ final class DigestFeed {
 
   /** Does whatever is due for these live cursors, and says when something next will be. */
   long serve(List<Cursor> cursors, Feed feed, long nowMs) {
-    return Math.min(
-        follower.ask(nowMs),
-        digests.isEmpty() ? feed.ask(cursors, nowMs) : follow(cursors, feed, nowMs));
+    follower.tell(nowMs);
+    long nextMs = digests.isEmpty() ? feed.ask(cursors, nowMs) : follow(cursors, feed, nowMs);
+    return Math.min(nextMs, follower.ask(nowMs)); // Now that cursors have made room.
   }
 
   private long follow(List<Cursor> cursors, Feed feed, long nowMs) {

@@ -3,6 +3,7 @@ package dev.weir.engine.read;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Routing;
 import dev.weir.core.digest.Terms;
+import dev.weir.core.read.Digests;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Block;
 import dev.weir.engine.Context;
@@ -16,11 +17,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
@@ -34,20 +35,32 @@ final class DigestFollower {
   /** After this long, a broker that has not answered is taken to have nothing. */
   private static final long PATIENCE_MS = 200;
 
+  private static final long UNPLACED = -1;
+
   /** The exchange with one broker. */
   private static final class Line {
     boolean busy;
-    boolean moreWaits;
     long askedMs;
 
-    /** It has given all that was published before this. */
+    /** When the request that it last answered was made. */
     long heardMs;
   }
 
-  /** A place in one partition of the digests topic, and the log time of the last digest there. */
-  private record Position(long offset, long timeMs) {}
+  /** One partition of the digests topic, and how far it has been read. */
+  private static final class Route {
+    final int number;
+    final List<Integer> served = new ArrayList<>();
+    long offset = UNPLACED;
+    long readToMs;
+    boolean moreWaits;
+
+    Route(int number) {
+      this.number = number;
+    }
+  }
 
   private final Reader reader;
+  private final Digests digests;
   private final DigestTopic topic;
   private final Brokers brokers;
   private final Fetcher fetcher;
@@ -56,13 +69,14 @@ final class DigestFollower {
   private final Terms terms;
   private final Counter refused;
   private final Map<Integer, Line> lines = new HashMap<>();
-  private final Map<Integer, Position> positions = new HashMap<>();
-  private Map<Node, List<Integer>> routesByLeader = Map.of();
+  private final Map<Integer, Route> routes = new HashMap<>();
+  private final Map<Node, List<Route>> routesByLeader = new HashMap<>();
   private long routedMs;
 
   DigestFollower(Context context, DigestTopic topic, Reader reader, Brokers brokers) {
     this.reader = reader;
     this.topic = topic;
+    digests = reader.digests();
     this.brokers = brokers;
     fetcher = Fetcher.ofOptional(brokers, topic.name());
     offsets = new Offsets(brokers, topic.name());
@@ -82,92 +96,119 @@ final class DigestFollower {
     }
     if (terms.rounds().isFetchDue(routedMs, nowMs)) {
       routedMs = nowMs;
-      routesByLeader = byLeader(routing.get());
+      route(routing.get());
     }
-    long heardMs = nowMs;
-    if (reader.digests().hasRoom()) { // If not, what is missing now is not merely on its way.
-      for (var led : routesByLeader.entrySet()) {
-        Line line = lines.computeIfAbsent(led.getKey().id(), id -> new Line());
-        if (!line.busy && (line.moreWaits || terms.rounds().isFetchDue(line.askedMs, nowMs))) {
-          ask(led.getKey(), line, led.getValue(), nowMs);
-        }
-        boolean silent = line.busy && nowMs - line.askedMs > PATIENCE_MS;
-        heardMs = Math.min(heardMs, silent ? nowMs - PATIENCE_MS : line.heardMs);
-      }
-    }
-    reader.digests().heardUntil(heardMs);
+    routesByLeader.forEach((broker, led) -> ask(broker, lineTo(broker), led, nowMs));
     return terms.rounds().nextFetchMs(nowMs);
   }
 
-  private Map<Node, List<Integer>> byLeader(Routing routing) {
-    Set<Integer> wanted =
-        reader.partitions().stream()
-            .flatMap(partition -> routing.of(partition).stream())
-            .collect(Collectors.toSet());
-    positions.keySet().retainAll(wanted);
-    Map<Node, List<Integer>> byLeader = new HashMap<>();
-    for (int route : wanted) {
+  /** Tells the reader which digests it need no longer wait for. */
+  void tell(long nowMs) {
+    long heardMs = nowMs;
+    Set<Integer> behind = new HashSet<>();
+    for (var led : routesByLeader.entrySet()) {
+      Line line = lineTo(led.getKey());
+      if (line.busy && nowMs - line.askedMs > PATIENCE_MS) {
+        heardMs = Math.min(heardMs, nowMs - PATIENCE_MS);
+      } else {
+        heardMs = Math.min(heardMs, line.heardMs);
+        led.getValue().stream().filter(r -> r.moreWaits).forEach(r -> behind.addAll(r.served));
+      }
+    }
+    digests.heard(heardMs, behind);
+  }
+
+  private Line lineTo(Node broker) {
+    return lines.computeIfAbsent(broker.id(), id -> new Line());
+  }
+
+  private void route(Routing routing) {
+    routes.values().forEach(route -> route.served.clear());
+    for (int partition : reader.partitions()) {
+      routing
+          .of(partition)
+          .forEach(n -> routes.computeIfAbsent(n, Route::new).served.add(partition));
+    }
+    routes.values().removeIf(route -> route.served.isEmpty());
+    routesByLeader.clear();
+    for (Route route : routes.values()) {
       leaderOf(route)
           .ifPresent(
-              led -> byLeader.computeIfAbsent(led.node(), n -> new ArrayList<>()).add(route));
+              led -> routesByLeader.computeIfAbsent(led.node(), n -> new ArrayList<>()).add(route));
     }
-    return byLeader;
   }
 
-  private Optional<Brokers.Leader> leaderOf(int route) {
-    return brokers.leaderOf(new TopicPartition(topic.name(), route));
+  private Optional<Brokers.Leader> leaderOf(Route route) {
+    return brokers.leaderOf(new TopicPartition(topic.name(), route.number));
   }
 
-  private void ask(Node broker, Line line, List<Integer> routes, long nowMs) {
-    line.busy = true;
-    line.moreWaits = false;
-    line.askedMs = nowMs;
+  /** Fetches once a round, and at once where more is waiting and there is room for it. */
+  private void ask(Node broker, Line line, List<Route> led, long nowMs) {
+    if (line.busy) {
+      return;
+    }
+    boolean newRound = terms.rounds().isFetchDue(line.askedMs, nowMs);
     List<Offsets.Question> unplaced = new ArrayList<>();
     List<Fetcher.Want> wants = new ArrayList<>();
-    for (int route : routes) {
-      int epoch = leaderOf(route).map(Brokers.Leader::epoch).orElse(-1);
-      Position at = positions.get(route);
-      if (at == null) {
-        unplaced.add(new Offsets.Question(route, epoch, 0));
-      } else {
-        wants.add(new Fetcher.Want(route, epoch, at.offset(), Optional.empty()));
+    // The broker fills the response in order, so whichever is furthest behind goes first.
+    led.sort(Comparator.comparingLong(route -> route.readToMs));
+    for (Route route : led) {
+      if (newRound || route.moreWaits) {
+        int epoch = leaderOf(route).map(Brokers.Leader::epoch).orElse(-1);
+        if (route.offset == UNPLACED) {
+          unplaced.add(new Offsets.Question(route.number, epoch, 0));
+        } else if (route.served.stream().anyMatch(digests::hasRoom)) {
+          wants.add(new Fetcher.Want(route.number, epoch, route.offset, Optional.empty()));
+        } else {
+          route.moreWaits = true;
+        }
       }
     }
     if (!unplaced.isEmpty()) {
-      offsets.ends(broker, unplaced, ends -> ends.forEach(this::startAt));
+      offsets.ends(broker, unplaced, ends -> ends.forEach(this::place));
     }
-    // The broker fills the response in order, so whichever is furthest behind goes first.
-    wants.sort(Comparator.comparingLong(want -> positions.get(want.partition()).timeMs()));
+    if (newRound || !wants.isEmpty()) {
+      fetch(broker, line, wants, nowMs);
+    }
+  }
+
+  private void place(int number, long offset) {
+    Optional.ofNullable(routes.get(number)).ifPresent(route -> route.offset = offset);
+  }
+
+  private void fetch(Node broker, Line line, List<Fetcher.Want> wants, long nowMs) {
+    List<Route> asked = wants.stream().map(want -> routes.get(want.partition())).toList();
+    line.busy = true;
+    line.askedMs = nowMs;
     fetcher.fetch(
         broker,
         wants,
         answers -> {
           line.busy = false;
-          answers.forEach((route, fetched) -> line.moreWaits |= take(route, fetched));
-          line.heardMs = line.moreWaits ? line.heardMs : nowMs;
+          line.heardMs = nowMs;
+          boolean progressed = answers.values().stream().anyMatch(one -> !one.batches().isEmpty());
+          for (Route route : asked) {
+            Fetcher.Fetched fetched = answers.get(route.number);
+            route.moreWaits = fetched != null && take(route, fetched) && progressed;
+          }
         });
   }
 
-  private void startAt(int route, long offset) {
-    positions.put(route, new Position(offset, 0));
-  }
-
   /** Says whether the broker had more than would fit in the response. */
-  private boolean take(int route, Fetcher.Fetched fetched) {
-    Position at = positions.get(route);
-    if (at == null || fetched.outcome() == Fetcher.Outcome.RETRY) {
+  private boolean take(Route route, Fetcher.Fetched fetched) {
+    if (fetched.outcome() == Fetcher.Outcome.RETRY) {
       return false;
     }
     if (fetched.outcome() != Fetcher.Outcome.READ || fetched.corruptUntil() >= 0) {
-      positions.remove(route);
+      route.offset = UNPLACED;
       return false;
     }
     for (Batch batch : fetched.batches()) {
       shelve(batch);
-      at = new Position(batch.nextOffset(), batch.timestampMs());
+      route.offset = batch.nextOffset();
+      route.readToMs = batch.timestampMs();
     }
-    positions.put(route, at);
-    return !fetched.batches().isEmpty() && at.offset() < fetched.visibleEnd();
+    return route.offset < fetched.visibleEnd();
   }
 
   private void shelve(Batch batch) {

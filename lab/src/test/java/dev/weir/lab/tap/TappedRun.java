@@ -32,6 +32,7 @@ import dev.weir.tap.Digester;
 import dev.weir.tap.Pages;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -121,7 +122,7 @@ final class TappedRun {
         }
       }
       if (terms.rounds().isFetchDue(nowMs - STEP_MS, nowMs)) {
-        reader.digests().heardUntil(nowMs);
+        reader.digests().heard(nowMs, Set.of());
       }
       reader.liveToRead(nowMs).forEach(this::read);
       merge();
