@@ -101,6 +101,9 @@ public final class Costs {
     }
     scan.fade(kept);
     scan.add(events, cpuNs);
+    if (withDigests) { // A sample does not grow with the rate, so a burst makes each event cheaper.
+      usualScanNs = Math.min(usualScanNs, scan.value());
+    }
     decodesMade.fade(kept);
     decodesMade.add(events, 0);
   }

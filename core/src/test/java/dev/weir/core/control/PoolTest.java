@@ -7,6 +7,8 @@ import dev.weir.core.control.Controller.Late;
 import dev.weir.core.control.Controller.Live;
 import dev.weir.core.control.Controller.Load;
 import dev.weir.core.sample.Budget;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Two readers, to which an exact event costs 740 ns and a scanned one 290. */
@@ -63,6 +65,18 @@ class PoolTest {
       report(hot, nowMs, 0, 0, 0);
     }
     assertThat(light.mayRead()).isTrue();
+  }
+
+  @Test
+  void readersWhoseWaitingAloneIsOverTheLimitStillGetTurnsToRead() {
+    allowance = new Pool.Allowance(0.01, false);
+    List<Boolean> mayRead = new ArrayList<>();
+    for (long nowMs = 1_000; nowMs <= 18_000; nowMs += 1_000) {
+      report(hot, nowMs, 0.02, 0, 0);
+      mayRead.add(hot.mayRead());
+    }
+
+    assertThat(mayRead).containsSubsequence(false, true);
   }
 
   @Test

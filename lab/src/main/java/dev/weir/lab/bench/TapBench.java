@@ -56,8 +56,8 @@ final class TapBench implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private BenchOptions options;
 
-  @Option(names = "--cpus", paramLabel = "N", description = "For Weir with taps. Default: 0.3.")
-  private double cpus = 0.3;
+  @Option(names = "--cpus", paramLabel = "N", description = "For Weir with taps. Default: 0.6.")
+  private double cpus = 0.6;
 
   @Option(
       names = "--against",
