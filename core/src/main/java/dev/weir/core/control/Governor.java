@@ -30,12 +30,17 @@ public final class Governor implements Controller {
    * A load this far beyond a warm scan, for long enough, is not waited out. Under any less, each
    * window starts with all its blocks.
    */
-  private static final double PLAIN_OVERLOAD = 1.15;
+  private static final double PLAIN_OVERLOAD = 1.2;
 
-  private static final double STEADY_RATE_HALF_LIFE_MS = 1000;
+  /** The same early in a window, while reservoirs refill and the last one is being merged. */
+  private static final double PLAIN_OVERLOAD_EARLY = 1.7;
 
-  /** Until this long before the close, code that is dearer than usual is taken to be warming up. */
-  private static final double WARMING_S = 1;
+  private static final double EARLY_SHARE = 0.45;
+  private static final double STEADY_RATE_HALF_LIFE_MS = 800;
+  private static final double STEADY_CORES_HALF_LIFE_MS = 4000;
+
+  /** Until this long before the close, dear code is taken to be cold, and lost CPU to return. */
+  private static final double HOPING_S = 1;
 
   /** Using less of its CPU than this, a reader is waiting for brokers, and shedding is no help. */
   private static final double BUSY = 0.6;
@@ -74,6 +79,9 @@ public final class Governor implements Controller {
   private Budget budget = Budget.EXACT;
   private double steadyEventsPerSecond;
 
+  /** Follows a rise at once and a fall slowly, since a merge or a compilation passes. */
+  private double steadyCores;
+
   /** Windows that start before this have had blocks shed, or are about to. */
   private long spoiledBeforeMs;
 
@@ -93,6 +101,8 @@ public final class Governor implements Controller {
     steadyEventsPerSecond +=
         (forecast.eventsPerSecond() - steadyEventsPerSecond)
             * (1 - Math.pow(0.5, elapsedMs / STEADY_RATE_HALF_LIFE_MS));
+    double kept = Math.pow(0.5, elapsedMs / STEADY_CORES_HALF_LIFE_MS);
+    steadyCores = Math.max(forecast.cores(), kept * steadyCores + (1 - kept) * forecast.cores());
     if (budget.decodesAll()) {
       effort = new Effort(schedule.windowMs(), load.nowMs());
     }
@@ -112,9 +122,12 @@ public final class Governor implements Controller {
 
   private Budget shed() {
     long closeMs = load.live().closeMs();
-    if (closeMs <= spoiledBeforeMs || onTimeNs(FOR_BLOCKS) < costs.leanNs()) {
+    boolean early = 1e3 * forecast.untilCloseS() > (1 - EARLY_SHARE) * schedule.windowMs();
+    boolean plain = overload() > (early ? PLAIN_OVERLOAD_EARLY : PLAIN_OVERLOAD);
+    if (closeMs <= spoiledBeforeMs
+        || onTimeNs(plain ? FOR_BLOCKS.spent() : FOR_BLOCKS) < costs.leanNs()) {
       double keep = blockKeep();
-      boolean lasting = keep < 1 && isPlainOverload();
+      boolean lasting = keep < 1 && plain;
       spoiledBeforeMs = closeMs + (lasting ? schedule.windowMs() : 0);
       if (keep < 1) {
         return sheddingBlocks(keep);
@@ -128,13 +141,13 @@ public final class Governor implements Controller {
     if (load.cpu().usedCores() < BUSY * forecast.cores() && forecast.debtCpuS() == 0) {
       return Double.POSITIVE_INFINITY;
     }
-    double coldness = forecast.untilCloseS() > WARMING_S ? costs.leanNs() / costs.warmNs() : 1;
-    return coldness * forecast.bearableNs(isPlainOverload() ? patience.spent() : patience);
+    double hope = costs.leanNs() / costs.warmNs() * steadyCores / forecast.cores();
+    return forecast.bearableNs(patience) * (forecast.untilCloseS() > HOPING_S ? hope : 1);
   }
 
-  private boolean isPlainOverload() {
+  private double overload() {
     double eventsPerSecond = Math.min(steadyEventsPerSecond, forecast.eventsPerSecond());
-    return eventsPerSecond * costs.warmNs() / 1e9 > PLAIN_OVERLOAD * forecast.cores();
+    return eventsPerSecond * costs.warmNs() / 1e9 / steadyCores;
   }
 
   /** Exact counts are lost whatever happens, so the share kept is what leaves results prompt. */

@@ -26,6 +26,9 @@ public final class Pool {
   /** Seconds of the allowance. Any more is forgiven. */
   static final double MOST_DEBT_S = 8;
 
+  /** So is what it takes to load and warm the code, which a small node could never repay. */
+  private static final double WARMING_CPU_S = 2;
+
   /** A reader that is blocked for this long has a backlog that no shedding would shorten. */
   private static final long STALE_MS = 3000;
 
@@ -38,6 +41,7 @@ public final class Pool {
   private final List<Load> loads = new ArrayList<>();
   private long tickedMs;
   private double debtCpuS;
+  private double everUsedCpuS;
 
   public Pool(Controller controller, Supplier<Allowance> allowance) {
     this.controller = controller;
@@ -66,7 +70,9 @@ public final class Pool {
     double elapsedS = Math.max(0, Math.min(STALE_MS, nowMs - tickedMs)) / 1e3;
     // Waiting costs something too, and must not keep a very small node in debt for ever.
     double charged = controller.mayRead() ? used : Math.min(used, allowed.cores() / 2);
-    double owed = allowed.enforced() ? 0 : debtCpuS + (charged - allowed.cores()) * elapsedS;
+    everUsedCpuS += used * elapsedS;
+    boolean free = allowed.enforced() || everUsedCpuS < WARMING_CPU_S;
+    double owed = free ? 0 : debtCpuS + (charged - allowed.cores()) * elapsedS;
     debtCpuS = Math.max(0, Math.min(owed, MOST_DEBT_S * allowed.cores()));
     tickedMs = nowMs;
 

@@ -59,6 +59,17 @@ class GovernorTest {
   }
 
   @Test
+  void theDearStartOfEachWindowIsWaitedOut() {
+    plant.run(700_000, 10);
+    for (int window = 0; window < 3; window++) {
+      plant.scanNs = 330;
+      assertThat(plant.run(3_700_000, 2.5)).allMatch(budget -> budget.blockKeep() == 1);
+      plant.scanNs = 160;
+      assertThat(plant.run(3_700_000, 7.5)).allMatch(budget -> budget.blockKeep() == 1);
+    }
+  }
+
+  @Test
   void aReaderThatStartsColdAndBehindKeepsItsBlocks() {
     plant.run(1, 5);
     plant.backlog = 5_000_000;
@@ -186,7 +197,7 @@ class GovernorTest {
     plant.late = new Late(50_000_000, 20_000);
     plant.run(8_000_000, 5);
 
-    assertThat(governor.budget().blockKeep()).isLessThan(0.8 * keepAlone);
+    assertThat(governor.budget().blockKeep()).isLessThan(0.9 * keepAlone);
     assertThat(governor.hasSpare()).isTrue();
   }
 

@@ -59,9 +59,11 @@ class PoolTest {
   void readersFarOverALimitThatNothingEnforcesRestUntilTheDebtIsPaid() {
     allowance = new Pool.Allowance(0.1, false);
     report(hot, 1_000, 1, 0, 0);
+    assertThat(light.mayRead()).as("while warming up").isTrue();
+    report(hot, 3_000, 1, 0, 0);
     assertThat(light.mayRead()).isFalse();
 
-    for (long nowMs = 2_000; nowMs <= 6_000; nowMs += 1_000) {
+    for (long nowMs = 4_000; nowMs <= 8_000; nowMs += 1_000) {
       report(hot, nowMs, 0, 0, 0);
     }
     assertThat(light.mayRead()).isTrue();
@@ -82,7 +84,7 @@ class PoolTest {
   @Test
   void whatAQuotaLetThemUseIsNoDebt() {
     allowance = new Pool.Allowance(0.1, true);
-    report(hot, 1_000, 1, 0, 0);
+    report(hot, 3_000, 1, 0, 0);
 
     assertThat(hot.mayRead()).isTrue();
   }

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The design's invariants, checked against the log at the moment that a result is committed. */
 final class Invariants {
@@ -52,6 +53,11 @@ final class Invariants {
     require(
         published.add(List.of(result.windowMs(), (long) result.shard())),
         "a shard of a window has one result");
+    int width = cluster.blueprint().producers().traffic().load().partitions();
+    require(
+        decision.used().stream().map(Decision.Used::partition).sorted().toList()
+            .equals(IntStream.range(0, width).boxed().toList()),
+        "a result accounts for each partition once");
     long unreported = 0;
     for (Decision.Used used : decision.used()) {
       unreported += checkTiling(result.windowMs(), used);
