@@ -55,7 +55,10 @@ final class Invariants {
         "a shard of a window has one result");
     int width = cluster.blueprint().producers().traffic().load().partitions();
     require(
-        decision.used().stream().map(Decision.Used::partition).sorted().toList()
+        decision.used().stream()
+            .map(Decision.Used::partition)
+            .sorted()
+            .toList()
             .equals(IntStream.range(0, width).boxed().toList()),
         "a result accounts for each partition once");
     long unreported = 0;
