@@ -15,7 +15,6 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -243,12 +242,17 @@ public final class Demo implements AutoCloseable {
     stage.start(name, "generate", options.toArray());
   }
 
-  private int verify(long toMs) {
+  private int verify(long toMs) throws InterruptedException {
     out.println("\nChecking the results against exact answers from the log...");
     out.println("(Good means on time and within 1%, which a breakdown seldom is in a burst.)");
     IntStream.rangeClosed(1, size.nodes()).forEach(node -> stage.kill("node-" + node));
     Child verifier = stage.start("verify", "verify", "--to", toMs);
-    boolean passed = verifier.awaitExit(Duration.ofMinutes(30)) == 0;
+    for (long shown = 0; verifier.isAlive(); Thread.sleep(200)) {
+      List<String> progress = verifier.output().lines().filter(l -> l.startsWith("Read ")).toList();
+      progress.stream().skip(shown).forEach(out::println);
+      shown = progress.size();
+    }
+    boolean passed = verifier.onExit().join() == 0;
     String report = verifier.output();
     // The last paragraph is the summary.
     out.print(passed ? report.substring(report.stripTrailing().lastIndexOf("\n\n") + 1) : report);

@@ -60,10 +60,14 @@ public interface Controller {
   }
 
   /** For windows that are late already. */
-  Budget budgetForBacklog();
+  default Budget budgetForBacklog() {
+    return budget();
+  }
 
   /** False while the reader is so far over its CPU that it must stop. */
-  boolean mayRead();
+  default boolean mayRead() {
+    return true;
+  }
 
   /** Whether live windows leave time over. */
   boolean hasSpare();

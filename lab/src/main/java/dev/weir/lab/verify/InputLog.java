@@ -22,6 +22,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -37,6 +41,7 @@ final class InputLog {
   /** Longer than a stock producer's transaction can stay open. */
   private static final Duration STALL_LIMIT = Duration.ofSeconds(90);
 
+  private static final long PROGRESS_S = 10;
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Map<String, Object> BULK_READ =
       Map.of(
@@ -79,15 +84,27 @@ final class InputLog {
     return stamps(OffsetSpec.maxTimestamp()).max();
   }
 
-  /** Reads a span of windows, and every acknowledged offset, in one share of the partitions. */
-  Census census(Span span, Part part, List<AckedRange> acked, int threads)
+  /**
+   * Reads a span of windows, and every acknowledged offset, in one share of the partitions.
+   *
+   * @param progress hears every few seconds what share has been read
+   */
+  Census census(Span span, Part part, List<AckedRange> acked, int threads, DoubleConsumer progress)
       throws InterruptedException {
     ExecutorService pool = Executors.newFixedThreadPool(threads);
+    ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
     try {
       List<Future<Census>> pending = new ArrayList<>();
-      for (Task task : tasks(span, part, acked)) {
-        pending.add(pool.submit(() -> read(task, span)));
-      }
+      List<Task> tasks = tasks(span, part, acked);
+      double offsets = (double) tasks.stream().mapToLong(task -> task.end() - task.start()).sum();
+      AtomicLong done = new AtomicLong();
+      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, span, done))));
+      var unused =
+          ticker.scheduleAtFixedRate(
+              () -> progress.accept(Math.min(1, done.get() / offsets)),
+              PROGRESS_S,
+              PROGRESS_S,
+              TimeUnit.SECONDS);
       Census all = Census.of(span, new TreeMap<>());
       while (!pending.isEmpty()) {
         all = all.merge(pending.remove(0).get());
@@ -97,6 +114,7 @@ final class InputLog {
       throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
     } finally {
       pool.shutdownNow();
+      ticker.shutdownNow();
     }
   }
 
@@ -125,7 +143,7 @@ final class InputLog {
     return tasks;
   }
 
-  private Census read(Task task, Span span) {
+  private Census read(Task task, Span span, AtomicLong done) {
     TopicPartition partition = task.partition();
     PartitionCensus census =
         new PartitionCensus(job, partition.partition(), span, task.start(), task.acked());
@@ -136,6 +154,7 @@ final class InputLog {
       for (long position; (position = consumer.position(partition)) < task.end(); ) {
         poll(consumer, partition, census);
         if (consumer.position(partition) > position) {
+          done.addAndGet(consumer.position(partition) - position);
           progressed = Instant.now();
         } else if (Instant.now().isAfter(progressed.plus(STALL_LIMIT))) {
           throw new SetupException(

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.DoubleConsumer;
 
 /**
  * Verifies a job on a cluster in two steps: a census of the input, which can be spread over
@@ -80,12 +81,17 @@ public final class Verifier {
 
   /** Reads a share of the input, after waiting for its latest window to close. */
   public Census census(Part part, List<AckedRange> acked, int threads) throws InterruptedException {
+    return census(part, acked, threads, share -> {});
+  }
+
+  Census census(Part part, List<AckedRange> acked, int threads, DoubleConsumer progress)
+      throws InterruptedException {
     long deadlineMs = job.queries().stream().mapToLong(Query::deadlineMs).max().orElseThrow();
     long dueMs = System.currentTimeMillis() - deadlineMs;
     long inputEndMs = input.lastStampMs().orElse(0) + job.windowMs();
     long toMs = job.windowOf(options.toMs().orElse(Math.max(dueMs, inputEndMs)));
     Thread.sleep(Math.max(0, toMs - dueMs));
-    return input.census(new Span(firstWindowMs(toMs), toMs), part, acked, threads);
+    return input.census(new Span(firstWindowMs(toMs), toMs), part, acked, threads, progress);
   }
 
   /**

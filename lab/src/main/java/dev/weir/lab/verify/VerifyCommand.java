@@ -165,7 +165,12 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private Census census(Verifier verifier) throws InterruptedException {
     List<AckedRange> acked = acks.stream().flatMap(file -> AckedRange.read(file).stream()).toList();
-    return verifier.census(part, acked, Math.max(1, threads));
+    PrintWriter err = spec.commandLine().getErr();
+    return verifier.census(
+        part,
+        acked,
+        Math.max(1, threads),
+        share -> err.printf("Read %.0f%% of the input%n", 100 * share).flush());
   }
 
   private void print(Report report) {

@@ -266,16 +266,6 @@ final class TappedRun {
     }
 
     @Override
-    public Budget budgetForBacklog() {
-      return budget();
-    }
-
-    @Override
-    public boolean mayRead() {
-      return true;
-    }
-
-    @Override
     public boolean hasSpare() {
       return true;
     }

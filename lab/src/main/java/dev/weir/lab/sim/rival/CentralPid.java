@@ -74,16 +74,6 @@ public final class CentralPid {
       }
 
       @Override
-      public Budget budgetForBacklog() {
-        return budget();
-      }
-
-      @Override
-      public boolean mayRead() {
-        return true;
-      }
-
-      @Override
       public boolean hasSpare() {
         return caughtUp;
       }
