@@ -20,6 +20,9 @@ public final class Costs {
   /** Of a geometric mean, in which a moment at a hundred times the cost hardly shows. */
   private static final double USUAL_HALF_LIFE_MS = 4000;
 
+  /** Longer than a window's start goes without digests. After it, the taps are taken for dead. */
+  private static final long DIGESTS_GONE_MS = 1500;
+
   private final Ratio fetch = new Ratio(40, 5000);
   private final Ratio exact = new Ratio(700, 1000);
   private final Ratio scan = new Ratio(250, 200);
@@ -27,6 +30,8 @@ public final class Costs {
   private final Ratio decodesWanted = new Ratio(1, 200);
   private final Ratio decodesMade = new Ratio(0, 200);
   private double usualScanNs = scan.value();
+  private double usualWithDigestsNs = scan.value();
+  private long withoutDigestsMs = Integer.MAX_VALUE;
 
   /** Getting an event here, whether or not its block is opened. */
   public synchronized double fetchNs() {
@@ -51,7 +56,8 @@ public final class Costs {
 
   /** The same, if whatever is dearer than usual is only cold. */
   synchronized double warmNs() {
-    return Math.min(leanNs(), Math.min(fetchNs(), usualScanNs) + usualScanNs);
+    double usualNs = withoutDigestsMs < DIGESTS_GONE_MS ? usualWithDigestsNs : usualScanNs;
+    return Math.min(leanNs(), Math.min(fetchNs(), usualNs) + usualNs);
   }
 
   /** About what one decode adds to a scan. The floor is for when a scan decodes nearly all. */
@@ -102,7 +108,8 @@ public final class Costs {
     scan.fade(kept);
     scan.add(events, cpuNs);
     if (withDigests) { // A sample does not grow with the rate, so a burst makes each event cheaper.
-      usualScanNs = Math.min(usualScanNs, scan.value());
+      usualWithDigestsNs = Math.min(usualWithDigestsNs, scan.value());
+      withoutDigestsMs = 0;
     }
     decodesMade.fade(kept);
     decodesMade.add(events, 0);
@@ -111,8 +118,13 @@ public final class Costs {
   synchronized void pass(long elapsedMs, boolean decodingAll) {
     double kept = Math.pow(0.5, elapsedMs / HALF_LIFE_MS);
     fetch.fade(kept);
-    usualScanNs *=
-        Math.pow(scanNs() / usualScanNs, 1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS));
+    double learnt = 1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS);
+    if (withoutDigestsMs < DIGESTS_GONE_MS) {
+      usualWithDigestsNs *= Math.pow(scanNs() / usualWithDigestsNs, learnt);
+    } else {
+      usualScanNs *= Math.pow(scanNs() / usualScanNs, learnt);
+    }
+    withoutDigestsMs += elapsedMs;
     if (decodingAll) {
       exact.fade(kept);
     } else {
