@@ -38,11 +38,11 @@ pure worst case (every unopened event at the cap), and a row's upper bound alrea
 events. So it is added only in windows where the total has no row. Missing input is still counted
 shard by shard.
 
-A breakdown's `unlisted` is nearly the whole shard's spend, so it cannot be used at all. A part with
+A sampled breakdown's `unlisted` is nearly the whole shard's spend, so it cannot be used at all. A part with
 no row is bounded instead by its whole group, and by the narrowest bound among its siblings. My first
 try charged each campaign for every other campaign's absent parts. Coverage was 100% and hid it; the
 width of 917% for a publisher with half of the spend gave it away. It is now 19%, and the test
 asserts a width.
 
-Parts that often have no row remain loose: a median of 900% with 16 rows for each stratum. With the
-default 256, the demo's largest publisher was ±14% over a minute and one of its smallest ±84%.
+Parts that often have no row remain loose: a median of 900% with 16 rows for each stratum. In the
+demo, whose publishers are all [summed](merger-rows.md), the largest was ±7% over a minute with a burst.

@@ -1,4 +1,6 @@
-# Bounding a merger's rows
+# A breakdown's rows
+
+## Bounding them
 
 **Problem.** A merger bounded its strata, and each stratum's rows, but not their product. A review
 found it, and a measurement confirmed it: one exact window of 1,000,000 events in 4,000 strata, with a
@@ -17,3 +19,30 @@ standby and every successor would draft the same window.
 
 **Result.** The same window, with room for 55,000 strata: 28 MB of rows and 32 MB of result. The
 breakdown lists 80,358 groups instead of 996,803, and `unlisted` covers the rest.
+
+## Summing before sampling
+
+**Problem.** With every event decoded, 20% of the demo's device rows were on target and none of its
+publisher rows. A stratum of 30,000 events kept 256 rows, although they had only five devices and
+fifty publishers among them.
+
+**Options.** Only the last was built.
+
+- Larger reservoirs. Exact only when they hold every event, so partials would grow with the rate.
+- Keep whole labels, chosen by a hash of the label. Every listed part is exact, but the largest
+  publisher is as likely to be dropped as the smallest.
+- Sum the rows of the first 256 labels of each stratum, and sample the rest as before. Each breakdown
+  has its own table, so devices and publishers take 55 entries and not 250. Ranks have no say in what
+  is summed, so a sum for which a merger has no room can be sampled like any row, without bias. Rows
+  of a block that might have been shed are never summed, because their variance is per block.
+
+**Result.** In the demo, all 200 device rows and all 2,000 publisher rows are exact whenever every event
+is decoded. Over a run of 120 s on two crowded cores, 6 of whose 14 windows were sampled, 74% of device
+answers and 55% of publisher answers were within 1% of the truth. In a burst, bounds are still as wide
+as the decodes make them, since the sample is planned for the whole group.
+
+`unlisted` is 0 when nothing is shed. Otherwise it is still the worst case for all unlisted parts
+together, which totals need, and `each` gives a ceiling on any one of them.
+
+The coverage study's breakdowns now sum one device and sample four, so that both paths are judged, and
+`decode-summed` sums them all.
