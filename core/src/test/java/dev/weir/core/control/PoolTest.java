@@ -72,8 +72,9 @@ class PoolTest {
   @Test
   void readersWhoseWaitingAloneIsOverTheLimitStillGetTurnsToRead() {
     allowance = new Pool.Allowance(0.01, false);
+    report(hot, 3_000, 1, 0, 0); // Warming up is free.
     List<Boolean> mayRead = new ArrayList<>();
-    for (long nowMs = 1_000; nowMs <= 18_000; nowMs += 1_000) {
+    for (long nowMs = 4_000; nowMs <= 18_000; nowMs += 1_000) {
       report(hot, nowMs, 0.02, 0, 0);
       mayRead.add(hot.mayRead());
     }
