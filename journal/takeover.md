@@ -58,6 +58,12 @@ Results and decisions now get the ledger's replicas, so there is one request. Th
 after differed too much in stolen time to put a figure on it: the median was about 130 ms before and
 85 ms after. Topics that already exist stay where they are.
 
+Broker faults (`--profile brokers --cpus 0.4 --seed 3`) should each cost at most one window. That held
+for 12 of 14 on five cores with 35% of the CPU time stolen, and for 11 of 14 on eight with 30%. The
+second window was always one that closed around the broker's return. The engine from before these
+changes had 17 of 18 on eight cores with 13% stolen, so the runs neither show a regression nor rule
+one out.
+
 ## Found on the way, by reading
 
 - A seat would not publish at the cutoff in its first 10 s, so two faults 10 s apart could make a
