@@ -73,7 +73,7 @@ They show where the time went, but no change was timed alone.
 - **Collections.** Copying 2,300 new connections into memory that had never been touched stopped the
   gateway for 100 to 470 ms. Its heap is now touched at the start, and survivors are copied once.
 - **Dying.** Clients hear of a kill only when the kernel has freed the process's pages, which took
-  45 to 460 ms. With huge pages and a touched heap it took about 35.
+  45 to 460 ms. With huge pages and a touched heap it took 36 to 76.
 - **Rollups** were a quarter of the work between the commit and the first byte. They now wait until
   the window has been delivered.
 - **Parsing** was the rest. `JsonCursor` replaces a Jackson parser for each record; 6,560 rows still
