@@ -31,6 +31,7 @@ final class CoverageTrial {
    */
   private static final Load LOAD = Load.reference(0.05).withRate(40_000).withPartitions(8);
 
+  private static final int MANY_PARTITIONS = 100;
   private static final Job EVERY_QUERY = Jobs.all();
 
   /** Allows for the rounding of a ratio. */
@@ -54,13 +55,14 @@ final class CoverageTrial {
     Set<Scenario> scenarios = subject.scenarios();
     overflows = scenarios.contains(Scenario.FLOOD);
     SplittableRandom random = new SplittableRandom(seed + name().hashCode());
-    Traffic traffic = new Traffic(LOAD, bursts(scenarios), scenarios, random.nextLong());
+    Load load = subject.mild() ? LOAD.withPartitions(MANY_PARTITIONS) : LOAD;
+    Traffic traffic = new Traffic(load, bursts(scenarios), scenarios, random.nextLong());
     producers = new Producers(traffic, subject.tweak());
     for (Shedding shedding : sheddings) {
       drifts.put(shedding, new Drift());
       slices.put(shedding, new Slices());
       for (int confidence : confidences) {
-        var pipeline = new Pipeline(shedding.job(confidence), LOAD.partitions(), random.nextLong());
+        var pipeline = new Pipeline(shedding.job(confidence), load.partitions(), random.nextLong());
         ways.add(new Way(shedding, confidence, pipeline, random.nextLong()));
       }
     }
@@ -81,7 +83,10 @@ final class CoverageTrial {
       for (Way way : ways) {
         if (way.shedding().samples(index)) {
           window = window == null ? Population.of(producers, index, EVERY_QUERY) : window;
-          Pipeline.Budgets budgets = way.shedding().budgets(way.budgetSeed());
+          Pipeline.Budgets budgets =
+              subject.mild()
+                  ? (partition, timeMs) -> way.shedding().mildest()
+                  : way.shedding().budgets(way.budgetSeed());
           List<Result.Answer> answers = way.pipeline().run(window, budgets).result().answers();
           judge(way, answers.get(answers.size() - 1), window);
         }
@@ -102,7 +107,10 @@ final class CoverageTrial {
               answer.rows().stream().mapToDouble(row -> row.measures().get(0).estimate()).sum(),
               unlisted.values().stream().mapToDouble(totals -> totals.value(query, 0)).sum());
     }
-    double effort = way.shedding().effort(way.budgetSeed(), window.windowMs());
+    double effort =
+        subject.mild()
+            ? way.shedding().mildest().effort()
+            : way.shedding().effort(way.budgetSeed(), window.windowMs());
     for (Result.Row row : answer.rows()) {
       Totals totals = unlisted.remove(row.group());
       String alike =

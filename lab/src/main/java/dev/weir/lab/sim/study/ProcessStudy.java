@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -33,6 +32,7 @@ public final class ProcessStudy extends Study {
   private static final int WARM_UP_S = 45;
   private static final int BURST_S = 20;
   private static final int AFTER_S = 25;
+  private static final int TWO_WINDOWS_S = 20;
   private static final int SHOWN_BEFORE_S = 10;
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -43,6 +43,10 @@ public final class ProcessStudy extends Study {
     double of(String metric) {
       return metrics.getOrDefault(metric, Double.NaN);
     }
+
+    double keep() {
+      return of("sampling") == 1 ? of("block_keep") * of("effort") : Response.EXACT_KEEP;
+    }
   }
 
   @Option(names = "--work-dir", required = true, description = "An empty folder with 4 GB free.")
@@ -51,8 +55,8 @@ public final class ProcessStudy extends Study {
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
   private double scale = 0.01;
 
-  @Option(names = "--cpus", description = "Too few for an exact burst. Default: ${DEFAULT-VALUE}.")
-  private double cpus = 0.3;
+  @Option(names = "--cpus", description = "Enough to scan the burst and too few to decode it. Default: ${DEFAULT-VALUE}.")
+  private double cpus = 0.55;
 
   @Override
   void run() {
@@ -125,15 +129,24 @@ public final class ProcessStudy extends Study {
     double late =
         scrapes.get(scrapes.size() - 1).of("results_late_total")
             - scrapes.get(0).of("results_late_total");
-    Predicate<Scrape> sampling = scrape -> scrape.of("sampling") == 1;
-    double[] sampledS = scrapes.stream().filter(sampling).mapToDouble(Scrape::timeS).toArray();
-    demand(sampledS.length > 0, "the node never had to shed; give it fewer --cpus");
+    List<Scrape> sampling = scrapes.stream().filter(scrape -> scrape.of("sampling") == 1).toList();
+    demand(!sampling.isEmpty(), "the node never had to shed; give it fewer --cpus");
     demand(late == 0, "a window was late");
     demand(backlogS < 1, "the node fell a second behind");
-    if (sampledS.length > 0) {
+    if (!sampling.isEmpty()) {
+      List<Scrape> burst =
+          scrapes.stream().filter(s -> s.timeS() >= 0 && s.timeS() < BURST_S).toList();
+      int unsettled = Response.unsettled(burst.stream().mapToDouble(Scrape::keep).toArray());
+      double settledS = unsettled == burst.size() ? BURST_S : burst.get(unsettled).timeS();
+      double exactAgainS = sampling.get(sampling.size() - 1).timeS() - BURST_S;
+      demand(settledS <= 1, "it took over a second to settle; if it shed blocks, raise --cpus");
+      demand(exactAgainS < TWO_WINDOWS_S, "not exact again within two windows");
       print(
-          "Sampling from %.1f s after the step to %.1f s after its end; backlog at most %.2f s."
-              .formatted(sampledS[0], sampledS[sampledS.length - 1] - BURST_S, backlogS));
+          "Settled %.1f s after the step, and exact again %.1f s after its end; backlog at most %.2f s."
+              .formatted(settledS, exactAgainS, backlogS));
+      print(
+          "It used %.2f CPUs in the burst."
+              .formatted(burst.stream().mapToDouble(s -> s.of("cpus_used")).average().orElse(0)));
     }
     plot("controller-processes.svg", () -> figure(scrapes));
   }

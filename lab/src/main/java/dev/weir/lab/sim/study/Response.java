@@ -30,7 +30,7 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
   private static final long SAMPLE_MS = 100;
 
   /** Stands for an exact budget, which is not within 10% of any other. */
-  private static final double EXACT_KEEP = 2;
+  static final double EXACT_KEEP = 2;
 
   private static final double BAND = 0.1;
 
@@ -94,13 +94,17 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
   }
 
   private static double settlingS(List<Reading> readings) {
-    double[] keeps = readings.stream().mapToDouble(Response::keep).toArray();
+    return unsettled(readings.stream().mapToDouble(Response::keep).toArray()) * SAMPLE_MS / 1e3;
+  }
+
+  /** How many of these come before they stay within 10% of their second half's median. */
+  static int unsettled(double[] keeps) {
     double settled = StatUtils.percentile(keeps, keeps.length / 2, (keeps.length + 1) / 2, 50);
     int from = keeps.length;
     while (from > 0 && Math.abs(keeps[from - 1] / settled - 1) <= BAND) {
       from--;
     }
-    return from * SAMPLE_MS / 1e3;
+    return from;
   }
 
   /** How many times the most restless reader went from exact to sampling. */
