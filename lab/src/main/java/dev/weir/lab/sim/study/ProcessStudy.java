@@ -55,7 +55,9 @@ public final class ProcessStudy extends Study {
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
   private double scale = 0.01;
 
-  @Option(names = "--cpus", description = "Enough to scan the burst and too few to decode it. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--cpus",
+      description = "Enough to scan the burst and too few to decode it. Default: ${DEFAULT-VALUE}.")
   private double cpus = 0.55;
 
   @Override
