@@ -2,9 +2,9 @@ package dev.weir.core.control;
 
 /**
  * What an event has lately cost a node's readers, in CPU nanoseconds. Each figure is a ratio of
- * fading sums, so a busy second outweighs any number of idle ones. For any thread.
+ * fading sums, so a busy second outweighs any number of idle ones. One thread at a time.
  */
-public final class Costs {
+public class Costs {
 
   /** Decoding fewer events than this would cost accuracy and save next to no time. */
   static final double CHEAP_DECODE_SHARE = 0.03;
@@ -34,72 +34,72 @@ public final class Costs {
   private long withoutDigestsMs = Integer.MAX_VALUE;
 
   /** Getting an event here, whether or not its block is opened. */
-  public synchronized double fetchNs() {
+  public double fetchNs() {
     return fetch.value();
   }
 
   /** Opening and decoding it. While sampling, the last figure that was measured. */
-  public synchronized double exactNs() {
+  public double exactNs() {
     return exact.value();
   }
 
   /** Opening it, counting it, peeking at it, and its share of the sample's decodes. */
-  public synchronized double scanNs() {
+  public double scanNs() {
     return scan.value();
   }
 
   /** Fetching and scanning it, once every decode that is worth cutting has been cut. */
-  synchronized double leanNs() {
+  double leanNs() {
     double cut = Math.max(0, decodedShare() - CHEAP_DECODE_SHARE);
     return fetchNs() + scanNs() - Math.min(scanNs() / 2, cut * decodeNs());
   }
 
   /** The same, if whatever is dearer than usual is only cold. */
-  synchronized double warmNs() {
+  double warmNs() {
     double usualNs = withoutDigestsMs < DIGESTS_GONE_MS ? usualWithDigestsNs : usualScanNs;
     return Math.min(leanNs(), Math.min(fetchNs(), usualNs) + usualNs);
   }
 
   /** About what one decode adds to a scan. The floor is for when a scan decodes nearly all. */
-  synchronized double decodeNs() {
+  double decodeNs() {
     return Math.max(exactNs() - scanNs(), exactNs() / 2);
   }
 
   /** A scan's cost with no help from digests, which is what says something of the exact cost. */
-  synchronized double logScanNs() {
+  double logScanNs() {
     return logScan.value();
   }
 
   /** About the share of scanned events that full effort would decode just now. */
-  public synchronized double decodeShare() {
+  public double decodeShare() {
     return decodesWanted.value();
   }
 
   /** The share of scanned events that were decoded, and so are paid for in {@link #scanNs}. */
-  public synchronized double decodedShare() {
+  public double decodedShare() {
     return decodesMade.value();
   }
 
   /** Notes what a live sample took, at the effort that it was given. */
-  public synchronized void decoded(long events, long decodes, double effort) {
+  public void decoded(long events, long decodes, double effort) {
     decodesWanted.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
     decodesWanted.add(events, Math.round(decodes / effort));
     decodesMade.add(0, decodes);
   }
 
-  public synchronized void fetched(long events, long cpuNs) {
+  public void fetched(long events, long cpuNs) {
     fetch.add(events, cpuNs);
   }
 
-  public synchronized void decodedAll(long events, long cpuNs) {
+  public void decodedAll(long events, long cpuNs) {
     exact.add(events, cpuNs);
   }
 
-  public synchronized void sampled(long events, long cpuNs) {
+  public void sampled(long events, long cpuNs) {
     sampled(events, cpuNs, false);
   }
 
-  public synchronized void sampled(long events, long cpuNs, boolean withDigests) {
+  public void sampled(long events, long cpuNs, boolean withDigests) {
     double kept = Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS);
     if (!withDigests) {
       logScan.fade(kept);
@@ -115,7 +115,7 @@ public final class Costs {
     decodesMade.add(events, 0);
   }
 
-  synchronized void pass(long elapsedMs, boolean decodingAll) {
+  void pass(long elapsedMs, boolean decodingAll) {
     double kept = Math.pow(0.5, elapsedMs / HALF_LIFE_MS);
     fetch.fade(kept);
     double learnt = 1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS);

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /**
  * Puts the readers of one node, each on its own thread, under one controller that sees the sum of
  * their loads. Apart, a lightly loaded one would stay exact on the CPU for want of which its
- * neighbour sheds blocks. For any thread.
+ * neighbour sheds blocks. One thread at a time, with one {@link Costs} for all.
  */
 public final class Pool {
 
@@ -37,7 +37,6 @@ public final class Pool {
 
   private final Controller controller;
   private final Supplier<Allowance> allowance;
-  private final Costs costs = new Costs();
   private final List<Load> loads = new ArrayList<>();
   private long tickedMs;
   private double debtCpuS;
@@ -48,18 +47,13 @@ public final class Pool {
     this.allowance = allowance;
   }
 
-  /** What every member must learn into. */
-  public Costs costs() {
-    return costs;
-  }
-
   /** The controller of one more reader, whose {@link Cpu#cores} is what its thread can get. */
-  public synchronized Controller join() {
+  public Controller join() {
     loads.add(Load.NONE);
     return new Member(loads.size() - 1);
   }
 
-  private synchronized void report(int member, Load load) {
+  private void report(int member, Load load, Costs costs) {
     long nowMs = load.nowMs();
     loads.set(member, load);
     List<Load> fresh = loads.stream().filter(l -> Math.abs(nowMs - l.nowMs()) < STALE_MS).toList();
@@ -92,10 +86,6 @@ public final class Pool {
     return 1 + live.eventsPerSecond() * DEMAND_S + (double) live.backlogEvents();
   }
 
-  private synchronized <T> T ask(Supplier<T> question) {
-    return question.get();
-  }
-
   private final class Member implements Controller {
     private final int number;
 
@@ -105,32 +95,32 @@ public final class Pool {
 
     @Override
     public void tick(Load load, Costs shared) {
-      report(number, load);
+      report(number, load, shared);
     }
 
     @Override
     public Budget budget() {
-      return ask(controller::budget);
+      return controller.budget();
     }
 
     @Override
     public Budget budgetFor(long windowMs) {
-      return ask(() -> controller.budgetFor(windowMs));
+      return controller.budgetFor(windowMs);
     }
 
     @Override
     public Budget budgetForBacklog() {
-      return ask(controller::budgetForBacklog);
+      return controller.budgetForBacklog();
     }
 
     @Override
     public boolean mayRead() {
-      return ask(controller::mayRead);
+      return controller.mayRead();
     }
 
     @Override
     public boolean hasSpare() {
-      return ask(controller::hasSpare);
+      return controller.hasSpare();
     }
   }
 }

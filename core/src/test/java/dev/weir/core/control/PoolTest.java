@@ -17,6 +17,7 @@ class PoolTest {
   private static final long CLOSE_MS = 20_000;
 
   private Pool.Allowance allowance = new Pool.Allowance(1.3, true);
+  private final Costs costs = new Costs();
   private final Pool pool = new Pool(new Governor(Plant.SCHEDULE, false), () -> allowance);
   private final Controller hot = pool.join();
   private final Controller light = pool.join();
@@ -92,6 +93,6 @@ class PoolTest {
 
   private void report(Controller reader, long nowMs, double used, double rate, long backlog) {
     Live live = new Live(rate, backlog, CLOSE_MS);
-    reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, true), pool.costs());
+    reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, true), costs);
   }
 }

@@ -3,7 +3,6 @@ package dev.weir.engine.read;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.control.Plans;
-import dev.weir.core.control.Pool;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
@@ -44,7 +43,7 @@ final class Lane implements Worker.Task {
    */
   record Shared(
       CpuLimit cpu,
-      Pool pool,
+      LockedPool pool,
       Supplier<Plans> plans,
       IntSupplier room,
       BiConsumer<Integer, Checkpoint> checkpoints,
