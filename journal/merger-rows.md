@@ -46,3 +46,7 @@ together, which totals need, and `each` gives a ceiling on any one of them.
 
 The coverage study's breakdowns now sum one device and sample four, so that both paths are judged, and
 `decode-summed` sums them all.
+
+`./weir simulate coverage --stages merge,decode-merge,decode-summed,all-three` passed on 182db53. The
+lowest slice of 10,000 answers or more covered 96.0, 98.4 and 99.7% at a stated 90, 95 and 99%, no bias
+was beyond 2.1 standard errors, and neither ceiling on unlisted parts was ever exceeded.

@@ -79,7 +79,7 @@ public final class Follower implements AutoCloseable {
 
   /** Whether the store was lately seen to hold the end of the results topic. */
   public boolean current() {
-    return System.currentTimeMillis() - completeAsOfMs < STALE_MS;
+    return completeAsOfMs > 0 && Tail.nowMs() - completeAsOfMs < STALE_MS;
   }
 
   private void follow() throws InterruptedException {
@@ -105,7 +105,7 @@ public final class Follower implements AutoCloseable {
           completeAsOfMs = results.completeAsOfMs();
         }
         statuses.poll(partition -> true, 0);
-        if (System.currentTimeMillis() - lastWindowAtMs > DELIVERY_MS) {
+        if (Tail.nowMs() - lastWindowAtMs > DELIVERY_MS) {
           store.tidy();
         }
       }
@@ -113,7 +113,7 @@ public final class Follower implements AutoCloseable {
   }
 
   private void announce() {
-    lastWindowAtMs = System.currentTimeMillis();
+    lastWindowAtMs = Tail.nowMs();
     onWindow.run();
   }
 

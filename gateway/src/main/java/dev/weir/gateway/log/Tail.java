@@ -28,6 +28,7 @@ final class Tail implements AutoCloseable {
 
   private static final long OVERDUE_MS = 3 * WAIT_MS;
   private static final long BACKOFF_MS = 50;
+  private static final long ORIGIN_NS = System.nanoTime();
 
   private final Brokers brokers;
   private final Fetcher fetcher;
@@ -46,9 +47,14 @@ final class Tail implements AutoCloseable {
     this.atEndMs = new long[positions.length];
   }
 
+  /** Above 0, and steady whatever is done to this machine's clock. */
+  static long nowMs() {
+    return 1 + (System.nanoTime() - ORIGIN_NS) / 1_000_000;
+  }
+
   /** Asks for more of the wanted partitions, and hands over whatever arrives within a time. */
   void poll(IntPredicate wanted, long timeoutMs) {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = nowMs();
     if (nowMs < retryMs) {
       brokers.poll(Math.min(timeoutMs, BACKOFF_MS));
       return;
@@ -94,7 +100,7 @@ final class Tail implements AutoCloseable {
           "%s-%d has no offset %d".formatted(brokers.topic(), partition, want.offset()));
     }
     if (fetched == null || fetched.outcome() != Fetcher.Outcome.READ) {
-      retryMs = System.currentTimeMillis() + BACKOFF_MS;
+      retryMs = nowMs() + BACKOFF_MS;
       return;
     }
     for (Batch batch : fetched.batches()) {
@@ -108,7 +114,7 @@ final class Tail implements AutoCloseable {
     }
   }
 
-  /** Everything that was committed before this time has been handed over; 0 at first. */
+  /** Everything that was committed before this {@link #nowMs} has been handed over; 0 at first. */
   long completeAsOfMs() {
     return Arrays.stream(atEndMs).min().orElseThrow();
   }
