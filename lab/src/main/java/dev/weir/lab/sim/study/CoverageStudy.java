@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(name = "coverage", description = "Check that bounds hold at their stated confidence.")
 public final class CoverageStudy extends Study {
 
-  private static final int MOST_ROUNDS = 5;
+  private static final int MOST_ROUNDS = 12;
   private static final int MOST_REPEATS = 12;
 
   /** One more trial, of one way of shedding at one confidence. */
