@@ -81,7 +81,7 @@ final class CoverageTrial {
     for (int index = 0; index < windows; index++) {
       Population window = null;
       for (Way way : ways) {
-        if (way.shedding().samples(index)) {
+        if (subject.mild() || way.shedding().samples(index)) {
           window = window == null ? Population.of(producers, index, EVERY_QUERY) : window;
           Pipeline.Budgets budgets =
               subject.mild()

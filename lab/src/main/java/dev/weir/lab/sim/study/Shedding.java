@@ -61,8 +61,7 @@ public enum Shedding {
 
   /** The least that sheds at each of its stages. */
   Budget mildest() {
-    return new Budget(
-        shedsBlocks ? 0.99 : 1, shedsDecodes ? 1 : Double.POSITIVE_INFINITY);
+    return new Budget(shedsBlocks ? 0.99 : 1, shedsDecodes ? 1 : Double.POSITIVE_INFINITY);
   }
 
   /** Breakdowns give five times the answers and cost far more, so they skip some windows. */

@@ -45,8 +45,8 @@ record Subject(String name, Set<Scenario> scenarios, Tweak tweak, boolean mild) 
           false);
 
   /**
-   * Only here can an answer be on target though blocks were shed: sixteen big groups, tiny blocks,
-   * as many clicks as impressions, and prices near the cap.
+   * Only here can an answer be on target though blocks were shed: eight big groups, tiny blocks, as
+   * many clicks as impressions, and prices near the cap.
    */
   private static final Subject SMALL_BLOCKS =
       new Subject(
@@ -54,7 +54,7 @@ record Subject(String name, Set<Scenario> scenarios, Tweak tweak, boolean mild) 
           Set.of(STEADY, SPREAD_KEYS),
           (event, number, timeMs, partition) -> {
             long bits = Hashing.komihash5_0().hashLongToLong(number);
-            long grouped = Packed.withGroup(nearTheCap(event), bits & 1, bits >>> 1 & 7);
+            long grouped = Packed.withGroup(nearTheCap(event), 0, bits & 7);
             return bits < 0 ? Packed.asClick(grouped) : grouped;
           },
           true);
