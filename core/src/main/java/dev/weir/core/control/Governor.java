@@ -54,7 +54,7 @@ public final class Governor implements Controller {
   private static final double BLOCK_HORIZON_S = 5;
 
   /** And it rises only by this factor or more: a few more blocks would do little for a bound. */
-  private static final double WORTH_RAISING = 1.5;
+  private static final double WORTH_RAISING = 2;
 
   private static final double LEAST_BLOCK_KEEP = 0.005;
   private static final double EFFORT_WITH_BLOCKS_SHED = 0.015;
