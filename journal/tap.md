@@ -14,7 +14,7 @@ bytes aim was met. The three CPU aims were not.**
 - **Outlines, and the events that the reader might draw** (chosen). The tap shares the reader's hash
   and plan, and gives a superset of its sample. A wrong guess costs a fetch. Partials equal the log's
   bit for bit, which a test can check outright, and the estimator, the trail's format and the merger
-  did not change. The price is about four bytes and a table lookup for every event, so a reader's
+  did not change. The price is about five bytes and a comparison for every event, so a reader's
   cost still grows with the rate.
 - **Skipping blocks** needs no producer, and Weir does it as a last resort. It loses exact counts:
   in a run that shed nearly all blocks, no answer was good.
@@ -25,39 +25,9 @@ share of them. Two taps on each partition spared the reader 97% of a burst's eve
 
 ## Measured
 
-`./weir bench tap --scale 0.0125 --cpus 0.3`: 100,000 to 500,000 events/s, three alternating runs, on
-eight cores of a busy machine. That is a quarter of the scale intended, because those cores could not
-drive more through stock producers. Weir's answers were all good, at most 362 ms after the close.
-
-| In the burst, ns an event | With taps | Flink, without |
-|---|---|---|
-| Nodes | 352, 363, 362 | 4,612, 5,087, 4,910 (late in the third run) |
-| Producers, making events included | 4,923, 5,014, 5,235 | 3,352, 3,423, 3,586 |
-| Broker | 1,365, 1,358, 1,393 | 1,900, 1,760, 1,772 |
-
-| | Aim | Got |
-|---|---|---|
-| Good capacity, times Flink's | 25 | 13.1, 14.0, 13.6 |
-| With added producer CPU charged, and the broker's saving not credited | 10 | 2.4, 2.6, 2.4 |
-| Producer CPU | +10% | +47%, +47%, +46% |
-| Bytes in the log, in a burst | +10% | +5.8% (about +12% at normal load) |
-| Nodes' CPU in a 5x burst | 2x | 1.3x, 1.2x, 1.4x |
-
-The node used 0.17 cores in the burst and 0.14 at a fifth of the rate. So at this scale most of it is
-fixed cost and the 5% of events that are decoded; the ratio at a larger scale is not measured.
-
-**A 20x burst**, from 30,000 to 600,000 events/s on a quota of 0.25 cores, used 0.20 against 0.18
-before it. All three windows were on time and honest, but only two were within ±1%. One run.
-
-**The worst layout** was 16 producers, each writing batches of about 30 events to all of 20
-partitions, with keys spread. Digests were about 10% of the log's bytes and covered 82-86% of events.
-The producers saturated their cores and fell behind, so there is no figure for capacity. They took
-13,000 ns an event, against 7,100-7,800 without taps in other runs, and the node did no better than
-the 955-990 ns that it took without. The tap is not worth having there.
-
-**Faults.** `./weir faults --profile TAPS` passed with 11 faults in digests, nodes and brokers. With
-every tap cut off three times at peak, all 8 windows touched were on time, at worst 1.03 s after the
-close, and all 1,440 bounds of the run held.
+[Making it cheaper](tap-cost.md) has the present figures. The first version, at `--scale 0.0125` on
+eight busy cores, gave 13.1, 14.0 and 13.6 times Flink's good capacity, 2.4 to 2.6 times with the
+producers charged, and 46 to 47% more producer CPU. It could not be driven at 2M events/s.
 
 ## Summing exactly inside the producer
 
@@ -82,8 +52,6 @@ changed beyond one line.
   Now such a window asks for less, and plans allow for shed blocks.
 - **Peeking at the acknowledgement** read cold memory, and was 16% of the producer's Java samples.
   At the send it is 7%.
-- **The producer's cost was guessed at about 280 ns, and is 1,600.** The rank needs the offset, so
-  every event is copied and kept until it is acknowledged. The collector took about 400 ns an event
-  in a tapped producer, and publishing about 100. Keeping copies in reused chunks is the next thing
-  to try, but the peek alone leaves little of a 10% allowance.
+- **The producer's cost was guessed at about 280 ns, and was 1,600** in the first version. The rank
+  needs the offset, so every event is copied and kept until it is acknowledged.
 - Four tapped trials were lost to pauses of the whole test machine, and are not counted above.
