@@ -4,7 +4,44 @@
 events/s. Profiles showed why: each event was copied to the heap and outlived a young collection, and
 a node spent more on asking brokers questions than on events.
 
-RESULTS
+## Where it stands
+
+On a quiet 32-core virtual machine, at `--scale 0.05` with eight stock producers:
+`./weir bench capacity --tap --systems weir:0.6`, and `--stock-producer --systems flink:14` without.
+The runs were made as the work went on, each on a fresh machine, so **they do not alternate** and
+the ratios are rough. All but the second had a profiler attached. `verify` passed in all.
+
+| In the burst | Node's CPUs: given, normal load, burst | Good | Node, ns | Producers, ns | Broker, ns | Log's bytes |
+|---|---|---|---|---|---|---|
+| Flink, no taps | 14, 2.02, 8.04 | 100% | 4,048 | 2,973 | 1,663 | |
+| Taps, early | 0.5, 0.21, 0.34 | 62% | 172 | 3,926 | 1,448 | +6.0% |
+| Taps, with a newer governor | 0.5, 0.19, 0.35 | 100% | 176 | 3,456 | 1,426 | +6.0% |
+| Taps, at `9084a83` | 0.6, 0.19, 0.32 | 100% | 162 | 3,608 | 1,532 | +6.0% |
+
+| | Aim | The two good runs | The first version |
+|---|---|---|---|
+| Good capacity, times Flink's | 25 | 23.0, 24.9 | 13 to 14 |
+| With added producer CPU charged, and the broker's saving not credited | 10 | 6.1, 5.1 | 2.4 to 2.6 |
+| Producer CPU, making the events included | +10% | +16%, +21% | +46% |
+| Bytes in the log | +10% | +6.0% | +5.8% |
+| Nodes' CPU in a 5x burst | 2x | 1.8x, 1.7x | 1.2 to 1.4x |
+
+The first version's figures are from a quarter of the scale.
+
+**A 20x burst is still missed.** From 100,000 to 2M events/s on 0.3 CPUs (`--scale 0.0125
+--burst-factor 20`), every window was on time and `verify` passed, but 67%, 33% and 33% of groups
+were good, on three successive commits. In the first two the governor shed blocks at a window's
+start, which is mended below. In the last two, producers seem to have backed up. The first cost 105 ns an event.
+
+**The worst layout** now works. With `--scale 0.0125 --partitions 20
+--producers 16 --linger-ms 20 --scenario spread-keys` a node took 319 ns an event, all answers were good,
+and the log grew by 8.6%. Producers took 4,824 ns. That is one run, with no untapped run beside it.
+
+**Faults.** `./weir faults --profile taps --scale 0.002 --cpus 0.08` kept every promise through 12
+faults, though 8 of 21 windows were late, and marked, on six cores that builds shared. With `--only
+ALL_TAPS_DOWN` and the cores to itself, all 14 windows that five outages touched were on time, at
+worst 1.01 s, and all 1,613 bounds held. With the digests topic deleted at 2M events/s, a node on 0.6
+CPUs began to shed blocks within two seconds, and its latest result took 692 ms.
 
 ## In the producer
 

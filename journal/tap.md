@@ -3,7 +3,7 @@
 A sampling reader still fetches and decompresses every event. That is the floor under good capacity,
 and only the producer can remove it. The aims were 25 times Flink's capacity, 10 times with the
 producer's and broker's added CPU charged, and at most 10% more producer CPU and log bytes. **The
-bytes aim was met. The three CPU aims were not.**
+bytes aim was met and the first nearly. The two that count the producer were not.**
 
 ## What a digest should be
 
@@ -35,7 +35,7 @@ producers charged, and 46 to 47% more producer CPU. It could not be driven at 2M
 
 | | ns an event | Bytes an event, uncompressed |
 |---|---|---|
-| Tap | 614 | 23.5 |
+| Tap, first version | 614 | 23.5 |
 | Sum, decoding each event | 894 | 0.09 |
 | Sum, from fields that the application already has | 136 | 0.09 |
 
