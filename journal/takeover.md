@@ -44,7 +44,7 @@ to a half of the CPU time, and the generator often fell short of the burst's rat
 The first two rows are the only like pair, and they are too short to differ. What they show is the
 cause: with pulses no miss involved a takeover. Both lost a reader, and drafting and writing after
 the cutoff did not fit. In the runs on eight cores a lost publisher's shard was claimed by 0.98 s.
-The long runs are in [the audit](audit.md).
+The long runs are in [the audit](audit.md): with 1% stolen, the first had 136 of 136 on time.
 
 Under the quota a claim took up to 1.5 s, and nodes that had been restarted stayed slow for a minute
 or more, so later windows missed input as well. No promise broke, but a JVM on a quarter of a core
@@ -61,8 +61,8 @@ after differed too much in stolen time to put a figure on it: the median was abo
 Broker faults (`--profile brokers --cpus 0.4 --seed 3`) should each cost at most one window. That held
 for 12 of 14 on five cores with 35% of the CPU time stolen, and for 11 of 14 on eight with 30%. The
 second window was always one that closed around the broker's return. The engine from before these
-changes had 17 of 18 on eight cores with 13% stolen, so the runs neither show a regression nor rule
-one out.
+changes had 17 of 18 on eight cores with 13% stolen, so those runs neither show a regression nor rule
+one out. With nothing stolen, the final engine had 32 of 32, on another seed.
 
 ## Found on the way, by reading
 
