@@ -22,6 +22,7 @@ import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
@@ -182,6 +183,21 @@ public final class Brokers implements AutoCloseable {
   /** Asks again who leads what. */
   public void refresh() {
     metadata.requestUpdate(true);
+  }
+
+  /**
+   * The same, for when the leader itself may not know that it has been replaced. Kafka's client
+   * asks an idle connection if it has one, so this keeps one open to every replica.
+   */
+  public void refreshFromReplicas() {
+    for (PartitionInfo partition : metadata.fetch().partitionsForTopic(topic)) {
+      for (Node replica : partition.replicas()) {
+        if (!replica.isEmpty()) {
+          client.ready(replica, time.milliseconds());
+        }
+      }
+    }
+    refresh();
   }
 
   /**

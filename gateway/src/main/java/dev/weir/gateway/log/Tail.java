@@ -28,6 +28,10 @@ final class Tail implements AutoCloseable {
 
   private static final long OVERDUE_MS = 3 * WAIT_MS;
   private static final long BACKOFF_MS = 50;
+
+  /** A leader that is cut off from its cluster goes on answering, and shows no new records. */
+  private static final long DOUBT_LEADERS_MS = 1000;
+
   private static final long ORIGIN_NS = System.nanoTime();
 
   private final Brokers brokers;
@@ -37,6 +41,7 @@ final class Tail implements AutoCloseable {
   private final long[] atEndMs;
   private final Map<Node, Long> askedMs = new HashMap<>();
   private long retryMs;
+  private long doubtedMs;
 
   /** Advances {@code positions}, one for each partition, in place. */
   Tail(KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<Batch> onBatch) {
@@ -71,6 +76,10 @@ final class Tail implements AutoCloseable {
       }
     }
     wants.forEach((broker, itsWants) -> ask(broker, itsWants, nowMs));
+    if (nowMs - doubtedMs >= DOUBT_LEADERS_MS) {
+      doubtedMs = nowMs;
+      brokers.refreshFromReplicas();
+    }
     brokers.poll(timeoutMs);
   }
 
