@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A window's sums, built a partition at a time as each closes. Adding up 400 partitions takes a
- * quarter of a second, which is better spent waiting for the slowest reader than after it.
+ * A window's sums, built a partition at a time as each closes. Adding them up can take a tenth of a
+ * second or more, which is better spent waiting for the slowest reader than after it.
  */
 final class RunningSums {
 
