@@ -94,7 +94,8 @@ final class Site implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     try (Admin admin = kafka.admin()) {
       NewTopic topic = new NewTopic(input(), partitions, (short) 1);
-      topic.configs(Map.of("message.timestamp.type", timestampType));
+      // Verify and replay need all of it, and a slow machine is loaded for longer.
+      topic.configs(Map.of("message.timestamp.type", timestampType, "retention.bytes", "-1"));
       admin.createTopics(List.of(topic)).all().get();
     }
   }
