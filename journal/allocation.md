@@ -17,7 +17,7 @@ groups were good.
 | Relative error | 4.1% | **5.6%** | 34%, 79% |
 | Equal size | **3.7%** | 11.4% | 0%, 0% |
 | Uniform | 37% (98.8% good at 23%) | 37% | 2%, 60% |
-| Neyman | 37% (98.8% good at 23%) | 37% | 2%, 60% |
+| Neyman | 37% (98.5% good at 23%) | 37% | 2%, 60% |
 
 ![Good groups against decodes](../docs/images/allocation.svg)
 
@@ -32,11 +32,11 @@ true, and when the budget falls short it fails everyone at once. Relative error 
 
 | Effort | Decoded | Good | By spend | New groups | Median arm | Widest |
 |---|---|---|---|---|---|---|
-| 1 | 5.0% | 100% | 100% | 100% | 0.73% | 0.74% |
-| 0.7 | 4.6% | 97% | 99% | 100% | 0.74% | 1.04% |
-| 0.5 | 4.1% | 49% | 85% | 0% | 1.01% | 1.45% |
-| 0.3 | 3.3% | 29% | 78% | 0% | 1.69% | 2.43% |
-| 0.15 | 2.4% | 15% | 69% | 0% | 3.39% | 4.86% |
+| 1 | 5.0% | 100% | 100% | 100% | 0.74% | 0.75% |
+| 0.7 | 4.6% | 96% | 99% | 100% | 0.74% | 1.04% |
+| 0.5 | 4.1% | 49% | 85% | 0% | 1.02% | 1.46% |
+| 0.3 | 3.3% | 29% | 78% | 0% | 1.70% | 2.43% |
+| 0.15 | 2.4% | 15% | 69% | 0% | 3.40% | 4.86% |
 | 0.05 | 1.3% | 2% | 58% | 0% | 10.2% | 14.6% |
 | 0.005 | 0.3% | 0% | 0% | 0% | 97% | 100% |
 

@@ -10,42 +10,53 @@ below means that the slowest reader is within 10% of its final value and stays t
 ## 400 readers
 
 `./weir simulate controller`. Each reader has a twentieth of a reference partition's events and a CPU
-to match: exact work takes 35% of it between bursts (30% with keys spread), or 70% if undersized. The
-plan is 3 s late unless it is lost, which means that none ever arrives. No window was late or
-incomplete in any case, and all were exact again by the second window after the one in which the
-burst ended, most by the first.
+to match: exact work takes 35% of it between bursts (30% with keys spread), 46% if the burst barely
+fits, or 70% if undersized. The plan is 3 s late unless it is lost, which means that none ever
+arrives. No window was late or incomplete in any case, and all were exact again by the second window
+after the one in which the burst ended, most by the first.
 
 | Load | Worst lag | Settled after | Slowest result | Good |
 |---|---|---|---|---|
-| 5x at five phases, plan late or lost | 0.26 to 0.45 s | 0.5 s | 290 ms | 100% |
-| 5x, decodes four times as dear | 0.31 s | 0.8 s | 100 ms | 100% |
-| 5x, keys spread | 0.24 s | 0.6 s | 310 ms | 100% |
-| 5x, keys spread, plan lost | 0.77 s | **never** | 880 ms | 100% |
-| Flapping | 0.30 s | | 120 ms | 100% |
-| 5x, undersized | 0.92 s | **never** | 430 ms | burst degraded |
-| 20x | 0.85 s | **never** | 450 ms | burst degraded |
-| Flapping, undersized | **1.90 s** | | 590 ms | bursts degraded |
+| 5x at five phases, plan late or lost | 0.26 to 0.38 s | 0.3 to 0.5 s | 190 ms | 100% |
+| 5x, decodes four times as dear | 0.24 s | 0.6 s | 100 ms | 100% |
+| 5x, barely fits | 0.74 s | 0.3 s | 200 ms | 100% |
+| 5x, keys spread | 0.20 s | 0.4 s | 310 ms | 100% |
+| 5x, keys spread, plan lost | 0.26 s | 0.7 s | 320 ms | 100% |
+| Flapping | 0.32 s | | 120 ms | 100% |
+| 5x, undersized | 0.92 s | **2.6 s**, at its first shed block | 500 ms | burst degraded |
+| 20x | 0.41 s | 1.2 s, 0.7 s after its first shed block | 440 ms | burst degraded |
+| Flapping, undersized | **2.22 s** | | 1,060 ms | bursts degraded |
 
 ![Budgets and lag](../docs/images/controller.svg)
 
-The misses are of two kinds. Where CPU is what limits the budget, the budget follows the cost of an
-event, and that rises at each window's start while reservoirs refill: block keep dips by a quarter for
-about two seconds, without overshoot. And an undersized reader lets its lag grow for as long as it
-could still recover by the close, because one shed block costs a window its exact counts. With 40
-readers and a step just before a close, that lag reached 1.6 s. Both were left as they are.
+A reader that is only a little too small waits to see whether the burst lasts, because one shed block
+costs a window its exact counts. Shedding at once would settle in a second, and would lose a window to
+every hiccup upstream; [the governor's entry](governor.md) has windows that were lost that way. So
+the two figures in bold are chosen. An undersized step early in a window waits longer still.
+
+Two cases used never to settle:
+
+- **While blocks are shed**, keep followed the cost of an event, which rises at each window's start.
+  Now it only falls, until it could double. A band of −12% to +50% let it sit too high, and the lag
+  reached 1.2 s. Setting it 6% low made it step. Raising it at 1.5 times passed with 40 readers and
+  **failed** with 400, in the undersized case (12.7 s). A far smaller effort made it steadier, but
+  gives wider bounds.
+- **With keys spread and no plan**, effort followed the decodes through each window. Now it is cut
+  once, to 4%, and held. The first rule took a reservoir's refill for spread keys, and cost up to half
+  of the answers with keys hashed; it now waits until a quarter of the window has passed.
 
 ## Three faults that the simulator found
 
-With 40 readers and keys spread, before and after:
+In the first governor, with 40 readers and keys spread, before and after:
 
 - **Ringing.** When a decode was dearer than the governor's guess of 2.5 scans, it went back to exact
   8 times in a 20 s burst. The guess is there because a cost measured on cold code is too high. Now
   the measured cost is trusted for longer the longer exact code has run, up to 30 s: 1 switch.
 - **Lag without a plan.** Each partition then tries to meet the target alone and decodes nearly
-  everything, and effort gave way only at a lag of 1.33 s. Now decodes above 15% of events are cut to
+  everything, and effort gave way only at a lag of 1.33 s. So decodes above 15% of events were cut to
   what the CPU can pay for: 0.74 s. The first two attempts cut at any lag, and then at a lag counted
   in CPU time. They took a reservoir's refill for an overload, and with a step just before a close
-  cost 0.8% of the answers and then 1.5 s of settling. It now waits until input is 0.48 s old.
+  cost 0.8% of the answers and then 1.5 s of settling. The rule above has replaced this one.
 - **A backlog that did not end.** See [the simulator](simulator.md).
 
 Two smaller changes came from reading the code: block keep no longer drops at every close, and costs
@@ -58,7 +69,7 @@ Cells are good answers, worst lag, and switches from exact to sampling.
 
 | Controller | 5x for 40 s | Flapping (11 bursts) | 5x, undersized |
 |---|---|---|---|
-| Two loops, plan 3 s late | 100%, 0.25 s, 1 | 100%, 0.29 s, 11 | 38%, 0.67 s, 1 |
+| Two loops, plan 3 s late | 100%, 0.25 s, 1 | 100%, 0.30 s, 11 | 38%, 0.79 s, 1 |
 | PID each 0.1 s, no delay | 100%, 0.49 s, 135 | 100%, 0.46 s, 121 | 38%, 1.11 s, 1 |
 | PID each 1 s, no delay | 100%, 0.59 s, 12 | 100%, 0.60 s, 12 | 38%, 1.21 s, 1 |
 | PID each 1 s, 3 s late | 75%, 1.09 s, 7 | 75%, 1.90 s, 2 | 13%, 2.69 s, 1; a window incomplete |
@@ -66,7 +77,7 @@ Cells are good answers, worst lag, and switches from exact to sampling.
 
 ![Two loops and a PID](../docs/images/pid.svg)
 
-A prompt PID did better than expected: it gives the same answers, with twice the lag and 40% more
+A prompt PID did better than expected: it gives the same answers, with twice the lag and 40 to 60% more
 decodes. But it needs every reader's latency and a broadcast within a second, during the overload.
 With 3 s of delay, or with only results to go by, it sheds blocks that it need not, and a quarter of
 the answers are lost. The local loop needs no message at all, and was kept.
@@ -79,29 +90,40 @@ at 387,000. And as a reader with a breakdown query is given less CPU, all three 
 
 | Exact work over CPU | Lag at the close | Blocks opened | Decoded | Bytes in a partial |
 |---|---|---|---|---|
-| 0.8 | 0.01 s | 100% | 100% | 254,000 |
-| 2.2 | 0.00 s | 100% | 12.5% | 307,000 |
-| 2.5 | 0.71 s | 95% | 8.3% | 128,000 |
-| 6 | 0.31 s | 30% | 2.5% | 41,000 |
+| 0.8 | 0.01 s | 100% | 100% | 166,000 |
+| 2.2 | 0.09 s | 100% | 14.0% | 274,000 |
+| 2.5 | 0.92 s | 91% | 8.3% | 340,000 |
+| 3.5 | 0.00 s | 51% | 1.2% | 40,000 |
+| 6 | 0.03 s | 26% | 1.0% | 33,000 |
 
 Smaller partials are sent more often, so a window's bytes only halve. The latency is the readers' own:
 a merger that is slow by itself does not shrink anyone's budget.
 
 ## On real processes
 
-`./weir simulate processes`: one broker, one node with `--cpus 0.3`, and 80,000 to 400,000 events/s.
+`./weir simulate processes`: one broker, one node, and 80,000 to 400,000 events/s for 20 s. Only
+`--cpus` limits the node, so its real use is beside it.
 
 ![A real node](../docs/images/controller-processes.svg)
 
-The node was sampling 0.8 s after the step and exact again within 2 s of its end. Its backlog never
-passed 0.06 s, and the burst's three windows were on time and 100% good, with 4.6% of the middle one
-decoded. Effort dipped to about half as each window began, where a threshold is far below its last
-value and that costs nothing.
+The study needs a budget between what a scan of the burst costs and what decoding it does. That is a
+narrow range, and it moved as the machine's other work came and went. Every run is here. In all of
+them `verify` passed, and no window of the burst was late.
 
-Both runs that were made **failed** their audit, for another reason. In each, the host's wall clock
-jumped half a minute ahead of its monotonic clock, as when a virtual machine is suspended: in the
-first run before the step, and in this one 10 s after the burst, where the plot ends. The log's clock
-jumped with it, and the node published one window about 30 s late without marking it, before its next
-reading of the brokers' clocks took effect.
-The publisher now also judges by the log's stamp on its own records ([engine.md](engine.md)); this
-study was not run again after that.
+| Engine | `--cpus` | Used | Settled after | Worst backlog | Burst good | Study |
+|---|---|---|---|---|---|---|
+| Final | 0.45 | 0.39 | 0.6 s | 0.25 s | 100% | Passed; the plot |
+| Final | 0.45 | 0.42 | 0.8 s | 0.11 s | 100% | Passed |
+| Final | 0.55 | 0.40 | 1.4 s | 0.11 s | 100% | Failed: exact nearly fitted, and was kept for longer |
+| Final | 0.55 | 0.43 | 2.8 s | 0.10 s | 100% | Failed likewise |
+| Final | 0.55 | | | | 100% | Failed: exact fitted, so nothing was shed |
+| `305a230`, busier machine | 0.55 | 0.47 | 0.9 s | 0.09 s | 100% | Passed |
+| The same | 0.42 | 0.41 | never | 0.08 s | 0% | Failed: blocks were shed |
+| The same | 0.3 | | not in 1 s | | 0% | Failed likewise |
+
+Where it sampled and was timed, the node was exact again 0.9 to 1.2 s after the burst. On a noisy
+CPU, block keep does not stay within 10% as it does in the simulator.
+
+**Found here.** In three of the five final runs, the new job's first loaded window was flagged
+`accuracy`. The node started cold and seconds behind, so its reservoirs were refilling in the middle
+of a window with no plan yet, and the rule for spread keys cut its effort to 4%.

@@ -21,7 +21,8 @@ a second of a close, on 2 to 6 nodes with bursts half of the time. **1,000 fault
 broke no invariant and no promise.** 273 windows were marked late and 239 were missing input. There
 were 190 partials from zombies, 103 takeovers by a standby, 71 fenced publishers, 69 commits whose
 outcome their publisher never heard, and 14 transactions aborted to be marked late. Each of 4,141
-results was replayed and came out the same.
+results was replayed and came out the same. With [the node's governor](governor.md), the default run
+again broke nothing: 1,000 faults over 1,865 windows, 276 marked late and 249 missing input.
 
 No run gave a wrong answer even at first. But 7 of the first 40 did not *finish*:
 

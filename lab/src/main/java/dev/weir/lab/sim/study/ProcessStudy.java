@@ -58,7 +58,7 @@ public final class ProcessStudy extends Study {
   @Option(
       names = "--cpus",
       description = "Enough to scan the burst and too few to decode it. Default: ${DEFAULT-VALUE}.")
-  private double cpus = 0.55;
+  private double cpus = 0.45;
 
   @Override
   void run() {
@@ -141,7 +141,9 @@ public final class ProcessStudy extends Study {
       int unsettled = Response.unsettled(burst.stream().mapToDouble(Scrape::keep).toArray());
       double settledS = unsettled == burst.size() ? BURST_S : burst.get(unsettled).timeS();
       double exactAgainS = sampling.get(sampling.size() - 1).timeS() - BURST_S;
-      demand(settledS <= 1, "it took over a second to settle; if it shed blocks, raise --cpus");
+      demand(
+          settledS <= 1,
+          "settling took over a second: raise --cpus if it shed blocks, else lower it");
       demand(exactAgainS < TWO_WINDOWS_S, "not exact again within two windows");
       print(
           "Settled %.1f s after the step, and exact again %.1f s after its end; backlog at most %.2f s."
