@@ -27,5 +27,6 @@ real ones do not take. What cost the first window was [the governor](governor.md
 of that second. It no longer does, and a node's first 2 s of reading are not held against `--cpus`.
 
 **What is left.** A job begins with the window in which it was started, so a node started in the
-last few seconds of a window publishes that one late, and says so. Under a quota of half a CPU a
+last few seconds of a window publishes that one late, and says so. A new job that
+starts under load often has its first full window flagged `accuracy` ([why](controller.md)). Under a quota of half a CPU a
 new node still needs 20 to 30 s before its answers are good.

@@ -126,4 +126,7 @@ CPU, block keep does not stay within 10% as it does in the simulator.
 
 **Found here.** In three of the five final runs, the new job's first loaded window was flagged
 `accuracy`. The node started cold and seconds behind, so its reservoirs were refilling in the middle
-of a window with no plan yet, and the rule for spread keys cut its effort to 4%.
+of a window with no plan yet, and the rule for spread keys cut its effort to 4% (traced in one).
+**This is not mended.** Making the rule wait until the reader has caught up changed nothing in the
+400-reader study, but in one trial on real nodes, started further behind, the window was flagged with
+it as without, so it was not kept.
