@@ -1,75 +1,100 @@
 # An audit of the promises
 
-The engine was read for ways to get a wrong answer, a repeat, a gap or a crash, by someone who had
-not written it, and then broken with [`./weir faults`](fault-harness.md). The last engine commit is
-`4b25883`. The long runs are of the one before, `b1ee1e4`, which differs only in how a publisher
-judges lateness. Every run that reached a verdict is listed.
+Someone who had not written the engine listed what the README and `docs/` promise, read the code for
+ways to get a wrong answer, a repeat, a gap or a crash, and then broke it with
+[`./weir faults`](fault-harness.md). The harness had no client of the gateways, so the auditor added
+one: it resumes one stream on each node in turn, and asks each for `latest` and for totals.
+
+The last engine commit is `0e2ec77`. The long runs are of `182db53` and `0807fac`. Between those, a
+lock moved and nodes got huge pages; after them came findings 12 and 13 and one constant of the
+governor. Several clusters shared one virtual machine, which lost 0 to 2% of its CPU time.
 
 ## Runs
 
-| Engine | Profile, seed | `--scale`, `--cpus` | Faults | Windows | Shed | Verdict |
-|---|---|---|--:|--:|--:|---|
-| `4b25883` | mixed 4 | 0.005, 0.13 | 25 | 27 | | Promises held. **Missed** the goal of shedding: no whole window came at the burst's rate |
-| `4b25883` | brokers 2 | 0.005, 0.4 | 8 | 20 | | Held |
-| `4b25883` | clocks 3, after the judge was tightened | 0.001, 0.1 | 20 | 33 | | Held, on an idler machine. That does not explain clocks 2 |
-| `4b25883` | clocks 2 | 0.001, 0.1 | 14 | 32 | | **Failed**: one unmarked result reached the client 62 ms late, and this profile excuses none |
-| `b1ee1e4` | nodes 4, 5 | 0.005, 0.15 | 88 | 186 | 80%, 74% | Promises held. **Missed** 99% on time: 175 of 177 |
-| `b1ee1e4` | mixed 3 | 0.005, 0.13 | 113 | 90 | 88% | Held |
-| `b1ee1e4` | outages 2 | 0.001, 0.08 | 8 | 68 | | Held |
-| `85c6180` | nodes 3 | 0.005, 0.16 | 57 | 139 | 53% | **Failed**: findings 8 and 9; 102 of 134 on time; see below |
-| `85c6180` | mixed 2 | 0.005, 0.14 | 143 | 120 | 69% | Promises held; one fault did not fire |
-| earlier | nodes 1, 2 | 0.005, 0.12 and 0.16 | 33 | 65 | 93%, 64% | Held; 59 of 59 on time |
-| earlier | brokers 1 | 0.005, 0.4 | 15 | 36 | | Held |
-| earlier | mixed 1 | 0.002, 0.06 | 69 | 46 | 98% | Held |
-| earlier | stock 1, with taps and breakdowns | 0.002, 0.08 | 55 | 47 | 99% | Promises held; one fault did not fire |
-| earlier | idle 1 | 0.001, 0.15 | 25 | 36 | | Held |
-| earlier | clocks 1 | 0.001, 0.1 | 15 | 27 | | Values held; finding 7 |
-| earlier | outages 1 | 0.001, 0.05 | 8 | 65 | | Held |
-| `d6ed631` | soak 1 | 0.001, 0.06 | 0 | 186 | | Held |
+*CPUs* is what a node was told, and what it used by the kernel's count in the windows of a burst.
+Nothing enforced it.
 
-During nodes 3 and mixed 2 the virtual machine that ran everything was itself suspended four times, for 20 s to
-3 minutes. That accounts for all but two of the late windows in nodes 3, and for one node that gave up on
-reaching Kafka as it started. It was also the only fault that got a result past the late mark.
+| Engine | Profile, seed | `--scale` | CPUs | Faults | Windows | Shed | Verdict |
+|---|---|--:|---|--:|--:|--:|---|
+| `182db53` | nodes 31 | 0.005 | 0.14, 0.16 | 70 | 139 | 92% | Held |
+| `0807fac` | nodes 32 | 0.005 | 0.14, 0.15 | 72 | 135 | 88% | Held |
+| `182db53` | mixed 33 | 0.005 | 0.12, 0.19 | 210 | 134 | 95% | **Failed**: finding 13 |
+| `0807fac` | mixed 34, two shards | 0.005 | 0.13, 0.20 | 221 | 131 | 92% | Held |
+| `182db53` | taps 37 | 0.005 | 0.1, 0.14 | 30 | 46 | 97% | Held |
+| `182db53` | brokers 38 | 0.005 | 0.4 | 32 | 65 | | Held |
+| `182db53` | stock 39, with a breakdown | 0.002 | 0.08, 0.13 | 61 | 49 | 94% | **Failed**: finding 14 |
+| `0807fac` | outages 40 | 0.001 | 0.08 | 8 | 74 | | **Failed**: finding 15 |
+| `0807fac` | idle 36 | 0.001 | 0.15 | 30 | 36 | | Held |
+| `182db53` | soak 35 | 0.001 | 0.06 | 0 | | | **Failed**, and stopped after 8 minutes: see below |
+| `182db53` | soak 35, again | 0.001 | 0.06 | 0 | 186 | | Held |
+| `182db53` | mixed 33, `--only SPLIT` | 0.001 | 0.06, 0.09 | 54 | 72 | 95% | **Failed**, as it was meant to: finding 13 |
+| `0e2ec77` | the same | 0.001 | 0.06, 0.10 | 58 | 79 | 86% | Held |
+| `0e2ec77` | clocks 2 | 0.001 | 0.1 | 25 | 41 | | Held |
+| `0e2ec77` | nodes 41 | 0.005 | 0.14, 0.16 | 12 | 24 | 92% | Held |
+| `0e2ec77` | mixed 42, with taps | 0.005 | 0.13, 0.19 | 34 | 25 | 92% | Held |
+
+After its warm-up the first soak had 5 late windows, 2 that missed input and several rebalances, all
+within two minutes. The test suite was then running on one of its three cores. That is the likely cause, and it
+is not proved; the second soak had the same seed and those cores to itself.
+
+In the four runs that failed and reached a verdict, the README's four promises held.
 
 ## Promises
 
-The figures are for the seven runs at scale 0.005 with at least half of a burst shed, before
-`4b25883`: 434 faults over 600 windows. Of those, 201 faults and 276 windows were on `b1ee1e4`.
+Figures are for the first five runs unless another is named: 603 faults over 585 windows.
 
 | Promise | Checked by | Result |
 |---|---|---|
-| The exact value is inside the bound at the stated rate; exact is never wrong | `verify`'s audit, against a census by a stock consumer | 51,405 of 51,405 finite bounds held. No exact answer was wrong in any run |
-| An acknowledged event is saved | Offset and checksum of all that the generator saw acknowledged | 848 million found, none lost |
-| Replay reproduces a result digit for digit | Bytes compared with what a live client got | 600 of 600 |
-| One final result, never revised or repeated | The live client, and a second read at the end | 600 of 600 |
-| By the deadline, or marked late | The log's stamps, and the client's clock | Broken once (finding 9). Of 162 late windows, 9 more were delayed unmarked inside the commit, which the contract allows, and 3 on the way to the client |
-| Lost input or a missed target widens the bound and flags it | Flags against widths and counts; the truth taken before a deletion | Held; 97 windows missed input |
-| A node that returns, with any disk, catches up before it answers | Its gateway polled from the moment that it starts | 114 of 114 first answers were current |
-| A backlog never makes the live window late | Two-minute outages | The first live window was on time in both, on `b1ee1e4` |
-| Nodes' clocks do not matter | Jumps of 3 to 8 s | No value was wrong. Brokers' clocks moved in the same runs, so the cost in time was not isolated |
-| SIGTERM hands work over; a new node gets work | Rolling restart; scaling | No window late or missing input, of 11 |
-| With no fault, no rebalance, nothing late, flat memory | 30 minutes of flapping load | None, slowest 1.05 s, 20 MB of live heap throughout. Not repeated on the last commit, or above scale 0.001 |
-
-Outside those runs: all 23 single broker faults cost at most one window each, and the promises held on a
-stock Kafka, which was not repeated on the last commit.
+| The exact value is inside the bound at the stated rate, and so is every unlisted group's; exact is never wrong | `verify`'s audit, against a census by a stock consumer | 60,798 of 60,798 finite bounds held; with a breakdown, 47,320 of 47,375. No exact answer was wrong in any run |
+| An acknowledged event is saved | Offset and checksum of all that the generator saw acknowledged | 977 million found, none lost |
+| Replay reproduces a result digit for digit | Bytes compared with what a live client got | 585 of 585 |
+| Each window, even an empty one, has one final result, visible all at once | The live client, and a second read at the end | 585 of 585; 36 of 36 with silent input |
+| By the deadline, or marked late | The log's stamps, and the client's clock | Of 101 late windows, 2 were delayed unmarked inside the commit, as the docs allow. In other runs 2 more were, and 3 on the way to the client |
+| Lost input or a missed target widens the bound and flags it; `events` is the log's count | Flags against widths and counts; the truth taken before a deletion | Held; 82 windows missed input |
+| When one node dies or freezes, 99% of windows are on time | The client's clock, in nodes 31 and 32 | 267 of 267, over 142 faults |
+| It leaves at most one window missing input, and none that closes 3 s later | The same | 142 of 142 |
+| One broker's fault costs at most one window | Brokers 38 | 32 of 32 |
+| A node that returns, with any disk, catches up before it answers | Its gateway polled from the moment that it starts | 159 of 159 first answers were current |
+| A stream resumes on any gateway with no gap or repeat, has the topic's rows, and serves a late commit as late | One stream, compared with the topic | 585 of 585 windows, over 575 connections |
+| A gateway five seconds behind refuses | `latest`, against what the topic's client had | **Broken** in 3 of 4,296 answers (finding 13). None of 1,381 since the fix |
+| Totals hold the exact sum, and gateways agree | The last minute's totals, against the census | 1,299 exact, and 64,341 of 64,341 bounds. Ratios were not checked |
+| A tap that fails changes no answer | Taps 37, by all of the above | Held |
+| Nodes' clocks do not matter | Clocks 2: jumps of 3 to 8 s | No value was wrong, and no late result unmarked. Brokers' clocks moved too, and 10 windows missed input |
+| SIGTERM hands work over; a new node gets work | Outages 40 | A rolling restart left all 9 windows on time and whole. The new node got work, but 3 of those 5 windows were late, just after the blackout |
+| A backlog never makes the live window late | Outages 40 | Held after the nodes' outage. **Not** after the blackout: the next two windows took 9.8 and 3.5 s, on cores that three clusters shared |
+| The promises hold on a stock Kafka | Stock 39 | Held, but 26 of 49 windows missed input |
+| With no fault, no rebalance, nothing late, flat memory | 30 minutes of flapping load | In the second soak: none, slowest 1.02 s, 20 to 22 MB of live heap throughout. Only at scale 0.001 |
 
 ## Findings
 
 | | Found by | What | Outcome |
 |---|---|---|---|
-| 1 | Reading | An append that stalls between its stamp and the log's end beats the idle proof, so an exact count is short | Fixed with a barrier. Never provoked in a run |
-| 2 | Reading | A null or damaged record among the partials stops a shard for good | Fixed; the runs now write such records |
-| 3 | Reading | A node with no probe back within 100 ms keeps its own clock | Fixed |
-| 4 | Reading | A merger cut off from the partials believes that it has them all | Fixed |
-| 5 | Outages 1 | On slow brokers the two seats fenced each other 13 times in 50 s | Fixed: the truce doubles |
-| 6 | Outages 1 | A backlog drains very slowly on a node with no spare CPU | Stays, as a [limit](../docs/faults.md#limits) |
-| 7 | Clocks 1 | With one broker's clock fast, `verify` fails results that were on time | Gone with the fix for 9 |
-| 8 | Nodes 3 | A cold node that joined just before a close was handed a partition, and the window missed input | Fixed: the old owner sees the window out. None in 88 faults since |
-| 9 | Nodes 3 | A suspended machine's monotonic clock stands still, so a result written 21 s after its deadline was unmarked | Fixed: the log's stamp counts too. The harness cannot suspend a machine, so the fix is not tested against one |
+| 10 | Reading | A new job skipped the window of its launch if that was empty and ended during the start | Fixed, unless it had to wait for its input topic |
+| 11 | Reading, then a test | Gates were collected whenever their table grew, which it does at other times in a replay, so sums above 2⁵³ could round differently | Fixed. The first fix left a digest's labels pointing at old gates, which could count an event in the wrong stratum; that was found by reading it, and fixed with a test |
+| 12 | Reading | A gateway timed its five seconds by the wall clock, so a clock set back kept it answering | Fixed. Never provoked in a run |
+| 13 | Mixed 33 | A leader cut off from the controller was deposed without knowing it, and kept showing its old end. Gateways gave an old window as `latest` for over 10 s | Fixed: they ask the other replicas who leads. On the same schedule of splits, 6 of 611 answers were stale before and 0 of 662 after. A gateway that reaches only that broker still cannot tell |
+| 14 | Stock 39 | A broker with an empty disk took four minutes to be in sync, against a limit of two | Open. No Weir node was involved; the harness deletes input while the broker copies it, which may be the cause |
+| 15 | Outages 40 | After the blackout, brokers took over 30 s to start on crowded cores. All four nodes gave up after 15 s and exited, and the harness started them again | Open: a node needs a supervisor, as the [limits](../docs/faults.md#limits) say |
+
+Changes to existing tests and to the judge were read too. One limit was loosened, the size of a
+digest in `TapTest`, since [its format grew](tap-cost.md). The simulator had stopped checking that a
+decision names each partition once, and checks it again.
+
+## The audit before
+
+It ran 686 faults, up to `4b25883`, and made findings 1 to 9. Eight were fixed: an append that stalled
+past the idle proof; a damaged partial that stopped a shard; a node that kept its own clock; a cut-off
+merger that believed it had every partial; seats that fenced each other by turns; `verify` misled by a
+fast broker; a cold node handed a partition just before a close; and an unmarked result from a
+suspended machine, whose fix no run has tested. The ninth, a backlog that drains slowly, is a limit.
+
+It left two misses. Single faults of nodes left 175 of 177 windows on time, which led to
+[pulses](takeover.md). And in clocks 2 an unmarked result came 62 ms late, which led to the
+[wider margin](late-margin.md); the same seed is in the table above.
 
 ## Not checked
 
-Real machines and real networks; cgroup quotas; more than 2 shards or 12 partitions; unclean leader
-elections; damage to a broker's files; the gateway's streams and totals under faults; TLS. At peak
-the generator sometimes fell behind on the shared cores and caught up later, so windows held
-uneven numbers of events.
+Here: real machines and networks, for which see [scaling](../docs/scaling.md); cgroup quotas; more than
+2 shards or 12 partitions; unclean leader elections; damage to a broker's files; nodes of different
+versions together. Tokens, TLS, `history`, breakdown totals and the commands' flags have tests of their
+own, but were not used under faults. The check of the gateways was written by the auditor.
