@@ -77,3 +77,29 @@ Tried against the floor, and dropped:
 
 Shrinking samples under lag was also a loss at first. Late in a window decodes are 1% of events, so
 it saved nothing and put 150 of 328 groups off target. A sample under 3% is now left alone.
+
+## Earlier runs
+
+At `--scale 0.05` under a quota, one run a figure, on the way to [the present ones](../docs/benchmarks.md).
+Each cell is the CPUs given, the share of good answers and the worst delay.
+
+| Commit | Load | `--exact` used | Weir |
+|---|---|---|---|
+| `85c6180` | Reference | 1.85 | 1.3: 100%, 847 ms; 1.6: 100%, 348 ms |
+| | Reference | 2.16 | 1.3: 98%, 1,152 ms; 1.6: 100%, 314 ms |
+| | Reference, eight systems | 2.23 | 1.3: 0%, 1,487 ms; 1.5: 100%, 510 ms |
+| | Reference, eight systems | 2.30 | 1.3: 96%, 1,040 ms; 1.5: 33%, 1,379 ms |
+| `b1ee1e4` | 820 campaigns | 2.43 | 1.6: 41%, 1,641 ms; 2: 100%, 1,165 ms |
+| | No keys | 2.60 | 1.6: 0%, 948 ms; 2: 22%, 1,201 ms |
+| `141c39f` | Reference, small pages | 2.22 | 1.1: 60%, 524 ms; 1.25: 100%, 266 ms; 1.4: 100%, 226 ms |
+| | Reference | 2.06 | 1.1: 100%, 824 ms; 1.25: 100%, 213 ms; 1.4: 100%, 182 ms |
+| | No keys | 2.30 | 1.7: 33%, 1,335 ms; 1.95: 100%, 909 ms; 2.2: exact, 202 ms |
+| | 820 campaigns | 2.25 | 1.4: 0%, 1,627 ms; 1.65: 0%, 1,375 ms; 1.9: 97%, 604 ms |
+| `de81c27` | Reference | 2.15 | 1.15: 58%, 273 ms |
+| | No keys | | 1.7: 100%, 400 ms; 1.9: 100%, 323 ms |
+| | 820 campaigns | | 1.65: 100%, 437 ms; 1.9: 100%, 490 ms |
+
+At `141c39f` the traces showed windows being lost in their first three seconds. A window's start is
+dear, as its reservoirs fill and the last window is merged, and the governor took that cost for the
+whole window's and shed blocks. It now waits longer. With 820 campaigns and too little CPU, the worst
+delay has since been over 2 s, where it was 1.6 s, so the waiting may have a price.
