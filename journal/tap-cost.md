@@ -26,7 +26,8 @@ the ratios are rough. All but the second had a profiler attached. `verify` passe
 | Bytes in the log | +10% | +6.0% | +5.8% |
 | Nodes' CPU in a 5x burst | 2x | 1.8x, 1.7x | 1.2 to 1.4x |
 
-The first version's figures are from a quarter of the scale.
+The first version's figures are from a quarter of the scale. The governor and the room for digests
+changed after `9084a83`, and these runs were not repeated.
 
 **A 20x burst is still missed.** From 100,000 to 2M events/s on 0.3 CPUs (`--scale 0.0125
 --burst-factor 20`), every window was on time and `verify` passed, but 67%, 33% and 33% of groups
