@@ -88,3 +88,6 @@ What failed: C2 with a tenth of its usual thresholds was still compiling after t
 ms against 928), and a 64 MiB young generation put a collection into nearly every window.
 
 About half of the fan-out that remains is the kernel's `writev`.
+
+One more run of `--kill during`, at `25cc28a`, after the gateway began to ask replicas who leads: p99
+223 ms over all windows and 346 ms in the killed one, with none missed or repeated.
