@@ -23,24 +23,40 @@ public class Costs {
   /** Longer than a window's start goes without digests. After it, the taps are taken for dead. */
   private static final long DIGESTS_GONE_MS = 1500;
 
+  /** The most that decoding everything is taken to cost, in scans, once its own figure is stale. */
+  private static final double EXACT_OVER_SCAN = 2.5;
+
   private final Ratio fetch = new Ratio(40, 5000);
   private final Ratio exact = new Ratio(700, 1000);
   private final Ratio scan = new Ratio(250, 200);
-  private final Ratio logScan = new Ratio(250, 5000);
+  private final Ratio logScan = new Ratio(250, 5000); // A scan with no help from digests.
   private final Ratio decodesWanted = new Ratio(1, 200);
   private final Ratio decodesMade = new Ratio(0, 200);
   private double usualScanNs = scan.value();
   private double usualWithDigestsNs = scan.value();
   private long withoutDigestsMs = Integer.MAX_VALUE;
+  private boolean exactIsStale;
 
   /** Getting an event here, whether or not its block is opened. */
   public double fetchNs() {
     return fetch.value();
   }
 
-  /** Opening and decoding it. While sampling, the last figure that was measured. */
+  /**
+   * Opening and decoding it. While sampling this cannot be measured, only remembered or guessed.
+   */
   public double exactNs() {
-    return exact.value();
+    return exactIsStale
+        ? Math.min(exact.value(), EXACT_OVER_SCAN * logScan.value())
+        : exact.value();
+  }
+
+  /** Says whether the exact cost was measured too long ago, or on code too cold, to be believed. */
+  void doubtExact(boolean stale) {
+    if (exactIsStale && !stale) {
+      exact.startFrom(exactNs());
+    }
+    exactIsStale = stale;
   }
 
   /** Opening it, counting it, peeking at it, and its share of the sample's decodes. */
@@ -48,10 +64,15 @@ public class Costs {
     return scan.value();
   }
 
-  /** Fetching and scanning it, once every decode that is worth cutting has been cut. */
+  /** Fetching and scanning it, at the effort of the moment. */
+  double sampledNs() {
+    return fetchNs() + scanNs();
+  }
+
+  /** The same, once every decode that is worth cutting has been cut. */
   double leanNs() {
     double cut = Math.max(0, decodedShare() - CHEAP_DECODE_SHARE);
-    return fetchNs() + scanNs() - Math.min(scanNs() / 2, cut * decodeNs());
+    return sampledNs() - Math.min(scanNs() / 2, cut * decodeNs());
   }
 
   /** The same, if whatever is dearer than usual is only cold. */
@@ -63,11 +84,6 @@ public class Costs {
   /** About what one decode adds to a scan. The floor is for when a scan decodes nearly all. */
   double decodeNs() {
     return Math.max(exactNs() - scanNs(), exactNs() / 2);
-  }
-
-  /** A scan's cost with no help from digests, which is what says something of the exact cost. */
-  double logScanNs() {
-    return logScan.value();
   }
 
   /** About the share of scanned events that full effort would decode just now. */
@@ -150,6 +166,10 @@ public class Costs {
     void add(long moreEvents, long more) {
       events += (double) moreEvents;
       total += (double) more;
+    }
+
+    void startFrom(double each) {
+      total = events * each;
     }
 
     void fade(double kept) {

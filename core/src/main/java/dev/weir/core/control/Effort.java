@@ -62,12 +62,12 @@ final class Effort {
   private static boolean isDear(Forecast forecast, Costs costs) {
     double uncutNs = (costs.decodeShare() - costs.decodedShare()) * costs.decodeNs();
     return costs.decodeShare() > MOST_EVENTS
-        && costs.fetchNs() + costs.scanNs() + uncutNs > forecast.soonNs(WITH_NO_PLAN);
+        && costs.sampledNs() + uncutNs > forecast.soonNs(WITH_NO_PLAN);
   }
 
   /** The effort at which an event would cost so much. It never falls while there is CPU over. */
   private double costing(double eventNs, Costs costs) {
-    double spareShare = (eventNs - costs.fetchNs() - costs.scanNs()) / costs.decodeNs();
+    double spareShare = (eventNs - costs.sampledNs()) / costs.decodeNs();
     double share = Math.max(Costs.CHEAP_DECODE_SHARE, costs.decodedShare() + spareShare);
     return Math.min(1, Math.max(share / costs.decodeShare(), spareShare < 0 ? 0 : effort));
   }

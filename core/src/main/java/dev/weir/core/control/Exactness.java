@@ -13,22 +13,20 @@ final class Exactness {
 
   private static final long RETURN_AFTER_MS = 1000;
 
-  /**
-   * Exact cost cannot be measured while sampling, and the last figure may be from cold code. Once
-   * that figure is no longer trusted, exact is tried again if it would fit at this multiple of the
-   * scan's cost.
-   */
-  private static final double EXACT_OVER_SCAN = 2.5;
+  /** A load that has not fitted for this long is a burst, and no lag need pile up to prove it. */
+  private static final long LEAVE_AFTER_MS = 400;
 
   private static final double LONGEST_TRUST_S = 30;
 
   private boolean exact = true;
   private long fittedMs;
+  private long overloadedMs;
   private long sampledMs;
   private double exactBusyS;
 
   boolean decide(Forecast forecast, Costs costs, long elapsedMs) {
     exact = exact ? stays(forecast, costs, elapsedMs) : returns(forecast, costs, elapsedMs);
+    costs.doubtExact(!exact && !trustsExactCost());
     return exact;
   }
 
@@ -37,15 +35,19 @@ final class Exactness {
     sampledMs = 0;
     exactBusyS += Math.min(1, forecast.utilisation(costs.exactNs())) * elapsedMs / 1e3;
     double exactNs = costs.fetchNs() + costs.exactNs();
+    overloadedMs = forecast.utilisation(exactNs) > 1 ? overloadedMs + elapsedMs : 0;
+    if (overloadedMs >= LEAVE_AFTER_MS) {
+      return false;
+    }
     double aheadS = Math.max(Forecast.SOON_S, forecast.untilCloseS());
     return exactNs <= forecast.soonNs(PATIENCE)
         || MARGIN * exactNs <= forecast.affordableNs(aheadS, PATIENCE.atClose());
   }
 
   private boolean returns(Forecast forecast, Costs costs, long elapsedMs) {
+    overloadedMs = 0;
     sampledMs += elapsedMs;
-    double ceilingNs = trustsExactCost() ? Double.MAX_VALUE : EXACT_OVER_SCAN * costs.logScanNs();
-    double exactNs = costs.fetchNs() + Math.min(costs.exactNs(), ceilingNs);
+    double exactNs = costs.fetchNs() + costs.exactNs();
     boolean fits = MARGIN * exactNs <= forecast.affordableNs(Forecast.SOON_S, 0);
     fittedMs = fits ? fittedMs + elapsedMs : 0;
     return fittedMs >= RETURN_AFTER_MS;

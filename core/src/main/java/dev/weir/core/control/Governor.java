@@ -22,9 +22,10 @@ import dev.weir.core.sample.Budget;
  */
 public final class Governor implements Controller {
 
-  // With a 2 s deadline, 0.88 s and 1.04 s at the close: the publisher waits for 1.3 s.
-  private static final Patience FOR_DECODES = new Patience(1.1, 0.25);
-  private static final Patience FOR_BLOCKS = new Patience(1.3, 0.25);
+  // With a 2 s deadline, 0.68 s and 0.8 s at the close. The publisher waits for 1.3 s, but a node
+  // that is short of CPU needs the difference to send its partials and to merge them.
+  private static final Patience FOR_DECODES = new Patience(0.85, 0.27);
+  private static final Patience FOR_BLOCKS = new Patience(1, 0.27);
 
   /**
    * A load this far beyond a warm scan, for long enough, is not waited out. Under any less, each
@@ -41,6 +42,9 @@ public final class Governor implements Controller {
 
   /** Until this long before the close, dear code is taken to be cold, and lost CPU to return. */
   private static final double HOPING_S = 1;
+
+  /** This long after the close, a saving that has not shown yet is no longer counted on. */
+  private static final double CUTS_TAKE_S = 0.25;
 
   /** Using less of its CPU than this, a reader is waiting for brokers, and shedding is no help. */
   private static final double BUSY = 0.6;
@@ -124,9 +128,9 @@ public final class Governor implements Controller {
     long closeMs = load.live().closeMs();
     boolean early = 1e3 * forecast.untilCloseS() > (1 - EARLY_SHARE) * schedule.windowMs();
     boolean plain = overload() > (early ? PLAIN_OVERLOAD_EARLY : PLAIN_OVERLOAD);
-    if (closeMs <= spoiledBeforeMs
-        || onTimeNs(plain ? FOR_BLOCKS.spent() : FOR_BLOCKS) < costs.leanNs()) {
-      double keep = blockKeep();
+    double leastNs = forecast.untilCloseS() > -CUTS_TAKE_S ? costs.leanNs() : costs.sampledNs();
+    if (closeMs <= spoiledBeforeMs || onTimeNs(plain ? FOR_BLOCKS.spent() : FOR_BLOCKS) < leastNs) {
+      double keep = blockKeep(leastNs);
       boolean lasting = keep < 1 && plain;
       spoiledBeforeMs = closeMs + (lasting ? schedule.windowMs() : 0);
       if (keep < 1) {
@@ -151,12 +155,12 @@ public final class Governor implements Controller {
   }
 
   /** Exact counts are lost whatever happens, so the share kept is what leaves results prompt. */
-  private double blockKeep() {
+  private double blockKeep(double openedNs) {
     double affordableNs =
         Math.min(
             forecast.affordableNs(BLOCK_HORIZON_S, LAG_WITH_BLOCKS_SHED),
             forecast.affordableNs(forecast.untilCloseS(), 1));
-    double keep = (affordableNs - costs.fetchNs()) / (costs.leanNs() - costs.fetchNs());
+    double keep = (affordableNs - costs.fetchNs()) / (openedNs - costs.fetchNs());
     boolean rises = keep > WORTH_RAISING * budget.blockKeep() && lagIsUnder(SPARE_LAG);
     return rises ? keep : Math.min(keep, budget.blockKeep());
   }
