@@ -16,7 +16,8 @@ final class Effort {
 
   /**
    * With no plan, each partition tries to meet the target alone. If most events are decoded well
-   * into a window, keys are most likely spread, and a small part of the effort in each will do.
+   * into a window, keys are most likely spread, and a small part of the effort in each will do. Not
+   * in a reader's first window, where it means only that the reader is still catching up.
    */
   private static final double UNPLANNED = 0.04;
 
@@ -32,11 +33,17 @@ final class Effort {
 
   private final double windowS;
   private final long sinceMs;
+  private final long firstCloseMs;
   private double effort = 1;
   private boolean cutForWantOfPlan;
 
-  /** For one spell of sampling. */
-  Effort(long windowMs, long sinceMs) {
+  /**
+   * For one spell of sampling.
+   *
+   * @param firstCloseMs the end of the first window that the node read
+   */
+  Effort(long windowMs, long sinceMs, long firstCloseMs) {
+    this.firstCloseMs = firstCloseMs;
     windowS = windowMs / 1e3;
     this.sinceMs = sinceMs;
   }
@@ -50,6 +57,7 @@ final class Effort {
     double passed = 1 - forecast.untilCloseS() / windowS;
     boolean telling =
         load.nowMs() - sinceMs > MEASURED_AFTER_MS
+            && load.nowMs() > firstCloseMs
             && passed > WELL_INTO_WINDOW
             && passed < END_OF_WINDOW;
     cutForWantOfPlan =

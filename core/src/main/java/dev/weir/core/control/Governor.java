@@ -69,7 +69,7 @@ public final class Governor implements Controller {
   /** Once they have lost this much ground they get a share of the CPU, and shed ever more. */
   private static final long GROUND_LOST_MS = 15_000;
 
-  private static final double BACKLOG_SHARE = 0.3;
+  private static final double BACKLOG_SHARE = 1 / 3.0;
   private static final double BACKLOG_KEEP_HALF_LIFE_MS = 3000;
 
   private final Schedule schedule;
@@ -81,6 +81,7 @@ public final class Governor implements Controller {
   private Forecast forecast;
   private Effort effort;
   private Budget budget = Budget.EXACT;
+  private long firstCloseMs = Long.MAX_VALUE;
   private double steadyEventsPerSecond;
 
   /** Follows a rise at once and a fall slowly, since a merge or a compilation passes. */
@@ -99,6 +100,7 @@ public final class Governor implements Controller {
   public void tick(Load now, Costs measured) {
     long elapsedMs = load.nowMs() == 0 ? 0 : Math.max(0, now.nowMs() - load.nowMs());
     load = now;
+    firstCloseMs = Math.min(firstCloseMs, now.live().closeMs());
     costs = measured;
     costs.pass(elapsedMs, budget.decodesAll());
     forecast = forecast();
@@ -108,7 +110,7 @@ public final class Governor implements Controller {
     double kept = Math.pow(0.5, elapsedMs / STEADY_CORES_HALF_LIFE_MS);
     steadyCores = Math.max(forecast.cores(), kept * steadyCores + (1 - kept) * forecast.cores());
     if (budget.decodesAll()) {
-      effort = new Effort(schedule.windowMs(), load.nowMs());
+      effort = new Effort(schedule.windowMs(), load.nowMs(), firstCloseMs);
     }
     budget = neverSheds || exactness.decide(forecast, costs, elapsedMs) ? Budget.EXACT : shed();
   }
@@ -137,7 +139,9 @@ public final class Governor implements Controller {
         return sheddingBlocks(keep);
       }
     }
-    return new Budget(1, effort.decide(load, forecast, costs, onTimeNs(FOR_DECODES)));
+    // A cut that is put off must be deeper, and a bound rests on the deepest.
+    double onTimeNs = onTimeNs(early ? FOR_DECODES : FOR_DECODES.spent());
+    return new Budget(1, effort.decide(load, forecast, costs, onTimeNs));
   }
 
   /** What an event may cost now, before there is no hope left of being on time without a cut. */

@@ -126,6 +126,35 @@ class GovernorTest {
     assertThat(settled.get(0).blockKeep()).isEqualTo(1);
   }
 
+  @Test
+  void aNewJobThatIsCatchingUpIsNotTakenForOneWithSpreadKeys() {
+    plant.decodeShare = 0.7;
+    plant.planned = false;
+    plant.run(1000, 3);
+    plant.backlog = 3_000_000;
+
+    assertThat(plant.run(1_200_000, 6)).allMatch(budget -> budget.effort() > 0.3);
+  }
+
+  @Test
+  void anExactCostMeasuredOnColdCodeDoesNotWeakenLaterCuts() {
+    plant.decodeShare = 0.5;
+    plant.decodeNs = 20_000;
+    plant.run(1_500_000, 0.3);
+    plant.decodeNs = 400;
+    plant.run(1_500_000, 14.7);
+
+    assertThat(plant.run(3_400_000, 30)).allMatch(budget -> budget.blockKeep() == 1);
+    assertThat(plant.worstLagAtCloseS).isLessThan(0.8);
+  }
+
+  @Test
+  void aStepThatOnlyJustOutgrowsExactIsAnsweredWithinASecondToo() {
+    plant.run(340_000, 10);
+
+    assertThat(plant.run(1_700_000, 20).subList(10, 200)).containsOnly(Budget.ON_TARGET);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {5_500_000, 10_000_000, 20_000_000})
   void blocksAreShedWhenNothingElseWouldMeetTheDeadline(int eventsPerSecond) {
@@ -197,7 +226,7 @@ class GovernorTest {
     plant.late = new Late(50_000_000, 20_000);
     plant.run(8_000_000, 5);
 
-    assertThat(governor.budget().blockKeep()).isLessThan(0.9 * keepAlone);
+    assertThat(governor.budget().blockKeep()).isLessThan(0.8 * keepAlone);
     assertThat(governor.hasSpare()).isTrue();
   }
 
