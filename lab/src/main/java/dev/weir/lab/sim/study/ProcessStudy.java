@@ -4,6 +4,7 @@ import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.local.Ports;
+import dev.weir.lab.bench.CpuQuota;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +36,7 @@ public final class ProcessStudy extends Study {
   private static final int AFTER_S = 25;
   private static final int TWO_WINDOWS_S = 20;
   private static final int SHOWN_BEFORE_S = 10;
+  private static final Duration FREE_TO_WARM_UP = Duration.ofSeconds(25);
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Pattern METRIC = Pattern.compile("(?m)^weir_(\\w+)(?:\\{.*})? (\\S+)$");
@@ -49,37 +52,68 @@ public final class ProcessStudy extends Study {
     }
   }
 
-  @Option(names = "--work-dir", required = true, description = "An empty folder with 4 GB free.")
+  @Option(names = "--work-dir", required = true, description = "An empty folder with 12 GB free.")
   private Path folder;
 
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
-  private double scale = 0.01;
+  private double scale = 0.02;
 
   @Option(
-      names = "--cpus",
-      description = "Enough to scan the burst and too few to decode it. Default: ${DEFAULT-VALUE}.")
-  private double cpus = 0.45;
+      names = "--share",
+      description =
+          "The node's CPU, as a share of what --exact uses in the burst. Default: ${DEFAULT-VALUE}.")
+  private double share = 0.8;
 
   @Override
   void run() {
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start()) {
+      double exactCpus = cpusUsed(watch(kafka, "exact", Double.NaN), BURST_S / 2.0);
+      List<Scrape> scrapes = watch(kafka, "sampling", share * exactCpus);
+      print(
+          "The burst took %.2f CPUs exactly. Given %.2f, the node used %.2f."
+              .formatted(exactCpus, share * exactCpus, cpusUsed(scrapes, 0)));
+      judge(scrapes);
+      try (Child verify = start(kafka, "verify", "verify")) {
+        demand(verify.awaitExit(PATIENCE) == 0, "a promise broke");
+        print(verify.output());
+      }
+    }
+  }
+
+  /**
+   * Runs a new node through a burst, and gives its metrics by time from the step.
+   *
+   * @param cpus its limit, or NaN for an exact node with none
+   */
+  private List<Scrape> watch(LocalKafka kafka, String name, double cpus) {
     int port = Ports.free();
-    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
-        Child node =
+    boolean exact = Double.isNaN(cpus);
+    int warmUpS = exact ? WARM_UP_S / 3 : WARM_UP_S;
+    Optional<CpuQuota> quota = Optional.empty();
+    try (Child node =
             start(
                 kafka,
+                name,
                 "run",
                 "--data-dir=" + folder.resolve("node"),
-                "--cpus=" + cpus,
+                exact ? "--exact" : "--cpus=" + cpus,
                 "--http-port=" + port);
         Child generator =
             start(
                 kafka,
+                name + "-load",
                 "generate",
                 "--scale=" + scale,
                 "--align",
-                "--duration=" + (WARM_UP_S + BURST_S + AFTER_S),
-                "--burst-start=" + WARM_UP_S,
+                "--duration=" + (warmUpS + BURST_S + (exact ? 0 : AFTER_S)),
+                "--burst-start=" + warmUpS,
                 "--burst-length=" + BURST_S)) {
+      if (!exact) {
+        LockSupport.parkNanos(FREE_TO_WARM_UP.toNanos());
+        quota = CpuQuota.impose(node.pid(), cpus);
+        print(
+            quota.isPresent() ? "The kernel holds the node to its CPU." : "No cgroup can be made.");
+      }
       List<Scrape> scrapes = new ArrayList<>();
       while (generator.isAlive() && node.isAlive()) {
         scrapes.add(new Scrape(System.currentTimeMillis() / 1e3, scrape(port)));
@@ -90,23 +124,27 @@ public final class ProcessStudy extends Study {
         throw new IllegalStateException("The run did not finish. Its logs are in " + folder);
       }
       double stepS = Long.parseLong(step.group(1)) / 1e3;
-      judge(
-          scrapes.stream()
-              .map(scrape -> new Scrape(scrape.timeS() - stepS, scrape.metrics()))
-              .filter(
-                  scrape -> scrape.timeS() >= -SHOWN_BEFORE_S && scrape.timeS() < BURST_S + AFTER_S)
-              .toList());
-      try (Child verify = start(kafka, "verify")) {
-        demand(verify.awaitExit(PATIENCE) == 0, "a promise broke");
-        print(verify.output());
-      }
+      return scrapes.stream()
+          .map(scrape -> new Scrape(scrape.timeS() - stepS, scrape.metrics()))
+          .filter(scrape -> scrape.timeS() >= -SHOWN_BEFORE_S && scrape.timeS() < BURST_S + AFTER_S)
+          .toList();
+    } finally {
+      quota.ifPresent(CpuQuota::close);
     }
   }
 
-  private Child start(LocalKafka kafka, String command, String... options) {
+  private static double cpusUsed(List<Scrape> scrapes, double fromS) {
+    return scrapes.stream()
+        .filter(scrape -> scrape.timeS() >= fromS && scrape.timeS() < BURST_S)
+        .mapToDouble(scrape -> scrape.of("cpus_used"))
+        .average()
+        .orElseThrow();
+  }
+
+  private Child start(LocalKafka kafka, String log, String command, String... options) {
     List<String> line = new ArrayList<>(Home.weir(command, "--bootstrap=" + kafka.bootstrap()));
     line.addAll(List.of(options));
-    return Child.start(line, folder.resolve(command + ".log"));
+    return Child.start(line, folder.resolve(log + ".log"));
   }
 
   /** Empty while the node is starting. */
@@ -132,7 +170,7 @@ public final class ProcessStudy extends Study {
         scrapes.get(scrapes.size() - 1).of("results_late_total")
             - scrapes.get(0).of("results_late_total");
     List<Scrape> sampling = scrapes.stream().filter(scrape -> scrape.of("sampling") == 1).toList();
-    demand(!sampling.isEmpty(), "the node never had to shed; give it fewer --cpus");
+    demand(!sampling.isEmpty(), "the node never had to shed; lower --share");
     demand(late == 0, "a window was late");
     demand(backlogS < 1, "the node fell a second behind");
     if (!sampling.isEmpty()) {
@@ -141,16 +179,11 @@ public final class ProcessStudy extends Study {
       int unsettled = Response.unsettled(burst.stream().mapToDouble(Scrape::keep).toArray());
       double settledS = unsettled == burst.size() ? BURST_S : burst.get(unsettled).timeS();
       double exactAgainS = sampling.get(sampling.size() - 1).timeS() - BURST_S;
-      demand(
-          settledS <= 1,
-          "settling took over a second: raise --cpus if it shed blocks, else lower it");
+      demand(settledS <= 1, "settling took over a second");
       demand(exactAgainS < TWO_WINDOWS_S, "not exact again within two windows");
       print(
           "Settled %.1f s after the step, and exact again %.1f s after its end; backlog at most %.2f s."
               .formatted(settledS, exactAgainS, backlogS));
-      print(
-          "It used %.2f CPUs in the burst."
-              .formatted(burst.stream().mapToDouble(s -> s.of("cpus_used")).average().orElse(0)));
     }
     plot("controller-processes.svg", () -> figure(scrapes));
   }
@@ -160,8 +193,8 @@ public final class ProcessStudy extends Study {
     return new Figure(
         "One real node, from /metrics. ./weir simulate processes --scale "
             + scale
-            + " --cpus "
-            + cpus,
+            + " --share "
+            + share,
         3,
         List.of(
             new Chart(
