@@ -156,10 +156,9 @@ final class Vitals implements Worker.Task {
   }
 
   private double capacity(ToDoubleFunction<Reader.Stats> costNs) {
-    double weights = sum(lane -> 1 + lane.eventsPerSecond());
-    double weighted = sum(lane -> (1 + lane.eventsPerSecond()) * costNs.applyAsDouble(lane));
-    double cores = Math.min(cpu.forLanes().cores(), lanes.stats().size());
-    return weighted == 0 ? 0 : cores * 1e9 * weights / weighted;
+    List<Reader.Stats> stats = lanes.stats(); // They share a controller, and so its costs.
+    double cores = Math.min(cpu.forLanes().cores(), stats.size());
+    return stats.isEmpty() ? 0 : cores * 1e9 / costNs.applyAsDouble(stats.get(0));
   }
 
   private double blockKeep() {

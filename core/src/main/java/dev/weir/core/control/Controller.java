@@ -1,7 +1,5 @@
 package dev.weir.core.control;
 
-import dev.weir.core.sample.Budget;
-
 /** The fast control loop: decides about ten times a second how much work a reader may do. */
 public interface Controller {
 
@@ -49,26 +47,7 @@ public interface Controller {
         new Load(0, new Cpu(1, 0, 0), new Live(0, 0, 0), Late.NONE, false);
   }
 
-  void tick(Load load, Costs costs);
+  void tick(Load load, Usage usage);
 
-  /** For the oldest live window. */
-  Budget budget();
-
-  /** For the live window that starts then. */
-  default Budget budgetFor(long windowMs) {
-    return budget();
-  }
-
-  /** For windows that are late already. */
-  default Budget budgetForBacklog() {
-    return budget();
-  }
-
-  /** False while the reader is so far over its CPU that it must stop. */
-  default boolean mayRead() {
-    return true;
-  }
-
-  /** Whether live windows leave time over. */
-  boolean hasSpare();
+  Ruling ruling();
 }

@@ -2,9 +2,9 @@ package dev.weir.core.control;
 
 /**
  * What an event has lately cost a node's readers, in CPU nanoseconds. Each figure is a ratio of
- * fading sums, so a busy second outweighs any number of idle ones. One thread at a time.
+ * fading sums, so a busy second outweighs any number of idle ones.
  */
-public class Costs {
+final class Costs {
 
   /** Decoding fewer events than this would cost accuracy and save next to no time. */
   static final double CHEAP_DECODE_SHARE = 0.03;
@@ -38,14 +38,14 @@ public class Costs {
   private boolean exactIsStale;
 
   /** Getting an event here, whether or not its block is opened. */
-  public double fetchNs() {
+  double fetchNs() {
     return fetch.value();
   }
 
   /**
    * Opening and decoding it. While sampling this cannot be measured, only remembered or guessed.
    */
-  public double exactNs() {
+  double exactNs() {
     return exactIsStale
         ? Math.min(exact.value(), EXACT_OVER_SCAN * logScan.value())
         : exact.value();
@@ -60,7 +60,7 @@ public class Costs {
   }
 
   /** Opening it, counting it, peeking at it, and its share of the sample's decodes. */
-  public double scanNs() {
+  double scanNs() {
     return scan.value();
   }
 
@@ -87,48 +87,41 @@ public class Costs {
   }
 
   /** About the share of scanned events that full effort would decode just now. */
-  public double decodeShare() {
+  double decodeShare() {
     return decodesWanted.value();
   }
 
   /** The share of scanned events that were decoded, and so are paid for in {@link #scanNs}. */
-  public double decodedShare() {
+  double decodedShare() {
     return decodesMade.value();
   }
 
-  /** Notes what a live sample took, at the effort that it was given. */
-  public void decoded(long events, long decodes, double effort) {
-    decodesWanted.fade(Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS));
-    decodesWanted.add(events, Math.round(decodes / effort));
-    decodesMade.add(0, decodes);
-  }
-
-  public void fetched(long events, long cpuNs) {
-    fetch.add(events, cpuNs);
-  }
-
-  public void decodedAll(long events, long cpuNs) {
-    exact.add(events, cpuNs);
-  }
-
-  public void sampled(long events, long cpuNs) {
-    sampled(events, cpuNs, false);
-  }
-
-  public void sampled(long events, long cpuNs, boolean withDigests) {
-    double kept = Math.pow(0.5, events / SCAN_HALF_LIFE_EVENTS);
-    if (!withDigests) {
-      logScan.fade(kept);
-      logScan.add(events, cpuNs);
-    }
-    scan.fade(kept);
-    scan.add(events, cpuNs);
-    if (withDigests) { // A sample does not grow with the rate, so a burst makes each event cheaper.
+  void learn(Usage usage) {
+    fetch.add(usage.fetching);
+    exact.add(usage.exact);
+    logScan.fade(keptAfter(usage.logScans.events));
+    logScan.add(usage.logScans);
+    learnScans(usage.logScans);
+    learnScans(usage.digestScans);
+    if (usage.digestScans.events > 0) {
+      // A sample does not grow with the rate, so a burst makes each event cheaper.
       usualWithDigestsNs = Math.min(usualWithDigestsNs, scan.value());
       withoutDigestsMs = 0;
     }
-    decodesMade.fade(kept);
-    decodesMade.add(events, 0);
+    decodesWanted.fade(keptAfter(usage.sampledEvents));
+    decodesWanted.add(usage.sampledEvents, usage.decodesAtFullEffort);
+    decodesMade.add(0, (double) usage.decodes);
+  }
+
+  private void learnScans(Usage.Spent scans) {
+    scan.fade(keptAfter(scans.events));
+    scan.add(scans);
+    decodesMade.fade(keptAfter(scans.events));
+    decodesMade.add(scans.events, 0);
+  }
+
+  private static double keptAfter(long events) {
+    return Math.pow(0.5, (double) events / SCAN_HALF_LIFE_EVENTS);
   }
 
   void pass(long elapsedMs, boolean decodingAll) {
@@ -163,9 +156,13 @@ public class Costs {
       this.guessEvents = guessEvents;
     }
 
-    void add(long moreEvents, long more) {
+    void add(Usage.Spent spent) {
+      add(spent.events, (double) spent.cpuNs);
+    }
+
+    void add(long moreEvents, double more) {
       events += (double) moreEvents;
-      total += (double) more;
+      total += more;
     }
 
     void startFrom(double each) {

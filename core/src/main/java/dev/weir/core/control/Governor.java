@@ -74,10 +74,11 @@ public final class Governor implements Controller {
 
   private final Schedule schedule;
   private final boolean neverSheds;
+  private final Costs costs = new Costs();
   private final Exactness exactness = new Exactness();
 
   private Load load = Load.NONE;
-  private Costs costs = new Costs();
+  private Ruling ruling;
   private Forecast forecast;
   private Effort effort;
   private Budget budget = Budget.EXACT;
@@ -94,14 +95,15 @@ public final class Governor implements Controller {
     this.schedule = schedule;
     this.neverSheds = neverSheds;
     forecast = forecast();
+    ruling = rule();
   }
 
   @Override
-  public void tick(Load now, Costs measured) {
+  public void tick(Load now, Usage usage) {
     long elapsedMs = load.nowMs() == 0 ? 0 : Math.max(0, now.nowMs() - load.nowMs());
     load = now;
     firstCloseMs = Math.min(firstCloseMs, now.live().closeMs());
-    costs = measured;
+    costs.learn(usage);
     costs.pass(elapsedMs, budget.decodesAll());
     forecast = forecast();
     steadyEventsPerSecond +=
@@ -113,6 +115,24 @@ public final class Governor implements Controller {
       effort = new Effort(schedule.windowMs(), load.nowMs(), firstCloseMs);
     }
     budget = neverSheds || exactness.decide(forecast, costs, elapsedMs) ? Budget.EXACT : shed();
+    ruling = rule();
+  }
+
+  @Override
+  public Ruling ruling() {
+    return ruling;
+  }
+
+  private Ruling rule() {
+    double mostDebtS = (neverSheds ? forecast.readerLagS() : Pool.MOST_DEBT_S) / 2;
+    return new Ruling(
+        budget,
+        spoiledBeforeMs,
+        backlogBudget(),
+        forecast.debtCpuS() < mostDebtS * forecast.cores(),
+        lagIsUnder(budget.blockKeep() < 1 ? LAG_WITH_BLOCKS_SHED : SPARE_LAG),
+        costs.fetchNs() + costs.exactNs(),
+        costs.sampledNs());
   }
 
   private Forecast forecast() {
@@ -177,19 +197,7 @@ public final class Governor implements Controller {
     return costs.fetchNs() + budget.blockKeep() * costs.scanNs() < forecast.affordableNs(0, share);
   }
 
-  @Override
-  public Budget budget() {
-    return budget;
-  }
-
-  /** Blocks shed to clear one window's backlog are no reason to spoil the next window too. */
-  @Override
-  public Budget budgetFor(long windowMs) {
-    return budget.blockKeep() < 1 && windowMs >= spoiledBeforeMs ? Budget.ON_TARGET : budget;
-  }
-
-  @Override
-  public Budget budgetForBacklog() {
+  private Budget backlogBudget() {
     double exactNs = costs.fetchNs() + costs.exactNs();
     double spareCores = forecast.cores() * (1 - forecast.utilisation(exactNs));
     boolean soonDone = load.late().backlogEvents() * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores;
@@ -200,16 +208,5 @@ public final class Governor implements Controller {
     double keep =
         Math.min(budget.blockKeep(), Math.pow(0.5, overdueMs / BACKLOG_KEEP_HALF_LIFE_MS));
     return keep < 1 ? sheddingBlocks(keep) : new Budget(1, Math.min(1, budget.effort()));
-  }
-
-  @Override
-  public boolean mayRead() {
-    double mostS = neverSheds ? forecast.readerLagS() / 2 : Pool.MOST_DEBT_S / 2;
-    return forecast.debtCpuS() < mostS * forecast.cores();
-  }
-
-  @Override
-  public boolean hasSpare() {
-    return lagIsUnder(budget.blockKeep() < 1 ? LAG_WITH_BLOCKS_SHED : SPARE_LAG);
   }
 }

@@ -4,7 +4,6 @@ import dev.weir.core.control.Controller.Cpu;
 import dev.weir.core.control.Controller.Late;
 import dev.weir.core.control.Controller.Live;
 import dev.weir.core.control.Controller.Load;
-import dev.weir.core.sample.Budget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,7 +11,7 @@ import java.util.function.Supplier;
 /**
  * Puts the readers of one node, each on its own thread, under one controller that sees the sum of
  * their loads. Apart, a lightly loaded one would stay exact on the CPU for want of which its
- * neighbour sheds blocks. One thread at a time, with one {@link Costs} for all.
+ * neighbour sheds blocks. One thread at a time.
  */
 public final class Pool {
 
@@ -50,10 +49,21 @@ public final class Pool {
   /** The controller of one more reader, whose {@link Cpu#cores} is what its thread can get. */
   public Controller join() {
     loads.add(Load.NONE);
-    return new Member(loads.size() - 1);
+    int member = loads.size() - 1;
+    return new Controller() {
+      @Override
+      public void tick(Load load, Usage usage) {
+        report(member, load, usage);
+      }
+
+      @Override
+      public Ruling ruling() {
+        return controller.ruling();
+      }
+    };
   }
 
-  private void report(int member, Load load, Costs costs) {
+  private void report(int member, Load load, Usage usage) {
     long nowMs = load.nowMs();
     loads.set(member, load);
     List<Load> fresh = loads.stream().filter(l -> Math.abs(nowMs - l.nowMs()) < STALE_MS).toList();
@@ -63,7 +73,7 @@ public final class Pool {
     Allowance allowed = allowance.get();
     double elapsedS = Math.max(0, Math.min(STALE_MS, nowMs - tickedMs)) / 1e3;
     // Waiting costs something too, and must not keep a very small node in debt for ever.
-    double charged = controller.mayRead() ? used : Math.min(used, allowed.cores() / 2);
+    double charged = controller.ruling().mayRead() ? used : Math.min(used, allowed.cores() / 2);
     everUsedCpuS += used * elapsedS;
     boolean free = allowed.enforced() || everUsedCpuS < WARMING_CPU_S;
     double owed = free ? 0 : debtCpuS + (charged - allowed.cores()) * elapsedS;
@@ -79,48 +89,10 @@ public final class Pool {
       cores = Math.min(cores, core * demand(live) / demand(each.live()));
     }
     controller.tick(
-        new Load(nowMs, new Cpu(cores, used, debtCpuS), live, late, load.planned()), costs);
+        new Load(nowMs, new Cpu(cores, used, debtCpuS), live, late, load.planned()), usage);
   }
 
   private static double demand(Live live) {
     return 1 + live.eventsPerSecond() * DEMAND_S + (double) live.backlogEvents();
-  }
-
-  private final class Member implements Controller {
-    private final int number;
-
-    Member(int number) {
-      this.number = number;
-    }
-
-    @Override
-    public void tick(Load load, Costs shared) {
-      report(number, load, shared);
-    }
-
-    @Override
-    public Budget budget() {
-      return controller.budget();
-    }
-
-    @Override
-    public Budget budgetFor(long windowMs) {
-      return controller.budgetFor(windowMs);
-    }
-
-    @Override
-    public Budget budgetForBacklog() {
-      return controller.budgetForBacklog();
-    }
-
-    @Override
-    public boolean mayRead() {
-      return controller.mayRead();
-    }
-
-    @Override
-    public boolean hasSpare() {
-      return controller.hasSpare();
-    }
   }
 }

@@ -179,7 +179,7 @@ public final class Cursor {
     count(taken, true);
     readToMs = run.timestampMs();
     beganMs = beganMs == 0 ? nowMs : beganMs;
-    if (scanner.rowBytes() > Reader.FLUSH_ROW_BYTES) {
+    if (Flushes.isFull(scanner)) {
       flush();
     }
   }

@@ -1,8 +1,8 @@
 package dev.weir.core.read;
 
 import dev.weir.core.control.Controller;
-import dev.weir.core.control.Costs;
 import dev.weir.core.control.Plans;
+import dev.weir.core.control.Ruling;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Rounds;
 import dev.weir.core.job.Schedule;
@@ -69,14 +69,6 @@ public final class Reader {
 
   public static final long TICK_MS = 100;
 
-  // A partial is a checkpoint too, so more of them mean less to read again after a crash.
-  private static final long FLUSH_MS = 1000;
-  private static final int MOST_FLUSHES_PER_WINDOW = 60; // A merger holds them all until the close.
-  private static final int FLUSH_ANYWAY_PERIODS = 5;
-  private static final int FLUSH_EVENTS_PER_STRATUM = 200;
-  private static final int FLUSH_EVENTS_PER_ROW_BYTE = 1;
-  static final long FLUSH_ROW_BYTES = 2 << 20;
-
   /** A cursor that has heard nothing for this long has a broker in trouble, not work to do. */
   private static final long SILENT_MS = 500;
 
@@ -89,7 +81,7 @@ public final class Reader {
   private final Setup setup;
   private final Controller controller;
   private final Schedule schedule;
-  private final Costs costs;
+  private final Flushes flushes;
   private final Work work;
   private final Rehearsal rehearsal;
   private final Digests digests;
@@ -109,19 +101,14 @@ public final class Reader {
   private long stragglers;
 
   public Reader(Setup setup) {
-    this(setup, new Costs());
-  }
-
-  /** One that learns what events cost together with others. */
-  public Reader(Setup setup, Costs costs) {
     this.setup = setup;
-    this.costs = costs;
     controller = setup.controller();
     schedule = new Schedule(setup.scanning().layout().job());
     allocation = new Plans(setup.scanning().layout(), setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
     digests = new Digests(Rounds.of(setup.scanning().layout().job()));
-    work = new Work(costs, setup.cpuNs());
+    flushes = new Flushes(schedule.windowMs());
+    work = new Work(setup.cpuNs());
   }
 
   /** Takes on a partition, from where its last owner got to. */
@@ -179,13 +166,14 @@ public final class Reader {
 
   /** The live cursors to read for now. Newer windows wait while an older one has a backlog. */
   public List<Cursor> liveToRead(long nowMs) {
-    return controller.mayRead() ? oldestFirst(live.values().stream(), nowMs) : List.of();
+    return controller.ruling().mayRead() ? oldestFirst(live.values().stream(), nowMs) : List.of();
   }
 
   /** The late cursors to read for now: when there is CPU to spare, and now and then regardless. */
   public List<Cursor> lateToRead(long nowMs) {
-    boolean allowed = controller.hasSpare() || nowMs - lateReadMs > LATE_TRICKLE_MS;
-    if (late.isEmpty() || !allowed || !controller.mayRead()) {
+    Ruling ruling = controller.ruling();
+    boolean allowed = ruling.hasSpare() || nowMs - lateReadMs > LATE_TRICKLE_MS;
+    if (late.isEmpty() || !allowed || !ruling.mayRead()) {
       return List.of();
     }
     long limitMs =
@@ -215,9 +203,10 @@ public final class Reader {
     if (blocks.isEmpty()) {
       return;
     }
+    Ruling ruling = controller.ruling();
     if (live.get(cursor.partition()) != cursor) {
       lateReadMs = nowMs;
-      deliver(cursor, blocks, controller.budgetForBacklog(), nowMs);
+      deliver(cursor, blocks, ruling.backlogBudget(), nowMs);
       return;
     }
     long windowMs = windowOf(blocks.get(0).timestampMs());
@@ -225,11 +214,10 @@ public final class Reader {
     while (split < blocks.size() && windowOf(blocks.get(split).timestampMs()) == windowMs) {
       split++;
     }
-    deliver(cursor, blocks.subList(0, split), controller.budgetFor(windowMs), nowMs);
+    deliver(cursor, blocks.subList(0, split), ruling.budgetFor(windowMs), nowMs);
     if (split < blocks.size() && cursor.position() == blocks.get(split - 1).nextOffset()) {
       long lastWindowMs = windowOf(blocks.get(blocks.size() - 1).timestampMs());
-      deliver(
-          cursor, blocks.subList(split, blocks.size()), controller.budgetFor(lastWindowMs), nowMs);
+      deliver(cursor, blocks.subList(split, blocks.size()), ruling.budgetFor(lastWindowMs), nowMs);
     }
   }
 
@@ -261,7 +249,7 @@ public final class Reader {
         break;
       }
       work.passed(rest.events());
-      if (cursor.scanner().rowBytes() > FLUSH_ROW_BYTES) {
+      if (Flushes.isFull(cursor.scanner())) {
         cursor.flush();
       }
     }
@@ -282,7 +270,7 @@ public final class Reader {
    * Moves a live cursor on through digests. False if it is to read the log as if there were none.
    */
   public boolean followDigests(Cursor cursor, long nowMs) {
-    Budget budget = controller.budgetFor(cursor.windowMs());
+    Budget budget = controller.ruling().budgetFor(cursor.windowMs());
     boolean expected = !budget.decodesAll() && digests.areExpected(cursor);
     if (expected && digests.canAdvance(cursor)) {
       work.read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
@@ -308,7 +296,6 @@ public final class Reader {
     long backlog = 0;
     long closeMs = schedule.endMs(windowOf(nowMs));
     for (Cursor cursor : live.values()) {
-      flushIfDue(cursor, nowMs);
       if (nowMs - cursor.heardMs() < STALE_MS && !cursor.isParked(nowMs)) {
         rate += cursor.eventsPerSecond();
         long unseenMs = Math.max(0, Math.min(SILENT_MS, nowMs - cursor.heardMs()));
@@ -316,9 +303,10 @@ public final class Reader {
         closeMs = cursor.backlog() > 0 ? Math.min(closeMs, cursor.windowEndMs()) : closeMs;
       }
     }
-    late.values().forEach(cursor -> flushIfDue(cursor, nowMs));
+    Stream.concat(live.values().stream(), late.values().stream())
+        .filter(cursor -> flushes.isDue(cursor, tickedMs, nowMs))
+        .forEach(Cursor::flush);
     long cpuNs = setup.cpuNs().getAsLong();
-    work.tick(cpuNs - tickedCpuNs);
     double usedCores = (cpuNs - tickedCpuNs) / 1e6 / Math.max(TICK_MS, nowMs - tickedMs);
     load =
         new Controller.Load(
@@ -327,7 +315,7 @@ public final class Reader {
             new Controller.Live(rate, backlog, closeMs),
             measureLate(nowMs),
             settledBeforeMs != 0);
-    controller.tick(load, costs);
+    controller.tick(load, work.lap(cpuNs - tickedCpuNs));
     tickedMs = nowMs;
     tickedCpuNs = cpuNs;
   }
@@ -367,38 +355,24 @@ public final class Reader {
     }
   }
 
-  /** A partial costs about as much as a few events for each stratum in it, so wait for enough. */
-  private void flushIfDue(Cursor cursor, long nowMs) {
-    Scanner scanner = cursor.scanner();
-    long worthwhile =
-        (long) FLUSH_EVENTS_PER_STRATUM * scanner.strata()
-            + FLUSH_EVENTS_PER_ROW_BYTE * scanner.rowBytes();
-    long ageMs = cursor.spanAgeMs(nowMs);
-    long periodMs = Math.max(FLUSH_MS, schedule.windowMs() / MOST_FLUSHES_PER_WINDOW);
-    long dueAgeMs = scanner.events() >= worthwhile ? periodMs / 2 : FLUSH_ANYWAY_PERIODS * periodMs;
-    boolean newPeriod = nowMs / periodMs != tickedMs / periodMs; // Together, to share requests.
-    if (newPeriod && ageMs >= dueAgeMs) {
-      cursor.flush();
-    }
-  }
-
   /** What the controller was told at the last tick. */
   public Controller.Load load() {
     return load;
   }
 
   public Stats stats() {
+    Ruling ruling = controller.ruling();
     return new Stats(
         work.events(),
         work.opened(),
         work.digested(),
         work.decoded(),
         stragglers,
-        controller.budget(),
+        ruling.budget(),
         load.live().eventsPerSecond(),
         load.live().backlogEvents(),
-        costs.fetchNs() + costs.exactNs(),
-        costs.fetchNs() + costs.scanNs());
+        ruling.exactNs(),
+        ruling.sampledNs());
   }
 
   private Cursor cursor(int partition, Checkpoint at) {

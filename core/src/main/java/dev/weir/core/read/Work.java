@@ -1,15 +1,14 @@
 package dev.weir.core.read;
 
-import dev.weir.core.control.Costs;
+import dev.weir.core.control.Usage;
 import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Scanner;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
-/** Counts what a reader's cursors read, and learns from that what an event costs. */
+/** Counts what a reader's cursors read, and what CPU time that took. */
 final class Work {
 
-  private final Costs costs;
   private final LongSupplier cpuNs;
 
   private long events;
@@ -17,10 +16,9 @@ final class Work {
   private long digested;
   private long decoded;
   private long eventsAtTick;
-  private long scanCpuNs;
+  private Usage usage = new Usage();
 
-  Work(Costs costs, LongSupplier cpuNs) {
-    this.costs = costs;
+  Work(LongSupplier cpuNs) {
     this.cpuNs = cpuNs;
   }
 
@@ -41,16 +39,15 @@ final class Work {
     long newlyOpened = scanner.eventsEverOpened() - openedSoFar;
     long newlyDigested = cursor.digested() - digestedSoFar;
     long newlyDecoded = scanner.eventsEverDecoded() - decodedSoFar;
-    scanCpuNs += spentNs;
     events += newlyDigested;
     opened += newlyOpened;
     digested += newlyDigested;
     decoded += newlyDecoded;
     if (budget.decodesAll()) {
-      costs.decodedAll(newlyOpened, spentNs);
+      usage.decodedAll(newlyOpened, spentNs);
     } else {
-      costs.sampled(newlyOpened, spentNs, newlyDigested > 0);
-      costs.decoded(newlyOpened, newlyDecoded, budget.effort());
+      usage.sampled(newlyOpened, spentNs, newlyDigested > 0);
+      usage.decoded(newlyOpened, newlyDecoded, budget.effort());
     }
     return newlyOpened;
   }
@@ -59,16 +56,16 @@ final class Work {
   void rehearse(IntSupplier rehearsing) {
     long startNs = cpuNs.getAsLong();
     int scanned = rehearsing.getAsInt();
-    long spentNs = cpuNs.getAsLong() - startNs;
-    scanCpuNs += spentNs;
-    costs.sampled(scanned, spentNs);
+    usage.sampled(scanned, cpuNs.getAsLong() - startNs, false);
   }
 
-  /** Puts whatever CPU was not spent scanning since the last tick down to fetching. */
-  void tick(long spentNs) {
-    costs.fetched(events - eventsAtTick, Math.max(0, spentNs - scanCpuNs));
+  /** Ends a tick, and puts whatever CPU time was not spent scanning down to fetching. */
+  Usage lap(long spentNs) {
+    Usage ended = usage;
+    ended.fetched(events - eventsAtTick, Math.max(0, spentNs - ended.scanningNs()));
     eventsAtTick = events;
-    scanCpuNs = 0;
+    usage = new Usage();
+    return ended;
   }
 
   long events() {

@@ -23,7 +23,9 @@ class DigestCostsTest {
 
   private void read(long forMs, long eventNs, boolean withDigests) {
     for (long timeMs = 0; timeMs < forMs; timeMs += 100) {
-      costs.sampled(200_000, 200_000 * eventNs, withDigests);
+      Usage usage = new Usage();
+      usage.sampled(200_000, 200_000 * eventNs, withDigests);
+      costs.learn(usage);
       costs.pass(100, false);
     }
   }

@@ -161,7 +161,7 @@ class GovernorTest {
     plant.run(500_000, 15);
     plant.run(eventsPerSecond, 30);
 
-    assertThat(governor.budget().blockKeep()).isLessThan(1);
+    assertThat(governor.ruling().budget().blockKeep()).isLessThan(1);
     assertThat(plant.worstLagAtCloseS).isLessThan(1);
     assertThat(plant.worstBacklogS).isLessThan(1);
   }
@@ -174,7 +174,7 @@ class GovernorTest {
 
     assertThat(last).isLessThan(0.5);
     assertThat(settled).allMatch(budget -> Math.abs(budget.blockKeep() / last - 1) < 0.1);
-    assertThat(governor.budgetFor(plant.nextWindowMs()).blockKeep()).isLessThan(0.5);
+    assertThat(governor.ruling().budgetFor(plant.nextWindowMs()).blockKeep()).isLessThan(0.5);
   }
 
   @Test
@@ -183,8 +183,8 @@ class GovernorTest {
     plant.backlog += 20_000_000;
     plant.run(3_700_000, 1);
 
-    assertThat(governor.budget().blockKeep()).isLessThan(1);
-    assertThat(governor.budgetFor(plant.nextWindowMs())).isEqualTo(Budget.ON_TARGET);
+    assertThat(governor.ruling().budget().blockKeep()).isLessThan(1);
+    assertThat(governor.ruling().budgetFor(plant.nextWindowMs())).isEqualTo(Budget.ON_TARGET);
   }
 
   @Test
@@ -199,7 +199,7 @@ class GovernorTest {
   void aHopelessLoadStillGivesEveryEventAChance() {
     plant.run(1_000_000_000, 20);
 
-    assertThat(governor.budget().blockKeep()).isStrictlyBetween(0.0, 0.05);
+    assertThat(governor.ruling().budget().blockKeep()).isStrictlyBetween(0.0, 0.05);
   }
 
   @Test
@@ -209,7 +209,7 @@ class GovernorTest {
     overloaded.late = new Late(1_000_000_000, 600_000);
 
     assertThat(overloaded.run(5_000_000, 10)).containsOnly(Budget.EXACT);
-    assertThat(exact.budgetForBacklog()).isEqualTo(Budget.EXACT);
+    assertThat(exact.ruling().backlogBudget()).isEqualTo(Budget.EXACT);
   }
 
   @Test
@@ -222,17 +222,17 @@ class GovernorTest {
   @Test
   void aLastingOverloadLeavesTimeForLateWindowsThatHaveLostGround() {
     plant.run(8_000_000, 15);
-    double keepAlone = governor.budget().blockKeep();
+    double keepAlone = governor.ruling().budget().blockKeep();
     plant.late = new Late(50_000_000, 20_000);
     plant.run(8_000_000, 5);
 
-    assertThat(governor.budget().blockKeep()).isLessThan(0.8 * keepAlone);
-    assertThat(governor.hasSpare()).isTrue();
+    assertThat(governor.ruling().budget().blockKeep()).isLessThan(0.8 * keepAlone);
+    assertThat(governor.ruling().hasSpare()).isTrue();
   }
 
   private Budget budgetFor(Late late) {
     plant.late = late;
     plant.run(500_000, 1);
-    return governor.budgetForBacklog();
+    return governor.ruling().backlogBudget();
   }
 }

@@ -30,7 +30,6 @@ final class Plant {
   double worstLagAtCloseS;
 
   private final Controller controller;
-  private final Costs costs = new Costs();
   private long nowMs = SCHEDULE.windowMs();
 
   Plant(Controller controller) {
@@ -48,32 +47,34 @@ final class Plant {
     for (int tick = 0; tick < seconds * 1000 / TICK_MS; tick++) {
       nowMs += TICK_MS;
       backlog += eventsPerSecond * TICK_MS / 1e3;
-      double usedCores = read(controller.budget());
+      Usage usage = new Usage();
+      double usedCores = read(controller.ruling().budget(), usage);
       worstBacklogS = Math.max(worstBacklogS, backlog / eventsPerSecond);
       long intoWindowMs = nowMs % SCHEDULE.windowMs();
       if (intoWindowMs == 0) {
-        worstLagAtCloseS = Math.max(worstLagAtCloseS, backlog * eventNs(controller.budget()) / 1e9);
+        worstLagAtCloseS =
+            Math.max(worstLagAtCloseS, backlog * eventNs(controller.ruling().budget()) / 1e9);
       }
       boolean owesLastWindow = backlog / eventsPerSecond > intoWindowMs / 1e3;
       long closeMs = nextWindowMs() - (owesLastWindow ? SCHEDULE.windowMs() : 0);
       Live live = new Live(eventsPerSecond, (long) backlog, closeMs);
-      controller.tick(new Load(nowMs, new Cpu(1, usedCores, 0), live, late, planned), costs);
-      budgets.add(controller.budget());
+      controller.tick(new Load(nowMs, new Cpu(1, usedCores, 0), live, late, planned), usage);
+      budgets.add(controller.ruling().budget());
     }
     return budgets;
   }
 
   /** Gives the share of the core that it used. */
-  private double read(Budget budget) {
+  private double read(Budget budget, Usage usage) {
     long events = (long) Math.min(backlog, TICK_MS * 1e6 / eventNs(budget));
     long opened = (long) (events * budget.blockKeep());
     backlog -= (double) events;
-    costs.fetched(events, (long) (events * FETCH_NS));
+    usage.fetched(events, (long) (events * FETCH_NS));
     if (budget.decodesAll()) {
-      costs.decodedAll(opened, (long) (opened * openedNs(budget)));
+      usage.decodedAll(opened, (long) (opened * openedNs(budget)));
     } else {
-      costs.sampled(opened, (long) (opened * openedNs(budget)));
-      costs.decoded(opened, (long) (opened * decoded(budget)), budget.effort());
+      usage.sampled(opened, (long) (opened * openedNs(budget)), false);
+      usage.decoded(opened, (long) (opened * decoded(budget)), budget.effort());
     }
     return events * eventNs(budget) / 1e6 / TICK_MS;
   }

@@ -17,7 +17,6 @@ class PoolTest {
   private static final long CLOSE_MS = 20_000;
 
   private Pool.Allowance allowance = new Pool.Allowance(1.3, true);
-  private final Costs costs = new Costs();
   private final Pool pool = new Pool(new Governor(Plant.SCHEDULE, false), () -> allowance);
   private final Controller hot = pool.join();
   private final Controller light = pool.join();
@@ -25,10 +24,10 @@ class PoolTest {
   @Test
   void aLightReaderGivesUpDecodesWhenTheNodeIsShort() {
     report(light, 19_000, 0.2, 300_000, 0);
-    assertThat(light.budget()).isEqualTo(Budget.EXACT);
+    assertThat(light.ruling().budget()).isEqualTo(Budget.EXACT);
 
     report(hot, 19_000, 1, 2_500_000, 0);
-    assertThat(light.budget()).isEqualTo(Budget.ON_TARGET);
+    assertThat(light.ruling().budget()).isEqualTo(Budget.ON_TARGET);
   }
 
   @Test
@@ -36,7 +35,7 @@ class PoolTest {
     report(light, 19_900, 0.3, 1_000_000, 0);
     report(hot, 19_900, 1, 3_200_000, 2_000_000);
 
-    assertThat(hot.budget().blockKeep()).isEqualTo(1);
+    assertThat(hot.ruling().budget().blockKeep()).isEqualTo(1);
   }
 
   @Test
@@ -44,7 +43,7 @@ class PoolTest {
     report(light, CLOSE_MS + 1100, 0.3, 1_000_000, 1_100_000);
     report(hot, CLOSE_MS + 1100, 1, 3_400_000, 3_900_000);
 
-    assertThat(hot.budget().blockKeep()).isEqualTo(1);
+    assertThat(hot.ruling().budget().blockKeep()).isEqualTo(1);
   }
 
   @Test
@@ -53,21 +52,21 @@ class PoolTest {
     report(light, 19_900, 0.1, 100_000, 0);
     report(hot, 19_900, 1, 6_000_000, 6_000_000);
 
-    assertThat(hot.budget().blockKeep()).isLessThan(1);
+    assertThat(hot.ruling().budget().blockKeep()).isLessThan(1);
   }
 
   @Test
   void readersFarOverALimitThatNothingEnforcesRestUntilTheDebtIsPaid() {
     allowance = new Pool.Allowance(0.1, false);
     report(hot, 1_000, 1, 0, 0);
-    assertThat(light.mayRead()).as("while warming up").isTrue();
+    assertThat(light.ruling().mayRead()).as("while warming up").isTrue();
     report(hot, 3_000, 1, 0, 0);
-    assertThat(light.mayRead()).isFalse();
+    assertThat(light.ruling().mayRead()).isFalse();
 
     for (long nowMs = 4_000; nowMs <= 8_000; nowMs += 1_000) {
       report(hot, nowMs, 0, 0, 0);
     }
-    assertThat(light.mayRead()).isTrue();
+    assertThat(light.ruling().mayRead()).isTrue();
   }
 
   @Test
@@ -77,7 +76,7 @@ class PoolTest {
     List<Boolean> mayRead = new ArrayList<>();
     for (long nowMs = 4_000; nowMs <= 18_000; nowMs += 1_000) {
       report(hot, nowMs, 0.02, 0, 0);
-      mayRead.add(hot.mayRead());
+      mayRead.add(hot.ruling().mayRead());
     }
 
     assertThat(mayRead).containsSubsequence(false, true);
@@ -88,11 +87,11 @@ class PoolTest {
     allowance = new Pool.Allowance(0.1, true);
     report(hot, 3_000, 1, 0, 0);
 
-    assertThat(hot.mayRead()).isTrue();
+    assertThat(hot.ruling().mayRead()).isTrue();
   }
 
   private void report(Controller reader, long nowMs, double used, double rate, long backlog) {
     Live live = new Live(rate, backlog, CLOSE_MS);
-    reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, true), costs);
+    reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, true), new Usage());
   }
 }

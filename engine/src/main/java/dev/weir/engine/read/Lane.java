@@ -87,8 +87,7 @@ final class Lane implements Worker.Task {
                 context.exact(),
                 outbox,
                 new SplittableRandom(new SecureRandom().nextLong())::nextLong,
-                CoreMeter::cpuNs),
-            shared.pool().costs());
+                CoreMeter::cpuNs));
     Fetcher fetcher = new Fetcher(brokers);
     liveFeed = new Feed(reader, brokers, fetcher, clock);
     lateFeed = new Feed(reader, brokers, fetcher, clock);

@@ -3,6 +3,7 @@ package dev.weir.engine.read;
 import dev.weir.core.control.Balance;
 import dev.weir.core.control.Governor;
 import dev.weir.core.control.Plans;
+import dev.weir.core.control.Pool;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
@@ -55,7 +56,7 @@ public final class Lanes implements AutoCloseable {
     this.context = context;
     mostLanes = lanesFor(cpu.cpus());
     Governor governor = new Governor(new Schedule(context.layout().job()), context.exact());
-    LockedPool pool = new LockedPool(governor, cpu::forLanes);
+    LockedPool pool = new LockedPool(new Pool(governor, cpu::forLanes));
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
     shared =
         new Lane.Shared(

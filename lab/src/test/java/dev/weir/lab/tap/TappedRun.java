@@ -1,9 +1,10 @@
 package dev.weir.lab.tap;
 
 import dev.weir.core.control.Controller;
-import dev.weir.core.control.Costs;
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
+import dev.weir.core.control.Ruling;
+import dev.weir.core.control.Usage;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
@@ -258,16 +259,11 @@ final class TappedRun {
 
   private record Scripted(Supplier<Budget> budgets) implements Controller {
     @Override
-    public void tick(Load load, Costs costs) {}
+    public void tick(Load load, Usage usage) {}
 
     @Override
-    public Budget budget() {
-      return budgets.get();
-    }
-
-    @Override
-    public boolean hasSpare() {
-      return true;
+    public Ruling ruling() {
+      return Ruling.of(budgets.get(), true);
     }
   }
 }

@@ -1,7 +1,8 @@
 package dev.weir.lab.sim.rival;
 
 import dev.weir.core.control.Controller;
-import dev.weir.core.control.Costs;
+import dev.weir.core.control.Ruling;
+import dev.weir.core.control.Usage;
 import dev.weir.core.sample.Budget;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,18 +65,13 @@ public final class CentralPid {
       private boolean caughtUp;
 
       @Override
-      public void tick(Load load, Costs costs) {
+      public void tick(Load load, Usage usage) {
         caughtUp = load.live().backlogEvents() <= SET_POINT_S * load.live().eventsPerSecond();
       }
 
       @Override
-      public Budget budget() {
-        return byArrival.floorEntry(nowMs).getValue();
-      }
-
-      @Override
-      public boolean hasSpare() {
-        return caughtUp;
+      public Ruling ruling() {
+        return Ruling.of(byArrival.floorEntry(nowMs).getValue(), caughtUp);
       }
     };
   }

@@ -52,11 +52,11 @@ public final class ProcessStudy extends Study {
     }
   }
 
-  @Option(names = "--work-dir", required = true, description = "An empty folder with 12 GB free.")
+  @Option(names = "--work-dir", required = true, description = "An empty folder with 6 GB free.")
   private Path folder;
 
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
-  private double scale = 0.02;
+  private double scale = 0.01;
 
   @Option(
       names = "--share",
@@ -73,10 +73,6 @@ public final class ProcessStudy extends Study {
           "The burst took %.2f CPUs exactly. Given %.2f, the node used %.2f."
               .formatted(exactCpus, share * exactCpus, cpusUsed(scrapes, 0)));
       judge(scrapes);
-      try (Child verify = start(kafka, "verify", "verify")) {
-        demand(verify.awaitExit(PATIENCE) == 0, "a promise broke");
-        print(verify.output());
-      }
     }
   }
 
@@ -122,6 +118,10 @@ public final class ProcessStudy extends Study {
       Matcher step = STEP.matcher(generator.output());
       if (!node.isAlive() || generator.awaitExit(PATIENCE) != 0 || !step.find()) {
         throw new IllegalStateException("The run did not finish. Its logs are in " + folder);
+      }
+      try (Child verify = start(kafka, name + "-verify", "verify")) {
+        demand(verify.awaitExit(PATIENCE) == 0, "a promise broke");
+        print(verify.output());
       }
       double stepS = Long.parseLong(step.group(1)) / 1e3;
       return scrapes.stream()

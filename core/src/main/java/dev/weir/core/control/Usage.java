@@ -1,0 +1,50 @@
+package dev.weir.core.control;
+
+/** What one reader's CPU time went on between two ticks. {@link Costs} learns from it. */
+public final class Usage {
+
+  /** Events, and the CPU time that they took. */
+  static final class Spent {
+    long events;
+    long cpuNs;
+
+    private void add(long moreEvents, long moreNs) {
+      events += moreEvents;
+      cpuNs += moreNs;
+    }
+  }
+
+  final Spent fetching = new Spent();
+  final Spent exact = new Spent();
+  final Spent logScans = new Spent();
+  final Spent digestScans = new Spent();
+
+  // Of live samples, which leaves rehearsals out.
+  long sampledEvents;
+  long decodes;
+  double decodesAtFullEffort;
+
+  public void fetched(long events, long cpuNs) {
+    fetching.add(events, cpuNs);
+  }
+
+  public void decodedAll(long events, long cpuNs) {
+    exact.add(events, cpuNs);
+  }
+
+  public void sampled(long events, long cpuNs, boolean withDigests) {
+    (withDigests ? digestScans : logScans).add(events, cpuNs);
+  }
+
+  /** Notes what a live sample took, at the effort that it was given. */
+  public void decoded(long events, long moreDecodes, double effort) {
+    sampledEvents += events;
+    decodes += moreDecodes;
+    decodesAtFullEffort += (double) moreDecodes / effort;
+  }
+
+  /** The CPU time that has been put down to anything but fetching. */
+  public long scanningNs() {
+    return exact.cpuNs + logScans.cpuNs + digestScans.cpuNs;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.weir.core.read;
+
+import dev.weir.core.sample.Scanner;
+
+/**
+ * When a cursor sends a partial before its window is over. A partial is a checkpoint too, so more
+ * of them mean less to read again after a crash. But each costs about as much as a few events for
+ * every stratum in it, so a cursor waits for enough.
+ */
+final class Flushes {
+
+  private static final long SHORTEST_PERIOD_MS = 1000;
+  private static final int MOST_PER_WINDOW = 60; // A merger holds them all until the close.
+  private static final int ANYWAY_AFTER_PERIODS = 5;
+  private static final int EVENTS_PER_STRATUM = 200;
+  private static final long MOST_ROW_BYTES = 2 << 20;
+
+  private final long periodMs;
+
+  Flushes(long windowMs) {
+    periodMs = Math.max(SHORTEST_PERIOD_MS, windowMs / MOST_PER_WINDOW);
+  }
+
+  /** Whether the partial must go now, whatever the time. */
+  static boolean isFull(Scanner scanner) {
+    return scanner.rowBytes() > MOST_ROW_BYTES;
+  }
+
+  /** True only at the first tick of a period, so that partials go together and share requests. */
+  boolean isDue(Cursor cursor, long lastTickMs, long nowMs) {
+    Scanner scanner = cursor.scanner();
+    long worthwhile = (long) EVENTS_PER_STRATUM * scanner.strata() + scanner.rowBytes();
+    long dueAgeMs = scanner.events() >= worthwhile ? periodMs / 2 : ANYWAY_AFTER_PERIODS * periodMs;
+    return nowMs / periodMs != lastTickMs / periodMs && cursor.spanAgeMs(nowMs) >= dueAgeMs;
+  }
+}
