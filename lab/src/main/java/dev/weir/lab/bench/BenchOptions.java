@@ -43,8 +43,11 @@ final class BenchOptions {
   @Option(names = "--burst", paramLabel = "SECONDS", description = "Its length. Default: 25.")
   int burstSeconds = 25;
 
-  @Option(names = "--heap", paramLabel = "SIZE", description = "Of each Weir node. Default: 1g.")
-  String heap = "1g";
+  @Option(
+      names = "--heap",
+      paramLabel = "SIZE",
+      description = "Of each Weir node. Default: the launcher's.")
+  String heap;
 
   @Option(
       names = "--java-opts",

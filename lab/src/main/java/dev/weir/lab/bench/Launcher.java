@@ -47,9 +47,10 @@ final class Launcher {
     // It warms up on the whole machine, but must size itself for the cores that it will be held to.
     String jvm =
         "-XX:-UseDynamicNumberOfCompilerThreads -XX:ActiveProcessorCount=" + contender.cores();
+    String heap = options.heap == null ? "" : " -Xmx" + options.heap;
     Map<String, String> environment =
         Map.of(
-            "WEIR_JAVA_OPTS", jvm + " -Xmx" + options.heap + " " + options.javaOptions,
+            "WEIR_JAVA_OPTS", jvm + heap + " " + options.javaOptions,
             "FLINK_JAVA_OPTS", jvm + " " + flinkMemory(contender) + " " + options.flinkJavaOptions);
 
     List<Child> children = new ArrayList<>();
