@@ -1,12 +1,17 @@
 package dev.weir.cli;
 
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.TimeoutException;
 import picocli.CommandLine.Option;
 
 /** The options of every command that talks to Kafka. Use it as a picocli {@code @Mixin}. */
 public final class KafkaOptions {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   @Option(
       names = "--bootstrap",
@@ -30,7 +35,9 @@ public final class KafkaOptions {
   public KafkaSettings connect() {
     KafkaSettings kafka = settings();
     try (Admin admin = kafka.admin()) {
-      kafka.reachBrokers(admin);
+      kafka.liveBrokers(admin, PATIENCE);
+    } catch (TimeoutException e) {
+      throw new SetupException(e.getMessage(), e);
     }
     return kafka;
   }

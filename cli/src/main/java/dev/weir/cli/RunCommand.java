@@ -88,7 +88,7 @@ final class RunCommand implements Callable<Integer> {
             Objects.requireNonNullElseGet(seed, () -> new SecureRandom().nextLong() >>> 11));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try (Gateway gateway = Gateway.start(http.options(), meters);
-        Node node = Node.start(options, meters)) {
+        Node node = Node.start(options, meters, gateway::markWaiting)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
       if (roles.contains(Node.Role.GATEWAY)) {
         gateway.serve(settings, node.job(), node.charter());

@@ -29,7 +29,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -40,7 +39,8 @@ final class Founding {
 
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
-  private static final long RETRY_MS = 30;
+  private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
+  private static final int MOST_REPLICAS = 3;
   private static final int PARTITIONS_PER_SHARD = 25;
   private static final int SESSION_TIMEOUT_MS = 1500;
   private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
@@ -48,34 +48,41 @@ final class Founding {
   private final KafkaSettings kafka;
   private final Admin admin;
   private final Job job;
+  private final Patience patience;
   private final Topics topics;
   private final List<Integer> brokers;
   private final int partitions;
+  private final int replicas;
   private boolean waitedForInput;
 
-  /** Returns once the input topic exists and is fit to read. */
-  Founding(KafkaSettings kafka, Admin admin, Job job) {
+  /** Returns once Kafka answers, and the input topic exists and is fit to read. */
+  Founding(KafkaSettings kafka, Admin admin, Job job, Patience patience) {
     this.kafka = kafka;
     this.admin = admin;
     this.job = job;
+    this.patience = patience;
     topics = new Topics(job.namespace());
-    kafka.reachBrokers(admin);
-    partitions = awaitInput();
+    awaitBrokers();
+    List<TopicPartitionInfo> input =
+        patience.waitFor("the input topic " + job.topic(), this::inputPartitions);
+    partitions = input.size();
     checkInput();
-    brokers = kafka.reachBrokers(admin);
+    brokers = awaitBrokers();
+    // A cluster that is still starting has more brokers than are live.
+    replicas = Math.min(MOST_REPLICAS, Math.max(brokers.size(), input.get(0).replicas().size()));
   }
 
-  private int awaitInput() {
-    while (true) {
-      try {
-        return partitionsOf(job.topic()).size();
-      } catch (RetriableException e) {
-        if (!waitedForInput && e instanceof UnknownTopicOrPartitionException) {
-          waitedForInput = true;
-          LOG.info("Waiting for the input topic {} to be created", job.topic());
-        }
-        Worker.rest(200);
-      }
+  private List<Integer> awaitBrokers() {
+    return patience.waitFor(
+        "a Kafka broker to answer", () -> kafka.liveBrokers(admin, ANSWER_TIME));
+  }
+
+  private List<TopicPartitionInfo> inputPartitions() {
+    try {
+      return partitionsOf(job.topic());
+    } catch (UnknownTopicOrPartitionException e) {
+      waitedForInput = true;
+      throw e;
     }
   }
 
@@ -107,10 +114,11 @@ final class Founding {
   /** The quickest failure detection that the brokers allow. */
   int sessionTimeoutMs() {
     try {
-      Config config = config(ConfigResource.Type.BROKER, brokers.get(0).toString());
+      Config config =
+          persist(() -> config(ConfigResource.Type.BROKER, awaitBrokers().get(0).toString()));
       int least = Integer.parseInt(config.get("group.min.session.timeout.ms").value());
       return Math.max(SESSION_TIMEOUT_MS, least);
-    } catch (KafkaException e) {
+    } catch (KafkaException refused) {
       return STOCK_SESSION_TIMEOUT_MS;
     }
   }
@@ -158,13 +166,12 @@ final class Founding {
    * Three leaders would each ask the coordinator, which serves one and tells the others to retry.
    */
   private void createBesideLedger(List<NewTopic> wanted) {
-    Map<Integer, List<Integer>> replicas = new HashMap<>();
+    Map<Integer, List<Integer>> homes = new HashMap<>();
     for (TopicPartitionInfo partition : persist(() -> partitionsOf(topics.ledger()))) {
-      replicas.put(partition.partition(), partition.replicas().stream().map(r -> r.id()).toList());
+      homes.put(partition.partition(), partition.replicas().stream().map(r -> r.id()).toList());
     }
     try {
-      create(
-          wanted.stream().map(t -> new NewTopic(t.name(), replicas).configs(t.configs())).toList());
+      create(wanted.stream().map(t -> new NewTopic(t.name(), homes).configs(t.configs())).toList());
     } catch (ApiException refused) { // Some hosted clusters let nobody choose replicas.
       LOG.debug("Leaving it to Kafka to place the results", refused);
       create(wanted);
@@ -192,10 +199,9 @@ final class Founding {
   }
 
   private NewTopic topic(String name, int partitionCount, Map<String, String> own) {
-    int replicas = Math.min(3, brokers.size());
     Map<String, String> configs = new HashMap<>();
     configs.put("cleanup.policy", "delete");
-    configs.put("min.insync.replicas", replicas == 3 ? "2" : "1");
+    configs.put("min.insync.replicas", replicas == MOST_REPLICAS ? "2" : "1");
     configs.put("unclean.leader.election.enable", "false");
     configs.put("max.message.bytes", Integer.toString(Topics.LARGEST_RECORD_BYTES));
     configs.putAll(own);
@@ -272,15 +278,7 @@ final class Founding {
         .min();
   }
 
-  /** The brokers answered a moment ago, so trouble now is a fault to sit out. */
-  private static <T> T persist(Supplier<T> call) {
-    while (true) {
-      try {
-        return call.get();
-      } catch (RetriableException e) {
-        LOG.debug("Trying again", e);
-        Worker.rest(RETRY_MS);
-      }
-    }
+  private <T> T persist(Supplier<T> call) {
+    return patience.waitFor("Kafka to serve the job's topics", call);
   }
 }

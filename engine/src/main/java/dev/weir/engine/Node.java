@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 
@@ -64,11 +65,15 @@ public final class Node implements AutoCloseable {
     this.job = job;
   }
 
-  /** Waits for the input topic, and returns once the node is running. */
-  public static Node start(Options options, MeterRegistry meters) {
+  /**
+   * Waits for Kafka and the input topic, and returns once the node is running.
+   *
+   * @param excuses hears, as a sentence, what it is waiting for
+   */
+  public static Node start(Options options, MeterRegistry meters, Consumer<String> excuses) {
     Node node = new Node(JobFile.parse(options.jobFile()));
     try {
-      node.open(options, meters);
+      node.open(options, meters, new Patience(excuses));
     } catch (RuntimeException e) {
       node.close();
       throw e;
@@ -76,13 +81,13 @@ public final class Node implements AutoCloseable {
     return node;
   }
 
-  private void open(Options options, MeterRegistry meters) {
+  private void open(Options options, MeterRegistry meters, Patience patience) {
     Layout layout = new Layout(job);
     KafkaSettings kafka = options.kafka();
     Topics topics = new Topics(job.namespace());
     Admin admin = kafka.admin();
     closers.push(() -> admin.close(Duration.ZERO));
-    Founding founding = new Founding(kafka, admin, job);
+    Founding founding = new Founding(kafka, admin, job, patience);
     founding.createFirstTopics();
     LogClock clock = new LogClock(kafka, admin, topics, job.topic(), job.windowMs());
     closers.push(new Worker("clock", clock, failure)::close);

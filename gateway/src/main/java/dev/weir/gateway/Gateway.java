@@ -132,6 +132,11 @@ public final class Gateway implements AutoCloseable {
     router.wake();
   }
 
+  /** Gives the reason with which /readyz and the API refuse until the node has started. */
+  public void markWaiting(String why) {
+    router.markWaiting(why);
+  }
+
   /** Makes /readyz succeed on a node that does not have the gateway role. */
   public void markReady() {
     router.markReady();

@@ -6,20 +6,22 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -41,8 +43,6 @@ public final class KafkaSettings {
           "reconnect.backoff.max.ms", 300,
           "metric.reporters", "",
           "enable.metrics.push", false);
-
-  private static final int REACH_TIMEOUT_MS = 15_000;
 
   private final String bootstrap;
   private final Map<String, Object> fromUser = new HashMap<>();
@@ -71,6 +71,11 @@ public final class KafkaSettings {
     return bootstrap;
   }
 
+  /** The same cluster, entered at other addresses. */
+  public KafkaSettings at(String otherBootstrap) {
+    return new KafkaSettings(otherBootstrap, fromUser);
+  }
+
   public Map<String, Object> with(Map<String, ?> required) {
     Map<String, Object> all = new HashMap<>(DEFAULTS);
     all.putAll(fromUser);
@@ -92,25 +97,30 @@ public final class KafkaSettings {
     }
   }
 
-  /** The ids of the live brokers. If none answers, says what to put right. */
-  public List<Integer> reachBrokers(Admin admin) {
+  /**
+   * The ids of the live brokers.
+   *
+   * @throws TimeoutException if none answers, which waiting may put right
+   * @throws SetupException if one answers with a refusal, which it will not
+   */
+  public List<Integer> liveBrokers(Admin admin, Duration patience) {
+    var options = new DescribeClusterOptions().timeoutMs((int) patience.toMillis());
     try {
-      var cluster = admin.describeCluster(new DescribeClusterOptions().timeoutMs(REACH_TIMEOUT_MS));
-      return cluster.nodes().get().stream().map(Node::id).toList();
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof AuthenticationException refusal) {
-        throw new SetupException(
-            "Cannot authenticate with Kafka at %s (%s). Check the TLS and SASL settings in --kafka-config."
-                .formatted(bootstrap, refusal.getMessage()),
-            e);
+      Collection<Node> live = Replies.await(admin.describeCluster(options).nodes());
+      if (!live.isEmpty()) {
+        return live.stream().map(Node::id).toList();
       }
+    } catch (AuthenticationException refusal) {
       throw new SetupException(
-          "Cannot reach Kafka at %s. Check --bootstrap, and pass --kafka-config if it needs TLS or SASL."
-              .formatted(bootstrap),
-          e);
+          "Cannot authenticate with Kafka at %s (%s). Check the TLS and SASL settings in --kafka-config."
+              .formatted(bootstrap, refusal.getMessage()),
+          refusal);
+    } catch (RetriableException e) {
+      // Kafka's own message names no address, and no remedy.
     }
+    throw new TimeoutException(
+        "Cannot reach Kafka at %s. Check --bootstrap, and pass --kafka-config if it needs TLS or SASL."
+            .formatted(bootstrap));
   }
 
   public KafkaProducer<byte[], byte[]> producer(Map<String, ?> required) {
@@ -130,7 +140,7 @@ public final class KafkaSettings {
   }
 
   /** Closes without waiting for a broker that may be gone. */
-  public static void closeNow(KafkaConsumer<?, ?> consumer) {
+  public static void closeNow(Consumer<?, ?> consumer) {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
   }
 

@@ -55,13 +55,22 @@ public final class Fetcher {
    *
    * @param batches good until {@link Brokers#recycle}
    * @param visibleEnd how far the partition could be read
-   * @param corruptUntil if the batch after these is corrupt, the offset after it, or 0 if that is
-   *     unknown; else -1
+   * @param corruptUntil if the batch after these is corrupt, where good ones seem to begin again;
+   *     else -1
    */
   public record Fetched(Outcome outcome, List<Batch> batches, long visibleEnd, long corruptUntil) {
     /** The offset after the last batch, or {@code otherwise} if there is none. */
     public long nextOffset(long otherwise) {
       return batches.isEmpty() ? otherwise : batches.get(batches.size() - 1).nextOffset();
+    }
+
+    public boolean endsInCorruption() {
+      return corruptUntil >= 0;
+    }
+
+    /** Where to read on from after corruption, given the offset that was asked for. */
+    public long resumeOffset(long asked) {
+      return Math.max(nextOffset(asked) + 1, Math.min(corruptUntil, visibleEnd));
     }
 
     static Fetched failed(Outcome outcome) {
@@ -161,15 +170,16 @@ public final class Fetcher {
     try {
       for (RecordBatch any : records.batches()) {
         if (!(any instanceof DefaultRecordBatch batch) || !batch.isValid()) {
-          return new Fetched(Outcome.READ, batches, data.lastStableOffset(), any.nextOffset());
+          throw new CorruptRecordException();
         }
         int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
         ByteBuffer body = bytes.slice(at + header, batch.sizeInBytes() - header);
         batches.add(new Batch(batch, body, aborts.isVisible(batch), unpacker));
         at += batch.sizeInBytes();
       }
-    } catch (CorruptRecordException e) { // In a header, so even the batch's length is unknown.
-      return new Fetched(Outcome.READ, batches, data.lastStableOffset(), 0);
+    } catch (CorruptRecordException e) {
+      long until = Damage.endOffset(bytes.slice(at, bytes.limit() - at));
+      return new Fetched(Outcome.READ, batches, data.lastStableOffset(), until);
     }
     return new Fetched(Outcome.READ, batches, data.lastStableOffset(), -1);
   }

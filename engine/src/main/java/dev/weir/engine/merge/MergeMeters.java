@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.job.Query;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Result;
 import io.micrometer.core.instrument.Counter;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -21,22 +23,22 @@ final class MergeMeters {
 
   private static final Logger LOG = LoggerFactory.getLogger(MergeMeters.class);
 
+  private record RowCounters(Counter all, Counter degraded) {}
+
   private final MeterRegistry registry;
   private final Counter results;
   private final Counter late;
-  private final Counter rows;
-  private final Counter degradedRows;
   private final Counter claims;
   private final Counter corruptPartials;
   private final Map<Result.Reason, Counter> degraded = new EnumMap<>(Result.Reason.class);
+  private final List<RowCounters> rowsByQuery;
   private final Timer delay;
 
-  MergeMeters(MeterRegistry registry) {
+  MergeMeters(MeterRegistry registry, List<Query> queries) {
     this.registry = registry;
     results = counter("weir.results", "Results published, one for each window and shard");
     late = counter("weir.results.late", "Results marked late");
-    rows = counter("weir.rows", "Rows published");
-    degradedRows = counter("weir.rows.degraded", "Rows flagged degraded");
+    rowsByQuery = queries.stream().map(query -> rowCounters(query.name())).toList();
     claims = counter("weir.shard.claims", "Times that this node became a shard's publisher");
     corruptPartials = counter("weir.partials.corrupt", "Partials that failed their checksum");
     for (Result.Reason reason : Result.Reason.values()) {
@@ -53,6 +55,12 @@ final class MergeMeters {
             .register(registry);
   }
 
+  private RowCounters rowCounters(String query) {
+    return new RowCounters(
+        counter("weir.rows", "Rows published", "query", query),
+        counter("weir.rows.degraded", "Rows flagged degraded", "query", query));
+  }
+
   private Counter counter(String name, String description, String... tags) {
     return Counter.builder(name).description(description).tags(tags).register(registry);
   }
@@ -67,11 +75,12 @@ final class MergeMeters {
 
   void published(Result result, Decision decision, long delayMs) {
     Set<Result.Reason> reasons = EnumSet.noneOf(Result.Reason.class);
-    for (Result.Answer answer : result.answers()) {
+    for (int query = 0; query < rowsByQuery.size(); query++) {
+      Result.Answer answer = result.answers().get(query);
+      long flagged = answer.rows().stream().filter(row -> !row.reasons().isEmpty()).count();
       reasons.addAll(answer.reasons());
-      rows.increment(answer.rows().size());
-      degradedRows.increment(
-          (double) answer.rows().stream().filter(row -> !row.reasons().isEmpty()).count());
+      rowsByQuery.get(query).all().increment(answer.rows().size());
+      rowsByQuery.get(query).degraded().increment((double) flagged);
     }
     boolean isLate = decision.late().contains(true);
     results.increment();

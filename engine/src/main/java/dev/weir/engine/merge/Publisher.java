@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.PartitionInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +83,11 @@ final class Publisher implements AutoCloseable {
         send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), node.getBytes(UTF_8));
     producer.commitTransaction();
     return Replies.await(claim).offset();
+  }
+
+  /** Who leads the ledger. Just after a claim that is proven for this shard. */
+  List<PartitionInfo> ledgerLeaders() {
+    return producer.partitionsFor(topics.ledger());
   }
 
   /** The time by which to set a result's late marks. After an abort it is ahead of the clock. */

@@ -40,12 +40,15 @@ final class Pulser implements Worker.Task {
     nowMs = context.clock().nowMs();
     if (nowMs >= seat.owedSinceMs() && last.isDone()) {
       byte[] pulse = new Pulse(context.node(), seat.isPublishing(), nowMs).toBytes();
-      last =
-          context
-              .producer()
-              .send(
-                  new ProducerRecord<>(
-                      context.topics().partials(), shard, Topics.pulseKey(), pulse));
+      var record =
+          new ProducerRecord<>(context.topics().partials(), shard, Topics.pulseKey(), pulse);
+      last = context.producer().send(record, (saved, error) -> acknowledged(error == null));
+    }
+  }
+
+  private void acknowledged(boolean saved) {
+    if (saved) {
+      seat.pulseWasSaved();
     }
   }
 

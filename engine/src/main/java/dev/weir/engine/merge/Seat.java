@@ -12,6 +12,7 @@ import dev.weir.engine.Worker;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -59,6 +60,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private final Vigil vigil;
   private final long nodeStartedMs;
 
+  private final AtomicBoolean pulseSaved = new AtomicBoolean();
   private volatile List<String> seated;
   private volatile boolean holdsClaim;
   private volatile long owedSinceMs = Long.MAX_VALUE;
@@ -90,7 +92,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     this.meters = meters;
     shard = settings.shard();
     schedule = new Schedule(context.layout().job());
-    log = new ShardLog(context, shard, this);
+    log = ShardLog.open(context, shard, this);
     width = new InputWidth(context);
     ledgerAtStart = Ledger.startingAt(context.charter().firstWindowMs());
   }
@@ -98,6 +100,11 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   /** The nodes that now have this shard's seats, the senior first. For any thread. */
   void seated(List<String> nodes) {
     seated = nodes;
+  }
+
+  /** Kafka has acknowledged one of its pulses. For any thread. */
+  void pulseWasSaved() {
+    pulseSaved.set(true);
   }
 
   boolean isPublishing() {
@@ -153,6 +160,9 @@ final class Seat implements Worker.Task, ShardLog.Listener {
       interrupted(nowMs);
     }
     steppedMs = nowMs;
+    if (pulseSaved.getAndSet(false)) {
+      log.savedBy(context.producer().partitionsFor(context.topics().partials()));
+    }
     if (publisher == null) {
       publisher = Publisher.open(context, shard);
       publisher.prepare();
@@ -196,6 +206,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     long startMs = nowMs();
     holdsClaim = true; // Until this fails, or the ledger shows a later claim.
     ownClaimOffset = publisher.claim(context.node());
+    log.savedBy(publisher.ledgerLeaders());
     log.readLedgerTo(ownClaimOffset + 1);
     meters.claims().increment();
     LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, nowMs() - startMs);

@@ -26,7 +26,7 @@ public final class Seats implements AutoCloseable {
 
   public Seats(Context context) {
     this.context = context;
-    meters = new MergeMeters(context.meters());
+    meters = new MergeMeters(context.meters(), context.layout().job().queries());
     startedMs = context.clock().nowMs();
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.engine.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.entry;
 
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Pulse;
@@ -10,15 +11,28 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** What a seat reads: its shard's ledger from the start, and then its partials and pulses too. */
+/**
+ * What a seat reads: its shard's ledger from the start, and then its partials and pulses too.
+ *
+ * <p>A leader that is cut off from its cluster is deposed without knowing it. It fails every write,
+ * so producers find its successor. But it goes on answering fetches, with nothing new, so a
+ * consumer never would: it has to be {@linkplain #savedBy told}.
+ */
 final class ShardLog implements AutoCloseable {
 
   /** Hears each record, in order within the ledger and within the partials. */
@@ -33,35 +47,92 @@ final class ShardLog implements AutoCloseable {
     void partial(Optional<Partial> partial, long offset);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(ShardLog.class);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private static final Map<String, Object> SETTINGS =
+      Map.ofEntries(
+          entry("fetch.max.wait.ms", 900),
+          // Kafka would stop at a bad batch for ever. Each record has a checksum of its own.
+          entry("check.crcs", false),
+          entry("max.partition.fetch.bytes", 4 << 20),
+          entry("max.poll.records", 5000),
+          entry("receive.buffer.bytes", -1));
+
+  private final Function<String, Consumer<byte[], byte[]>> consumerFrom;
   private final TopicPartition ledger;
   private final TopicPartition partials;
   private final Listener listener;
 
-  ShardLog(Context context, int shard, Listener listener) {
+  /** For each partition that it follows, the offset after the last record heard. */
+  private final Map<TopicPartition, Long> heardTo = new HashMap<>();
+
+  private Consumer<byte[], byte[]> consumer;
+  private Node restartedFrom;
+
+  /** {@code consumerFrom} makes a consumer that first asks the brokers at some addresses. */
+  ShardLog(
+      Function<String, Consumer<byte[], byte[]>> consumerFrom,
+      String bootstrap,
+      Topics topics,
+      int shard,
+      Listener listener) {
+    this.consumerFrom = consumerFrom;
     this.listener = listener;
-    ledger = new TopicPartition(context.topics().ledger(), shard);
-    partials = new TopicPartition(context.topics().partials(), shard);
-    consumer =
-        context
-            .kafka()
-            .consumer(
-                Map.of(
-                    "fetch.max.wait.ms",
-                    900,
-                    // Kafka would stop at a bad batch for ever. Each record has a checksum of its
-                    // own.
-                    "check.crcs",
-                    false,
-                    "max.partition.fetch.bytes",
-                    4 << 20,
-                    "max.poll.records",
-                    5000,
-                    "receive.buffer.bytes",
-                    -1));
-    consumer.assign(List.of(ledger));
+    ledger = new TopicPartition(topics.ledger(), shard);
+    partials = new TopicPartition(topics.partials(), shard);
+    heardTo.put(ledger, 0L);
+    connect(bootstrap);
+  }
+
+  static ShardLog open(Context context, int shard, Listener listener) {
+    KafkaSettings kafka = context.kafka();
+    return new ShardLog(
+        address -> kafka.at(address).consumer(SETTINGS),
+        kafka.bootstrap(),
+        context.topics(),
+        shard,
+        listener);
+  }
+
+  private void connect(String bootstrap) {
+    consumer = consumerFrom.apply(bootstrap);
+    consumer.assign(heardTo.keySet());
+    heardTo.forEach(consumer::seek);
+  }
+
+  /**
+   * Tells it the leaders of one of its topics, as a producer knows them that has just written to
+   * the shard's partition. If it reads from another, it starts again from that one.
+   */
+  void savedBy(List<PartitionInfo> producersView) {
+    Node leader = leaderIn(producersView);
+    if (leader == null || leader.equals(leaderIn(ownView(producersView.get(0).topic())))) {
+      restartedFrom = null;
+    } else if (!leader.equals(restartedFrom)) {
+      LOG.info(
+          "Reading shard {} afresh, since broker {} leads it", ledger.partition(), leader.id());
+      restartedFrom = leader;
+      close();
+      connect(Utils.formatAddress(leader.host(), leader.port()));
+    }
+  }
+
+  private List<PartitionInfo> ownView(String topic) {
+    try {
+      return consumer.partitionsFor(topic, Duration.ZERO);
+    } catch (TimeoutException notKnownYet) {
+      return List.of();
+    }
+  }
+
+  private Node leaderIn(List<PartitionInfo> view) {
+    return view.stream()
+        .filter(info -> info.partition() == ledger.partition())
+        .findAny()
+        .map(PartitionInfo::leader)
+        .orElse(null);
   }
 
   void readLedgerToEnd() {
@@ -80,7 +151,8 @@ final class ShardLog implements AutoCloseable {
   }
 
   void followPartials(long offset) {
-    consumer.assign(List.of(ledger, partials));
+    heardTo.put(partials, offset);
+    consumer.assign(heardTo.keySet());
     consumer.seek(partials, offset);
   }
 
@@ -94,6 +166,7 @@ final class ShardLog implements AutoCloseable {
 
   void poll(long timeoutMs) {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(timeoutMs))) {
+      heardTo.put(record.topic().equals(ledger.topic()) ? ledger : partials, record.offset() + 1);
       if (Arrays.equals(record.key(), Topics.pulseKey())) {
         Pulse.parse(record.value()).ifPresent(listener::pulse);
       } else if (record.topic().equals(partials.topic())) {

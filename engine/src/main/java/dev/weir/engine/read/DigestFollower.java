@@ -199,7 +199,7 @@ final class DigestFollower {
     if (fetched.outcome() == Fetcher.Outcome.RETRY) {
       return false;
     }
-    if (fetched.outcome() != Fetcher.Outcome.READ || fetched.corruptUntil() >= 0) {
+    if (fetched.outcome() != Fetcher.Outcome.READ || fetched.endsInCorruption()) {
       route.offset = UNPLACED;
       return false;
     }

@@ -236,12 +236,9 @@ final class Feed {
   private void take(Cursor cursor, Fetcher.Fetched fetched, Runnable meanwhile) {
     switch (fetched.outcome()) {
       case READ -> {
-        long expected = fetched.nextOffset(cursor.position());
-        if (deliver(cursor, fetched.batches(), meanwhile) && fetched.corruptUntil() >= 0) {
-          lose(
-              cursor,
-              Math.max(expected + 1, Math.min(fetched.corruptUntil(), fetched.visibleEnd())),
-              "corrupt");
+        long asked = cursor.position();
+        if (deliver(cursor, fetched.batches(), meanwhile) && fetched.endsInCorruption()) {
+          lose(cursor, fetched.resumeOffset(asked), "corrupt");
         }
       }
       case OUT_OF_RANGE -> outOfRange.add(cursor);

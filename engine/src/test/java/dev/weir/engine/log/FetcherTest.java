@@ -201,7 +201,7 @@ class FetcherTest {
       Fetcher.Fetched fetched = read(bytes(log).limit(log.get(0).sizeInBytes() + extra));
 
       assertThat(fetched.batches()).hasSize(1);
-      assertThat(fetched.corruptUntil()).isNegative();
+      assertThat(fetched.endsInCorruption()).isFalse();
     }
   }
 
@@ -217,7 +217,25 @@ class FetcherTest {
     Fetcher.Fetched fetched = read(bytes);
 
     assertThat(walk(fetched)).isEqualTo(kafkasReading(log.subList(0, 1)));
-    assertThat(fetched.corruptUntil()).isBetween(0L, 4L);
+    assertThat(fetched.corruptUntil()).isEqualTo(4);
+  }
+
+  @Test
+  void aHeaderThatIsWipedOutIsSkippedToTheNextGoodBatchAtOnce() {
+    List<MemoryRecords> log =
+        List.of(transactional(0, 1), transactional(2, 1), transactional(900, 1));
+    ByteBuffer bytes = bytes(log);
+    bytes.put(log.get(0).sizeInBytes(), new byte[RECORDS_AT]);
+
+    assertThat(read(bytes).corruptUntil()).isEqualTo(900);
+  }
+
+  @Test
+  void aCorruptBatchAtTheEndIsSkippedByItsOwnWord() {
+    ByteBuffer bytes = bytes(List.of(transactional(70, 1)));
+    bytes.put(MAGIC_AT, (byte) 9);
+
+    assertThat(read(bytes).corruptUntil()).isEqualTo(72);
   }
 
   /** With and without keys, values and headers; a few that are long and will not compress. */

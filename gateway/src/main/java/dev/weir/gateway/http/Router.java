@@ -62,6 +62,7 @@ public final class Router extends Handler.Abstract {
 
   private volatile Api api;
   private volatile boolean readyWithoutApi;
+  private volatile String whyNotStarted = "This node is starting.";
 
   public Router(
       Optional<Tokens> tokens, Optional<URI> demoControl, PrometheusMeterRegistry meters) {
@@ -77,6 +78,11 @@ public final class Router extends Handler.Abstract {
    */
   public void serve(Source source, Duration patience) {
     api = new Api(source, new Streams(source, patience, meters), guard, demo);
+  }
+
+  /** Says why the node has not started yet. */
+  public void markWaiting(String why) {
+    whyNotStarted = why;
   }
 
   /** Declares the node ready although it will serve no results. */
@@ -167,7 +173,7 @@ public final class Router extends Handler.Abstract {
     }
     throw readyWithoutApi
         ? new Problem(404, "not_a_gateway", "This node is not a gateway. Ask one with that role.")
-        : new Problem(503, "starting", "This node is waiting for Kafka or for its input topic.");
+        : new Problem(503, "starting", whyNotStarted);
   }
 
   static void requireMethod(Request request, String method) {

@@ -7,9 +7,11 @@ import dev.weir.engine.log.Fetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.Node;
@@ -26,10 +28,9 @@ final class Tail implements AutoCloseable {
   /** How long an idle broker holds a fetch. New records end the wait at once. */
   static final int WAIT_MS = 500;
 
-  private static final long OVERDUE_MS = 3 * WAIT_MS;
   private static final long BACKOFF_MS = 50;
 
-  /** A leader that is cut off from its cluster goes on answering, and shows no new records. */
+  /** A deposed leader may be frozen, or go on answering and show no new records. */
   private static final long DOUBT_LEADERS_MS = 1000;
 
   private static final long ORIGIN_NS = System.nanoTime();
@@ -39,7 +40,7 @@ final class Tail implements AutoCloseable {
   private final ObjIntConsumer<Batch> onBatch;
   private final long[] positions;
   private final long[] atEndMs;
-  private final Map<Node, Long> askedMs = new HashMap<>();
+  private final Set<Node> asking = new HashSet<>();
   private long retryMs;
   private long doubtedMs;
 
@@ -84,18 +85,15 @@ final class Tail implements AutoCloseable {
   }
 
   private void ask(Node broker, List<Fetcher.Want> wants, long nowMs) {
-    Long sinceMs = askedMs.putIfAbsent(broker, nowMs);
-    if (sinceMs == null) {
+    if (asking.add(broker)) {
       fetcher.fetch(
           broker,
           wants,
           WAIT_MS,
           answers -> {
-            askedMs.remove(broker);
+            asking.remove(broker);
             wants.forEach(want -> take(want, answers.get(want.partition()), nowMs));
           });
-    } else if (nowMs - sinceMs > OVERDUE_MS) {
-      brokers.refresh(); // If the broker is frozen, another leads by now.
     }
   }
 
@@ -116,8 +114,10 @@ final class Tail implements AutoCloseable {
       onBatch.accept(batch, partition);
       positions[partition] = batch.nextOffset();
     }
-    // A result that loses rows to corruption is left out, and its window counts as missing.
-    positions[partition] = Math.max(positions[partition], fetched.corruptUntil());
+    if (fetched
+        .endsInCorruption()) { // A result that loses rows is left out, and counts as missing.
+      positions[partition] = fetched.resumeOffset(want.offset());
+    }
     if (positions[partition] >= fetched.visibleEnd()) {
       atEndMs[partition] = askedAtMs;
     }

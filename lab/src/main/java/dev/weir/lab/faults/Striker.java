@@ -78,6 +78,9 @@ final class Striker {
     }
     boolean back =
         effects.awaitBack(undoneMs, victim.map(List::of).orElseGet(() -> victimsOf(step.fault())));
+    if (!back) {
+      evidence += roles.underReplicated().map(list -> "; under-replicated: " + list).orElse("");
+    }
     return new Strike(
         step.fault(),
         step.target(),

@@ -28,11 +28,8 @@ class MistakesIT {
     try (Site site = new Site(folder)) {
       String nobody = "127.0.0.1:" + Ports.free();
       site.connectWith("--bootstrap", nobody);
-      Child node = site.startNode();
-      Child status = site.start("status");
 
-      assertExplained(node, nobody, "--bootstrap");
-      assertExplained(status, nobody, "--bootstrap");
+      assertExplained(site.start("status"), nobody, "--bootstrap");
     }
   }
 

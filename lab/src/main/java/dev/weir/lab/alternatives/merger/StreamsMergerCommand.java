@@ -102,7 +102,7 @@ public final class StreamsMergerCommand implements Callable<Integer> {
     long seed = new SecureRandom().nextLong() >>> 11;
     var options =
         new Node.Options(kafka, jobText, name, Set.of(), 1, false, OptionalLong.empty(), seed);
-    try (Node node = Node.start(options, new SimpleMeterRegistry())) {
+    try (Node node = Node.start(options, new SimpleMeterRegistry(), excuse -> {})) {
       return node.charter();
     }
   }

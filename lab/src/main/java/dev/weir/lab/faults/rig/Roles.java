@@ -11,12 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -132,17 +132,20 @@ public final class Roles implements AutoCloseable {
   }
 
   private boolean isFullyReplicated() {
-    Optional<Set<String>> names =
-        answer(admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
-    return names
-        .flatMap(all -> answer(admin.describeTopics(all).allTopicNames()))
-        .map(found -> found.values().stream().allMatch(Roles::isFullyReplicated))
-        .orElse(false);
+    return underReplicated().map(List::isEmpty).orElse(false);
   }
 
-  private static boolean isFullyReplicated(TopicDescription topic) {
+  /** Each partition that lacks a leader or a replica; empty if Kafka does not answer. */
+  public Optional<List<String>> underReplicated() {
+    return answer(admin.listTopics(new ListTopicsOptions().listInternal(true)).names())
+        .flatMap(all -> answer(admin.describeTopics(all).allTopicNames()))
+        .map(found -> found.values().stream().flatMap(Roles::underReplicated).toList());
+  }
+
+  private static Stream<String> underReplicated(TopicDescription topic) {
     return topic.partitions().stream()
-        .allMatch(p -> p.leader() != null && p.isr().size() == p.replicas().size());
+        .filter(p -> p.leader() == null || p.isr().size() < p.replicas().size())
+        .map(p -> topic.name() + "-" + p.partition() + (p.leader() == null ? " (no leader)" : ""));
   }
 
   private static <T> Optional<T> answer(Future<T> future) {

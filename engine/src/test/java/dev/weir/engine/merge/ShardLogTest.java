@@ -1,0 +1,100 @@
+package dev.weir.engine.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Pulse;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.kafka.Topics;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class ShardLogTest {
+
+  private static final Topics TOPICS = new Topics("test");
+  private static final Node DEPOSED = new Node(1, "deposed", 9092);
+  private static final Node SUCCESSOR = new Node(2, "successor", 9092);
+
+  private final List<String> claimants = new ArrayList<>();
+  private final List<String> asked = new ArrayList<>();
+  private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
+  private final ShardLog log = new ShardLog(this::consumerFrom, "any:9092", TOPICS, 0, new Ear());
+
+  @Test
+  void aSeatThatReadsFromADeposedLeaderCarriesOnFromItsSuccessor() {
+    log.followPartials(40);
+    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
+    claim("any:9092", 0, "first");
+    log.poll(0);
+
+    log.savedBy(ledBy(SUCCESSOR));
+    claim("successor:9092", 0, "first");
+    claim("successor:9092", 1, "second");
+    log.readLedgerTo(2);
+
+    assertThat(claimants).containsExactly("first", "second");
+    assertThat(consumers.get("any:9092").closed()).isTrue();
+    assertThat(consumers.get("successor:9092").position(new TopicPartition(TOPICS.partials(), 0)))
+        .isEqualTo(40);
+  }
+
+  @Test
+  void aConsumerThatAgreesWithTheProducerIsKept() {
+    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(SUCCESSOR));
+
+    log.savedBy(ledBy(SUCCESSOR));
+
+    assertThat(asked).containsExactly("any:9092");
+  }
+
+  @Test
+  void aFreshConsumerIsGivenTimeToLearnTheLeaders() {
+    log.savedBy(ledBy(SUCCESSOR));
+    log.savedBy(ledBy(SUCCESSOR));
+
+    assertThat(asked).containsExactly("any:9092", "successor:9092");
+  }
+
+  private MockConsumer<byte[], byte[]> consumerFrom(String address) {
+    asked.add(address);
+    consumers.put(address, new MockConsumer<>("earliest"));
+    return consumers.get(address);
+  }
+
+  private void claim(String address, long offset, String node) {
+    byte[] key = Publisher.CLAIM_KEY.getBytes(UTF_8);
+    consumers
+        .get(address)
+        .addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, node.getBytes(UTF_8)));
+  }
+
+  private static List<PartitionInfo> ledBy(Node leader) {
+    return List.of(new PartitionInfo(TOPICS.ledger(), 0, leader, new Node[0], new Node[0]));
+  }
+
+  private final class Ear implements ShardLog.Listener {
+    @Override
+    public void claimed(String node, long offset) {
+      claimants.add(node);
+    }
+
+    @Override
+    public void published(Ledger ledger, long offset) {}
+
+    @Override
+    public void pulse(Pulse pulse) {}
+
+    @Override
+    public void partial(Optional<Partial> partial, long offset) {}
+  }
+}

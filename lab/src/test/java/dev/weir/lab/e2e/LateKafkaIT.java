@@ -1,0 +1,51 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.cli.local.Ports;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LateKafkaIT {
+
+  private final int port = Ports.free();
+
+  @TempDir private Path folder;
+
+  @Test
+  void aNodeThatStartsBeforeKafkaWaitsAndSaysWhatFor() throws Exception {
+    try (Site site = new Site(folder);
+        LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).build()) {
+      site.connectWith("--bootstrap", kafka.bootstrap());
+      Child node = site.startNodeOn(port);
+
+      awaitExcuse("waiting for a Kafka broker");
+      assertThat(node.output()).contains(kafka.bootstrap(), "--bootstrap").doesNotContain("\tat ");
+
+      kafka.brokers().get(0).start();
+      awaitExcuse("waiting for the input topic " + site.input());
+    }
+  }
+
+  private void awaitExcuse(String words) {
+    await()
+        .atMost(Site.PATIENCE)
+        .ignoreException(ConnectException.class)
+        .until(this::readiness, reply -> reply.statusCode() == 503 && reply.body().contains(words));
+  }
+
+  private HttpResponse<String> readiness() throws IOException, InterruptedException {
+    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/readyz"));
+    return HttpClient.newHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}
