@@ -6,15 +6,21 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The brokers' clocks, read by writing to a partition that is pinned to each of them, just after
@@ -22,6 +28,8 @@ import org.apache.kafka.common.PartitionInfo;
  * is what most brokers say, carried forward by the monotonic clock.
  */
 public final class LogClock implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogClock.class);
 
   private static final long RETRY_MS = 20;
 
@@ -106,20 +114,36 @@ public final class LogClock implements Worker.Task {
         dials.computeIfAbsent(
             partition.replicas()[0].id(), broker -> new Dial(broker, partition.partition()));
       }
-      List<List<Integer>> added =
+      Set<Integer> serving =
           producer.partitionsFor(inputTopic).stream()
               .flatMap(partition -> Arrays.stream(partition.inSyncReplicas()))
               .map(Node::id)
-              .distinct()
-              .filter(broker -> !dials.containsKey(broker))
-              .map(List::of)
-              .toList();
+              .collect(Collectors.toSet());
+      List<List<Integer>> added =
+          serving.stream().filter(broker -> !dials.containsKey(broker)).map(List::of).toList();
       if (!added.isEmpty()) { // Nodes race to do this, and all but one fail, which is fine.
         admin.createPartitions(
             Map.of(topics.clock(), NewPartitions.increaseTo(pinned.size() + added.size(), added)));
       }
+      revive(pinned, serving);
     } catch (KafkaException e) {
       surveyedMs = Long.MIN_VALUE / 2; // No broker answered; ask again.
+    }
+  }
+
+  /**
+   * Kafka may take a broker with a new disk back before it knows which folder has the partition. It
+   * then holds no election for five minutes, and no idle window on that broker could be closed.
+   */
+  private void revive(List<PartitionInfo> pinned, Set<Integer> serving) {
+    Set<TopicPartition> leaderless =
+        pinned.stream()
+            .filter(each -> each.leader() == null && serving.contains(each.replicas()[0].id()))
+            .map(each -> new TopicPartition(each.topic(), each.partition()))
+            .collect(Collectors.toSet());
+    if (!leaderless.isEmpty()) {
+      LOG.info("Asking Kafka to elect leaders for {}, whose brokers are back", leaderless);
+      admin.electLeaders(ElectionType.UNCLEAN, leaderless); // Its records are worth nothing.
     }
   }
 
