@@ -22,6 +22,13 @@ import dev.weir.core.wire.Out;
  */
 public final class Tally {
 
+  // The parts that a written tally may have.
+  private static final int SHORTFALL = 1;
+  private static final int SHED = 2;
+  private static final int DRAWN = 4;
+  private static final int ROUGH = 8;
+  private static final int THINNED = 16;
+
   private double value; // Σx over decoded events
   private double decodedSize; // Σg over decoded events
   private double shedSize; // Σg over shed events
@@ -177,6 +184,11 @@ public final class Tally {
     return Math.min(arm, shedSize);
   }
 
+  /** Whether every scanned event was decoded. */
+  public boolean isWhole() {
+    return shedSize == 0;
+  }
+
   /** The point estimate for the opened blocks alone. */
   public double scannedEstimate() {
     return value + ratio() * shedSize;
@@ -201,6 +213,12 @@ public final class Tally {
 
   public double largestReach() {
     return reach;
+  }
+
+  public Tally copy() {
+    Tally copy = new Tally();
+    copy.add(this);
+    return copy;
   }
 
   public void add(Tally other) {
@@ -230,46 +248,71 @@ public final class Tally {
     bd = be = bdd = bde = bee = 0;
   }
 
-  /** Writes only the parts that are in use: an exact tally takes about ten bytes. */
+  /**
+   * Writes only the parts that are in use, and loses nothing. An exact tally takes about four
+   * bytes. While each value drawn was its whole size, the moments of x are those of g.
+   */
   public void write(Out out) {
-    boolean sampled = shedSize > 0 || ag > 0 || slack > 0;
-    boolean thinned = bdd > 0 || bee > 0;
-    out.flag(sampled).flag(thinned).number((long) value).number((long) (decodedSize - value));
-    if (sampled) {
-      out.number((long) shedSize).real(reach).real(slack).real(ax).real(ag);
-      out.real(axx).real(axg).real(agg).real(aaxx).real(aaxg).real(aagg);
+    boolean rough =
+        slack != 0 || ax != ag || axx != agg || axg != agg || aaxx != aagg || aaxg != aagg;
+    int parts =
+        (decodedSize != value ? SHORTFALL : 0)
+            | (shedSize > 0 || reach > 0 ? SHED : 0)
+            | (ag > 0 ? DRAWN : 0)
+            | (rough ? ROUGH : 0)
+            | (bdd > 0 || bee > 0 ? THINNED : 0);
+    out.number(parts).number((long) value);
+    if ((parts & SHORTFALL) != 0) {
+      out.number((long) (decodedSize - value));
     }
-    if (thinned) {
+    if ((parts & SHED) != 0) {
+      out.number((long) shedSize).real(reach);
+    }
+    if ((parts & DRAWN) != 0) {
+      out.real(ag).real(agg).real(aagg);
+    }
+    if (rough) {
+      out.real(slack).real(ax).real(axx).real(axg).real(aaxx).real(aaxg);
+    }
+    if ((parts & THINNED) != 0) {
       out.real(bd).real(be).real(bdd).real(bde).real(bee);
     }
   }
 
   /** Adds a tally that {@link #write} wrote. */
   public void add(In in) {
-    boolean sampled = in.flag();
-    boolean thinned = in.flag();
+    long parts = in.number();
     double decoded = (double) in.number();
     value += decoded;
-    decodedSize += decoded + (double) in.number();
-    if (sampled) {
+    decodedSize += (parts & SHORTFALL) != 0 ? decoded + (double) in.number() : decoded;
+    if ((parts & SHED) != 0) {
       shedSize += (double) in.number();
       reach = Math.max(reach, in.real());
-      slack += in.real();
-      ax += in.real();
-      ag += in.real();
-      axx += in.real();
-      axg += in.real();
-      agg += in.real();
-      aaxx += in.real();
-      aaxg += in.real();
-      aagg += in.real();
     }
-    if (thinned) {
+    if ((parts & (DRAWN | ROUGH)) != 0) {
+      addMoments(in, (parts & DRAWN) != 0, (parts & ROUGH) != 0);
+    }
+    if ((parts & THINNED) != 0) {
       bd += in.real();
       be += in.real();
       bdd += in.real();
       bde += in.real();
       bee += in.real();
     }
+  }
+
+  private void addMoments(In in, boolean drawn, boolean rough) {
+    double g = drawn ? in.real() : 0;
+    double gg = drawn ? in.real() : 0;
+    double ggByOdds = drawn ? in.real() : 0;
+    ag += g;
+    agg += gg;
+    aagg += ggByOdds;
+    slack += rough ? in.real() : 0;
+    ax += rough ? in.real() : g;
+    axx += rough ? in.real() : gg;
+    axg += rough ? in.real() : gg;
+    aaxx += rough ? in.real() : ggByOdds;
+    aaxg += rough ? in.real() : ggByOdds;
   }
 }

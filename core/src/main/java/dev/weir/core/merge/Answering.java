@@ -7,8 +7,8 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Reason;
-import dev.weir.core.merge.WindowSums.Group;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -24,7 +24,9 @@ public final class Answering {
     Bound bound(int source, Confidence confidence);
   }
 
-  private final Layout layout;
+  /** A measure by its sources; the bottom is negative if it is no ratio. */
+  private record Formula(int top, int bottom, double scale) {}
+
   private final Layout.Output output;
   private final Query query;
   private final WindowSums sums;
@@ -32,10 +34,17 @@ public final class Answering {
   private final Confidence alone;
   private final Confidence paired;
   private final Set<Reason> ofWindow;
+  private final Set<Reason> ofRowOffTarget;
+  private final Formula[] formulas;
+
+  // By source.
+  private final double[] caps;
+  private final double[] worstCases;
+
   private final List<Result.Row> rows = new ArrayList<>();
+  private boolean anyRowOffTarget;
 
   private Answering(Layout layout, Layout.Output output, WindowSums sums, Set<Reason> ofWindow) {
-    this.layout = layout;
     this.output = output;
     this.sums = sums;
     this.ofWindow = ofWindow;
@@ -43,6 +52,18 @@ public final class Answering {
     unopened = sums.unopened();
     alone = Confidence.stated(query.confidence());
     paired = Confidence.statedForPair(query.confidence());
+    ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
+    ofRowOffTarget.addAll(ofWindow);
+    formulas = query.measures().stream().map(this::formula).toArray(Formula[]::new);
+    caps = output.sources().stream().mapToDouble(s -> layout.cap(s.channel())).toArray();
+    worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
+  }
+
+  private Formula formula(Measure measure) {
+    return new Formula(
+        output.sourceOf().get(measure.numerator()),
+        measure.denominator().map(output.sourceOf()::get).orElse(-1),
+        measure.scale());
   }
 
   public static Result result(
@@ -73,21 +94,11 @@ public final class Answering {
 
   private Result.Answer answer(BitSet plannedTooSmall) {
     if (output.breakdown()) {
-      for (Breakdown.Part part : sums.breakdown(output).parts()) {
-        addRow(part.key(), part::bound, plannedTooSmall.get(rows.size()));
-      }
+      sums.breakdown(output).parts().forEach(p -> addRow(p.key(), p::bound, plannedTooSmall));
     } else {
-      for (Group group : sums.groups(output)) {
-        Sampled sampled = (s, sure) -> group.tallies().get(s).bound(sure, unopened, cap(s));
-        addRow(group.key(), sampled, plannedTooSmall.get(rows.size()));
-      }
+      sums.groups(output).forEach(g -> addRow(g.key(), new OfGroup(g), plannedTooSmall));
     }
-    Set<Reason> reasons = EnumSet.noneOf(Reason.class);
-    reasons.addAll(ofWindow);
-    rows.forEach(row -> reasons.addAll(row.reasons()));
-    if (!output.breakdown() && unseen(0) > 0) {
-      reasons.add(Reason.ACCURACY);
-    }
+    boolean offTarget = anyRowOffTarget || (!output.breakdown() && unseen(0) > 0);
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
       if (measure.denominator().isEmpty()) {
@@ -95,7 +106,7 @@ public final class Answering {
         unlisted.put(measure.name(), unlisted(source, measure.scale()));
       }
     }
-    return new Result.Answer(query, rows, unlisted, reasons);
+    return new Result.Answer(query, rows, unlisted, offTarget ? ofRowOffTarget : ofWindow);
   }
 
   private Result.Unlisted unlisted(int source, double scale) {
@@ -110,43 +121,48 @@ public final class Answering {
 
   /** A worst case, not an estimate, so it holds for all unlisted groups at once. */
   private double unseen(int source) {
-    return unopened.events() * cap(source) + worstCase(source);
+    return unopened.events() * caps[source] + worstCases[source];
   }
 
-  private void addRow(List<String> key, Sampled sampled, boolean plannedTooSmall) {
-    List<Bound> bounds = new ArrayList<>(query.measures().size());
-    boolean onTarget = !plannedTooSmall;
-    for (Measure measure : query.measures()) {
-      Bound bound = bound(measure, sampled).times(measure.scale());
-      onTarget &= bound.isWithin(query.target());
-      bounds.add(bound);
+  private void addRow(List<String> key, Sampled sampled, BitSet plannedTooSmall) {
+    Bound[] bounds = new Bound[formulas.length];
+    boolean onTarget = !plannedTooSmall.get(rows.size());
+    for (int i = 0; i < bounds.length; i++) {
+      bounds[i] = bound(formulas[i], sampled).times(formulas[i].scale());
+      onTarget &= bounds[i].isWithin(query.target());
     }
-    Set<Reason> reasons = onTarget ? EnumSet.noneOf(Reason.class) : EnumSet.of(Reason.ACCURACY);
-    reasons.addAll(ofWindow);
-    rows.add(new Result.Row(key, bounds, reasons));
+    anyRowOffTarget |= !onTarget;
+    rows.add(new Result.Row(key, Arrays.asList(bounds), onTarget ? ofWindow : ofRowOffTarget));
   }
 
-  private Bound bound(Measure measure, Sampled sampled) {
-    int top = output.sourceOf().get(measure.numerator());
-    if (measure.denominator().isEmpty()) {
-      return bound(top, sampled, alone);
+  private Bound bound(Formula formula, Sampled sampled) {
+    Bound top = sampled.bound(formula.top(), alone);
+    if (formula.bottom() < 0) {
+      return widened(top, formula.top());
     }
-    int bottom = output.sourceOf().get(measure.denominator().get());
-    boolean oneIsCertain =
-        sampled.bound(top, alone).isExact() || sampled.bound(bottom, alone).isExact();
-    Confidence each = oneIsCertain ? alone : paired;
-    return bound(top, sampled, each).over(bound(bottom, sampled, each));
+    Bound bottom = sampled.bound(formula.bottom(), alone);
+    if (!top.isExact() && !bottom.isExact()) {
+      top = sampled.bound(formula.top(), paired);
+      bottom = sampled.bound(formula.bottom(), paired);
+    }
+    return widened(top, formula.top()).over(widened(bottom, formula.bottom()));
   }
 
-  private Bound bound(int source, Sampled sampled, Confidence confidence) {
-    return sampled.bound(source, confidence).allowingForRounding().plusAtMost(worstCase(source));
+  /** Allows for what sampling does not know of. */
+  private Bound widened(Bound sampled, int source) {
+    return sampled.allowingForRounding().plusAtMost(worstCases[source]);
   }
 
-  private double cap(int source) {
-    return layout.cap(output.sources().get(source).channel());
-  }
+  private final class OfGroup implements Sampled {
+    private final Group group;
 
-  private double worstCase(int source) {
-    return sums.worstCase(output.sources().get(source).channel());
+    OfGroup(Group group) {
+      this.group = group;
+    }
+
+    @Override
+    public Bound bound(int source, Confidence confidence) {
+      return group.tally(source).bound(confidence, unopened, caps[source]);
+    }
   }
 }

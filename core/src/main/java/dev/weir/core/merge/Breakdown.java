@@ -6,7 +6,6 @@ import dev.weir.core.estimate.RowTally;
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Layout;
-import dev.weir.core.merge.WindowSums.Group;
 import dev.weir.core.sample.RowReservoir;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,7 +61,7 @@ final class Breakdown {
     }
 
     private double whole(int source) {
-      return group.tallies().get(source).scannedEstimate();
+      return group.tally(source).scannedEstimate();
     }
   }
 
@@ -120,18 +119,20 @@ final class Breakdown {
   private Shed assignRows(
       Group group, int s, Map<List<String>, Part> byLabels, Function<List<String>, Part> newPart) {
     Layout.Source source = output.sources().get(s);
-    Tally whole = group.tallies().get(s);
+    Tally whole = group.tally(s);
     double cap = layout.cap(source.channel());
     // A shed event's own size is not its whole reach here, since nothing stands in for it.
     double reach =
         Math.max(2 * whole.largestReach() / unopened.leastKeep(), unopened.reach() * cap);
     RowTally unnamed = new RowTally();
-    for (StratumSums stratum : group.strata().get(s)) {
-      RowReservoir reservoir = stratum.rows(source.division());
-      reach = Math.max(reach, reservoir.threshold());
-      reservoir.addTo(
-          labels ->
-              labels.isEmpty() ? unnamed : byLabels.computeIfAbsent(labels, newPart).tallies[s]);
+    Function<List<String>, RowTally> tallyOf =
+        labels -> labels.isEmpty() ? unnamed : byLabels.computeIfAbsent(labels, newPart).tallies[s];
+    for (StratumSums stratum : group.strata()) {
+      if (group.addsTo(stratum, s)) {
+        RowReservoir reservoir = stratum.rows(source.division());
+        reach = Math.max(reach, reservoir.threshold());
+        reservoir.addTo(tallyOf);
+      }
     }
     double kept = unnamed.value();
     for (Part part : byLabels.values()) {

@@ -52,6 +52,7 @@ public final class Merger {
   private final Settings settings;
   private final Schedule schedule;
   private final Planner planner;
+  private final Roster roster;
   private final long startedMs;
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
 
@@ -81,6 +82,7 @@ public final class Merger {
     this.partitions = partitions;
     schedule = new Schedule(layout.job());
     planner = new Planner(layout);
+    roster = new Roster(layout, settings.room());
     plan = Plan.of(new long[0], layout.channels(), List.of());
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;
@@ -115,10 +117,14 @@ public final class Merger {
     Tiling finished = pending(windowMs).finished.get(partition);
     if (finished != null) {
       if (running == null || running.windowMs() != windowMs) {
-        running = new RunningSums(layout, windowMs, settings.room());
+        running = noSums(windowMs);
       }
       running.add(partition, finished);
     }
+  }
+
+  private RunningSums noSums(long windowMs) {
+    return new RunningSums(windowMs, new WindowSums(layout, roster, settings.room()));
   }
 
   /** The last resort: a dropped partial is a gap. The oldest window can always use the reserve. */
@@ -147,6 +153,9 @@ public final class Merger {
         }
       }
     }
+    if (awaitsLiveWindow(nowMs) && !isFull()) {
+      return Optional.empty();
+    }
     for (var entry : pending.headMap(nowMs - schedule.windowMs(), true).entrySet()) {
       if (entry.getValue().isFinished(partitions)) {
         return Optional.of(markDue(entry.getKey(), nowMs));
@@ -158,6 +167,17 @@ public final class Merger {
     return givesUp && schedule.isLate(oldest, nowMs)
         ? Optional.of(markDue(oldest, nowMs))
         : Optional.empty();
+  }
+
+  /**
+   * Whether the backlog should wait for a window that has just ended. A transaction cannot be
+   * overtaken, and after an outage one can take a second. The backlog keeps most of the time.
+   */
+  private boolean awaitsLiveWindow(long nowMs) {
+    long lastEnded = layout.job().windowOf(nowMs) - schedule.windowMs();
+    return !ledger.has(lastEnded)
+        && !schedule.isLate(lastEnded, nowMs)
+        && nowMs - schedule.endMs(lastEnded) < schedule.windowMs() / 5;
   }
 
   private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
@@ -211,7 +231,7 @@ public final class Merger {
 
   /** Carries on from what was added ahead, unless a later partial has overturned some of that. */
   private RunningSums addUp(long windowMs, List<Tiling> tilings) {
-    RunningSums all = new RunningSums(layout, windowMs, settings.room());
+    RunningSums all = noSums(windowMs);
     if (running != null && running.windowMs() == windowMs) {
       all = running.isPartOf(tilings) ? running : all;
       running = null;

@@ -1,6 +1,5 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.job.Layout;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +14,9 @@ final class RunningSums {
   private final WindowSums sums;
   private final Map<Integer, Tiling> added = new LinkedHashMap<>();
 
-  RunningSums(Layout layout, long windowMs, int room) {
+  RunningSums(long windowMs, WindowSums empty) {
     this.windowMs = windowMs;
-    sums = new WindowSums(layout, List.of(), room);
+    sums = empty;
   }
 
   long windowMs() {

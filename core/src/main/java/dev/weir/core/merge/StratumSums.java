@@ -10,7 +10,8 @@ import java.util.Arrays;
 /** One stratum's sums for a window, over all partitions. */
 public final class StratumSums {
 
-  private final Stratum stratum;
+  private final Roster.Member member;
+  private final int number;
   private final Tally[] tallies;
   private final RowReservoir[] rows;
 
@@ -18,12 +19,15 @@ public final class StratumSums {
   private double eventsBeforePartition;
   private double mostEventsInPartition;
 
-  StratumSums(Layout layout, Stratum stratum, RowReservoir.Capacity rowCapacity) {
-    this.stratum = stratum;
+  StratumSums(Layout layout, Roster.Member member, int number, RowReservoir.Capacity rowCapacity) {
+    this.member = member;
+    this.number = number;
     tallies = new Tally[layout.terms().size()];
     Arrays.setAll(tallies, term -> new Tally());
     rows = new RowReservoir[layout.divisions().size()];
-    Arrays.setAll(rows, division -> new RowReservoir(rowCapacity));
+    for (int division = 0; division < rows.length; division++) {
+      rows[division] = new RowReservoir(rowCapacity);
+    }
   }
 
   /** Adds a reader's cell. Call with one partition's cells after another's. */
@@ -42,7 +46,16 @@ public final class StratumSums {
   }
 
   public Stratum stratum() {
-    return stratum;
+    return member.stratum();
+  }
+
+  Roster.Member member() {
+    return member;
+  }
+
+  /** Its place among its window's strata. */
+  int number() {
+    return number;
   }
 
   public Tally tally(int term) {

@@ -2,7 +2,6 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.estimate.Unopened;
-import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Counts;
@@ -26,22 +25,13 @@ import java.util.stream.IntStream;
  */
 public final class WindowSums {
 
-  /**
-   * The strata that share the values of a query's GROUP BY fields, as far as those are stratum
-   * fields; a breakdown query divides them further.
-   *
-   * @param key a value for each GROUP BY field, with null for those outside the stratum
-   * @param strata for each of the query's sources, the strata that add to it
-   * @param tallies for each source, the total of those strata
-   */
-  public record Group(List<String> key, List<List<StratumSums>> strata, List<Tally> tallies) {}
-
   /** A row, with the result that it may become, takes about a quarter of a stratum's memory. */
   private static final int ROWS_PER_ROOM = 4;
 
   private static final int SEVERAL_EVENTS = 3;
 
   private final Layout layout;
+  private final Roster roster;
   private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
   private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
@@ -63,11 +53,17 @@ public final class WindowSums {
    * @param room how many strata it may hold; the rest overflow. It bounds their rows too.
    */
   public WindowSums(Layout layout, List<Tiling> tilings, int room) {
-    this.layout = layout;
-    rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
-    overflow = new StratumSums(layout, Stratum.OVERFLOW, Capacity.LEAST);
-    this.room = room;
+    this(layout, new Roster(layout, room), room);
     tilings.forEach(this::add);
+  }
+
+  /** Has no partition yet. */
+  WindowSums(Layout layout, Roster roster, int room) {
+    this.layout = layout;
+    this.roster = roster;
+    rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
+    overflow = new StratumSums(layout, Roster.overflow(), -1, Capacity.LEAST);
+    this.room = room;
   }
 
   /** Adds one more partition. Not after any group has been asked for. */
@@ -85,21 +81,31 @@ public final class WindowSums {
     partitionEvents.merge(partition, partial.counts().events(), Long::sum);
     In in = partial.sums();
     for (int i = 0; i < partial.strata(); i++) {
-      Stratum stratum = new Stratum(in.bytes());
-      StratumSums sums = strata.get(stratum);
-      if (sums == null && (!hasRoomFor(in) || stratum.equals(Stratum.OVERFLOW))) {
-        sums = overflow;
-      } else if (sums == null) {
-        sums = new StratumSums(layout, stratum, rowCapacity);
-        strata.put(stratum, sums);
-      }
-      rowsHeld -= sums.rowsHeld();
-      sums.add(in, partition);
-      rowsHeld += sums.rowsHeld();
-      while (rowsHeld > (long) ROWS_PER_ROOM * room && !rowCapacity.equals(Capacity.LEAST)) {
-        halveReservoirs();
-      }
+      addCell(in, partition);
     }
+  }
+
+  private void addCell(In cell, int partition) {
+    Stratum stratum = new Stratum(cell.bytes());
+    StratumSums sums = strata.get(stratum);
+    if (sums == null) {
+      sums = admit(stratum, cell);
+    }
+    rowsHeld -= sums.rowsHeld();
+    sums.add(cell, partition);
+    rowsHeld += sums.rowsHeld();
+    while (rowsHeld > (long) ROWS_PER_ROOM * room && !rowCapacity.equals(Capacity.LEAST)) {
+      halveReservoirs();
+    }
+  }
+
+  private StratumSums admit(Stratum stratum, In cell) {
+    if (!hasRoomFor(cell) || stratum.equals(Stratum.OVERFLOW)) {
+      return overflow;
+    }
+    var sums = new StratumSums(layout, roster.memberFor(stratum), strata.size(), rowCapacity);
+    strata.put(sums.stratum(), sums);
+    return sums;
   }
 
   /**
@@ -125,7 +131,7 @@ public final class WindowSums {
   }
 
   /** A query's groups that have, or may have, events in the opened blocks. */
-  public List<Group> groups(Layout.Output output) {
+  List<Group> groups(Layout.Output output) {
     return groups.computeIfAbsent(output, this::group);
   }
 
@@ -134,31 +140,22 @@ public final class WindowSums {
   }
 
   private List<Group> group(Layout.Output output) {
-    Map<List<String>, Group> byKey = new LinkedHashMap<>();
-    Event fields = new Event(layout.job().fields().size());
-    for (StratumSums sums : strata.values()) {
-      sums.stratum().copyTo(layout.job(), fields);
-      List<String> key = new ArrayList<>();
-      output.query().groupBy().forEach(field -> key.add(fields.text(field)));
-      Group group = byKey.computeIfAbsent(key, k -> emptyGroup(k, output.sources().size()));
-      for (int i = 0; i < output.sources().size(); i++) {
-        Layout.Source source = output.sources().get(i);
-        if (source.strata().test(fields)) {
-          group.strata().get(i).add(sums);
-          group.tallies().get(i).add(sums.tally(source.term()));
-        }
-      }
-    }
-    return byKey.values().stream().filter(group -> group.tallies().get(0).most() > 0).toList();
-  }
-
-  private static Group emptyGroup(List<String> key, int sources) {
-    Group group = new Group(key, new ArrayList<>(sources), new ArrayList<>(sources));
-    for (int i = 0; i < sources; i++) {
-      group.strata().add(new ArrayList<>(2));
-      group.tallies().add(new Tally());
-    }
-    return group;
+    int query = layout.outputs().indexOf(output);
+    Map<GroupKey, Group> byKey = new HashMap<>(2 * strata.size());
+    List<Group> all = new ArrayList<>();
+    strata.forEach(
+        (stratum, sums) -> {
+          GroupKey key = sums.member().key(query);
+          Group group = byKey.get(key);
+          if (group == null) {
+            group = new Group(key, query);
+            byKey.put(key, group);
+            all.add(group);
+          }
+          group.add(sums);
+        });
+    all.removeIf(group -> !group.total(output.sources()));
+    return all;
   }
 
   public Collection<StratumSums> strata() {

@@ -10,7 +10,7 @@ import java.util.Optional;
  */
 public final class Partial {
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private final Span span;
   private final Counts counts;

@@ -416,6 +416,9 @@ public final class Scanner {
       partials.add(
           new Partial(span, counts, invalidHere[shard], cells[shard], sums[shard].toBytes()));
     }
-    return new Output(new Trail(span, readFrom, room, budgets, strata.record()), partials);
+    // Reservoirs decide draws, and the size of an invalid event. They are as long as the partials.
+    boolean mattered = invalid > 0 || !budgets.values().stream().allMatch(Budget::decodesAll);
+    byte[] reservoirs = mattered ? strata.record() : new byte[0];
+    return new Output(new Trail(span, readFrom, room, budgets, reservoirs), partials);
   }
 }

@@ -184,13 +184,13 @@ final class Strata {
     recordedBeforeLast = record.size();
     for (int channel = 0; channel < layout.channels(); channel++) {
       Reservoir reservoir = cell.reservoirs[channel];
-      if (recorded != null) {
-        reservoir.read(recorded);
-      } else {
+      if (recorded == null) {
         if (cell.windowMs != windowMs) {
           reservoir.empty();
         }
         allocation.size(reservoir, cell.stratum, cell.shard, channel, cell.keyed);
+      } else if (recorded.remaining() > 0) {
+        reservoir.read(recorded);
       }
       reservoir.write(record);
     }

@@ -13,7 +13,8 @@ import java.util.TreeMap;
  * @param readFrom the first offset that was read; after the span's start only if input was lost
  * @param room how many strata there was room for
  * @param budgets the budget in force from each offset on
- * @param reservoirs each reservoir's state when its stratum first appeared, in that order
+ * @param reservoirs each reservoir's state when its stratum first appeared, in that order; empty if
+ *     every event was decoded and valid
  */
 @SuppressWarnings("ArrayRecordComponent") // Opaque bytes; trails are compared in their wire form.
 public record Trail(

@@ -100,6 +100,20 @@ class TallyTest {
   }
 
   @Test
+  void aSampleWhoseValuesWereItsSizesIsWrittenShortAndLosesNothing() {
+    tally.addDecoded(30, 30, 0.3);
+    tally.addDecoded(700, 700, 0.9);
+    tally.addShed(5000, 80);
+    Out out = new Out();
+    tally.write(out);
+    Tally read = new Tally();
+    read.add(new In(out.toBytes()));
+
+    assertThat(read).usingRecursiveComparison().isEqualTo(tally);
+    assertThat(out.size()).isLessThan(40);
+  }
+
+  @Test
   void rowsAreExactWhenNoEventIsWithoutOne() {
     RowTally rows = new RowTally();
     rows.add(10, 20, 200, 0, 1);

@@ -171,6 +171,27 @@ class MergerTest {
   }
 
   @Test
+  void aBacklogWaitsBrieflyForAWindowThatHasJustEnded() {
+    sendWhole(0);
+    send(5, 0, 0, 10, true, true);
+
+    assertThat(due(window(6) - 1)).contains(window(0));
+    assertThat(due(window(6) + 10)).isEmpty();
+    assertThat(due(window(6) + Toy.WINDOW_MS / 5)).contains(window(0));
+  }
+
+  @Test
+  void draftingAnOpenWindowChangesNothingInItsResult() {
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 5, true, false);
+    assertThat(answer(0).reasons()).contains(Result.Reason.MISSING_INPUT);
+
+    send(0, 1, 5, 20, false, true);
+    assertThat(sum(0)).isEqualTo(Bound.exact(Toy.sum(0, 10) + Toy.sum(0, 20)));
+    assertThat(answer(0).reasons()).isEmpty();
+  }
+
+  @Test
   void aPublishedWindowIsForgottenAndNeverDueAgain() {
     sendWhole(0);
     publish(window(0));

@@ -1,41 +1,58 @@
 package dev.weir.engine.merge;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.StreamWriteFeature;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Writes a result as the records of the results topic: each query's rows, then its window. */
 public final class ResultJson {
 
-  /** Jackson's own way of writing doubles gives the same digits on every JDK. */
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-          .build()
-          .setRootValueSeparator(null);
+  private static final byte[] LOW = ",\"low\":".getBytes(UTF_8);
+  private static final byte[] HIGH = ",\"high\":".getBytes(UTF_8);
 
   private final Job job;
-  private final int shards;
   private final Result result;
-  private final JsonGenerator json;
+  private final Query query;
+  private final boolean late;
+  private final JsonText json = new JsonText();
 
-  private ResultJson(Job job, int shards, Result result, JsonGenerator json) {
+  // The text of a row around its values.
+  private final byte[] rowStart;
+  private final byte[][] beforeField;
+  private final byte[][] beforeMeasure;
+  private final IdentityHashMap<Set<Result.Reason>, byte[]> rowEnds = new IdentityHashMap<>();
+  private final Function<Set<Result.Reason>, byte[]> rowEnd = this::rowEnd;
+  private final boolean[] isInteger;
+
+  private ResultJson(Job job, Result result, Query query, boolean late) {
     this.job = job;
-    this.shards = shards;
     this.result = result;
-    this.json = json;
+    this.query = query;
+    this.late = late;
+    rowStart = start("row").raw(",\"group\":{").take();
+    beforeField = new byte[query.groupBy().size()][];
+    isInteger = new boolean[beforeField.length];
+    for (int i = 0; i < beforeField.length; i++) {
+      Field field = job.fields().get(query.groupBy().get(i));
+      beforeField[i] = json.raw(i == 0 ? "" : ",").string(field.name()).raw(":").take();
+      isInteger[i] = field.type() == Field.Type.INTEGER;
+    }
+    beforeMeasure = new byte[query.measures().size()][];
+    for (int i = 0; i < beforeMeasure.length; i++) {
+      json.raw(i == 0 ? "},\"measures\":{" : "},").string(query.measures().get(i).name());
+      beforeMeasure[i] = json.raw(":{\"estimate\":").take();
+    }
   }
 
   /**
@@ -45,114 +62,83 @@ public final class ResultJson {
    */
   public static List<byte[]> records(Job job, int shards, Result result, List<Boolean> late) {
     List<byte[]> records = new ArrayList<>();
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
-    try (JsonGenerator json = JSON.createGenerator(bytes)) {
-      ResultJson writer = new ResultJson(job, shards, result, json);
-      for (int query = 0; query < result.answers().size(); query++) {
-        Result.Answer answer = result.answers().get(query);
-        for (int row = 0; row <= answer.rows().size(); row++) {
-          if (row < answer.rows().size()) {
-            writer.row(answer.query(), answer.rows().get(row), late.get(query));
-          } else {
-            writer.window(answer, late.get(query));
-          }
-          json.flush();
-          records.add(bytes.toByteArray());
-          bytes.reset();
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (int query = 0; query < result.answers().size(); query++) {
+      Result.Answer answer = result.answers().get(query);
+      ResultJson writer = new ResultJson(job, result, answer.query(), late.get(query));
+      answer.rows().forEach(row -> records.add(writer.row(row)));
+      records.add(writer.window(answer, shards));
     }
     return records;
   }
 
-  private void row(Query query, Result.Row row, boolean late) throws IOException {
-    begin("row", query);
-    json.writeObjectFieldStart("group");
-    for (int i = 0; i < row.group().size(); i++) {
-      Field field = job.fields().get(query.groupBy().get(i));
+  private byte[] row(Result.Row row) {
+    json.raw(rowStart);
+    for (int i = 0; i < beforeField.length; i++) {
       String value = row.group().get(i);
-      json.writeFieldName(field.name());
-      if (value != null && field.type() == Field.Type.INTEGER) {
-        json.writeNumber(value);
+      json.raw(beforeField[i]);
+      if (value != null && isInteger[i]) {
+        json.raw(value);
       } else {
-        json.writeString(value);
+        json.string(value);
       }
     }
-    json.writeEndObject();
-    json.writeObjectFieldStart("measures");
-    for (int i = 0; i < row.measures().size(); i++) {
+    for (int i = 0; i < beforeMeasure.length; i++) {
       Bound bound = row.measures().get(i);
-      json.writeObjectFieldStart(query.measures().get(i).name());
-      number("estimate", bound.estimate());
-      number("low", bound.low());
-      number("high", bound.high());
-      json.writeEndObject();
+      json.raw(beforeMeasure[i]).number(bound.estimate());
+      json.raw(LOW).number(bound.low()).raw(HIGH).number(bound.high());
     }
-    json.writeEndObject();
-    end(query, row.reasons(), late);
+    return json.raw(rowEnds.computeIfAbsent(row.reasons(), rowEnd)).take();
   }
 
-  private void window(Result.Answer answer, boolean late) throws IOException {
+  private byte[] rowEnd(Set<Result.Reason> reasons) {
+    return end(new JsonText().raw("}}"), reasons).take();
+  }
+
+  private byte[] window(Result.Answer answer, int shards) {
     boolean first = result.shard() == 0;
-    begin("window", answer.query());
-    json.writeNumberField("shards", shards);
-    json.writeNumberField("rows", answer.rows().size());
-    json.writeNumberField("events", first ? result.events() : 0);
-    json.writeNumberField("events_decoded", first ? result.eventsDecoded() : 0);
-    json.writeNumberField("events_unopened", result.eventsUnopened());
-    number(
-        "events_missing",
-        result.eventsMissing().isPresent()
-            ? (double) result.eventsMissing().getAsLong()
-            : Double.NaN);
-    json.writeNumberField("events_invalid", result.eventsInvalid());
-    json.writeObjectFieldStart("unlisted");
+    start("window");
+    field("shards").number(shards);
+    field("rows").number(answer.rows().size());
+    field("events").number(first ? result.events() : 0);
+    field("events_decoded").number(first ? result.eventsDecoded() : 0);
+    field("events_unopened").number(result.eventsUnopened());
+    field("events_missing");
+    result.eventsMissing().ifPresentOrElse(json::number, () -> json.raw("null"));
+    field("events_invalid").number(result.eventsInvalid());
+    field("unlisted").raw("{");
+    String comma = "";
     for (var measure : answer.unlisted().entrySet()) {
-      json.writeObjectFieldStart(measure.getKey());
-      number("low", 0);
       Result.Unlisted most = measure.getValue();
-      number("high", most.together());
+      json.raw(comma).string(measure.getKey()).raw(":{\"low\":0").raw(HIGH).number(most.together());
       if (most.each() < most.together()) {
-        number("each", most.each());
+        field("each").number(most.each());
       }
-      json.writeEndObject();
+      json.raw("}");
+      comma = ",";
     }
-    json.writeEndObject();
-    end(answer.query(), answer.reasons(), late);
+    return end(json.raw("}"), answer.reasons()).take();
   }
 
-  private void begin(String kind, Query query) throws IOException {
-    json.writeStartObject();
-    json.writeStringField("kind", kind);
-    json.writeStringField("query", query.name());
-    json.writeNumberField("window_start", result.windowMs());
-    json.writeNumberField("window_end", result.windowMs() + job.windowMs());
-    json.writeNumberField("shard", result.shard());
+  private JsonText start(String kind) {
+    json.raw("{\"kind\":").string(kind);
+    field("query").string(query.name());
+    field("window_start").number(result.windowMs());
+    field("window_end").number(result.windowMs() + job.windowMs());
+    return field("shard").number(result.shard());
   }
 
-  private void end(Query query, Set<Result.Reason> reasons, boolean late) throws IOException {
-    json.writeNumberField("confidence", query.confidence());
-    json.writeBooleanField("degraded", !reasons.isEmpty());
-    json.writeArrayFieldStart("reasons");
-    for (Result.Reason reason : reasons) {
-      json.writeString(reason.name().toLowerCase(Locale.ROOT));
-    }
-    json.writeEndArray();
-    json.writeBooleanField("late", late);
-    json.writeEndObject();
+  private JsonText field(String name) {
+    return json.raw(",").string(name).raw(":");
   }
 
-  /** Whole numbers have no fraction, and what is undefined or unbounded is null. */
-  private void number(String name, double value) throws IOException {
-    json.writeFieldName(name);
-    if (!Double.isFinite(value)) {
-      json.writeNull();
-    } else if (value == Math.rint(value) && value < 0x1p62) {
-      json.writeNumber((long) value);
-    } else {
-      json.writeNumber(value);
-    }
+  private JsonText end(JsonText text, Set<Result.Reason> reasons) {
+    String names =
+        reasons.stream()
+            .map(reason -> '"' + reason.name().toLowerCase(Locale.ROOT) + '"')
+            .collect(joining(","));
+    return text.raw(",\"confidence\":")
+        .number(query.confidence())
+        .raw(",\"degraded\":" + !reasons.isEmpty())
+        .raw(",\"reasons\":[" + names + "],\"late\":" + late + "}");
   }
 }

@@ -70,6 +70,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
   private Merger merger;
   private Publisher publisher;
   private Rendered rendered;
+  private boolean isWarm;
   private String claimant = "";
   private long ownClaimOffset = -1;
   private long truceUntilMs;
@@ -182,6 +183,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
       Merger.Draft draft = merger.draft(due.get());
       render(draft); // A standby too: then it is ready, and warm.
       if (holdsClaim) {
+        LOG.debug("Drafting took {} ms", nowMs() - nowMs);
         publish(draft);
         return 0;
       } else if (mayClaim && merger.standbyShouldPublish(due.get(), nowMs)) {
@@ -192,7 +194,21 @@ final class Seat implements Worker.Task, ShardLog.Listener {
     long lastEnded = context.layout().job().windowOf(nowMs) - schedule.windowMs();
     boolean watching = !merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs);
     long untilEndMs = schedule.endMs(schedule.endMs(lastEnded)) - nowMs;
+    if (!isWarm && due.isEmpty() && !watching) {
+      rehearse(schedule.endMs(lastEnded), untilEndMs);
+    }
     return watching || due.isPresent() ? WATCH_MS : Math.min(IDLE_MS, untilEndMs);
+  }
+
+  /**
+   * Drafts an open window for nothing, once, when most of it is in. With thousands of groups the
+   * first draft takes several times as long as later ones, since its code and strata are new.
+   */
+  private void rehearse(long windowMs, long untilEndMs) {
+    long tenthsLeft = 10 * untilEndMs / schedule.windowMs();
+    if (merger.bytesHeld() > 0 && (tenthsLeft == 1 || tenthsLeft == 2)) {
+      render(merger.draft(windowMs));
+    }
   }
 
   /** Whether the claim is this node's own, or is vacant and this is the senior seat. */
@@ -219,6 +235,7 @@ final class Seat implements Worker.Task, ShardLog.Listener {
           ResultJson.records(
               context.layout().job(), context.charter().shards(), draft.result(), decision.late());
       rendered = new Rendered(decision, records);
+      isWarm |= records.size() > context.layout().outputs().size();
     }
     return rendered;
   }

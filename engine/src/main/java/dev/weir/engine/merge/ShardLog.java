@@ -108,7 +108,10 @@ final class ShardLog implements AutoCloseable {
    */
   void savedBy(List<PartitionInfo> producersView) {
     Node leader = leaderIn(producersView);
-    if (leader == null || leader.equals(leaderIn(ownView(producersView.get(0).topic())))) {
+    Node own = leaderIn(ownView(producersView.get(0).topic()));
+    // One that knows no leader will find one, unless the only broker that it knows has gone.
+    boolean astray = own == null ? restartedFrom != null : !own.equals(leader);
+    if (leader == null || !astray) {
       restartedFrom = null;
     } else if (!leader.equals(restartedFrom)) {
       LOG.info(

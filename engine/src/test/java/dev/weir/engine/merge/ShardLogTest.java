@@ -60,6 +60,10 @@ class ShardLogTest {
   @Test
   void aFreshConsumerIsGivenTimeToLearnTheLeaders() {
     log.savedBy(ledBy(SUCCESSOR));
+    assertThat(asked).containsExactly("any:9092");
+    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
+
+    log.savedBy(ledBy(SUCCESSOR));
     log.savedBy(ledBy(SUCCESSOR));
 
     assertThat(asked).containsExactly("any:9092", "successor:9092");

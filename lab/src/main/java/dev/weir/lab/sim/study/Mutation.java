@@ -27,7 +27,7 @@ enum Mutation {
       "faults --runs 3"),
   SCALED_UP_OVER_A_LOST_PARTIAL(
       "merge/Answering",
-      ".plusAtMost(worstCase(source))",
+      ".plusAtMost(worstCases[source])",
       ".times(sums.events() / (double) sums.counts().events())",
       "faults --runs 3"),
   PLAIN_T_INTERVAL(

@@ -1,0 +1,97 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Stratum;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What each stratum is to each query: its group, and the sources that it adds to. That follows from
+ * its name alone, and strata mostly come back, so it is kept from window to window and not worked
+ * out again against a deadline. Being only a cache, it cannot change a result.
+ */
+final class Roster {
+
+  /** One stratum's place in every query. Queries are counted as in {@link Layout#outputs}. */
+  static final class Member {
+    private final Stratum stratum;
+    private final GroupKey[] keys;
+    private final boolean[][] addsTo;
+
+    private Member(Stratum stratum, int queries) {
+      this.stratum = stratum;
+      keys = new GroupKey[queries];
+      addsTo = new boolean[queries][];
+    }
+
+    Stratum stratum() {
+      return stratum;
+    }
+
+    /** With null for the fields outside the stratum. */
+    GroupKey key(int query) {
+      return keys[query];
+    }
+
+    boolean addsTo(int query, int source) {
+      return addsTo[query][source];
+    }
+  }
+
+  private final Layout layout;
+  private final int room;
+  private final Event fields;
+  private final Map<Stratum, Member> members = new HashMap<>();
+  private final Map<GroupKey, GroupKey> keys = new HashMap<>();
+
+  /** It starts afresh whenever it has met more strata than a window has {@code room} for. */
+  Roster(Layout layout, int room) {
+    this.layout = layout;
+    this.room = room;
+    fields = new Event(layout.job().fields().size());
+  }
+
+  Member memberFor(Stratum stratum) {
+    Member known = members.get(stratum);
+    return known != null ? known : enrol(stratum);
+  }
+
+  private Member enrol(Stratum stratum) {
+    if (members.size() >= room) {
+      members.clear();
+      keys.clear();
+    }
+    stratum.copyTo(layout.job(), fields);
+    Member member = new Member(stratum, layout.outputs().size());
+    for (int query = 0; query < layout.outputs().size(); query++) {
+      Layout.Output output = layout.outputs().get(query);
+      member.keys[query] = keyOf(output.query().groupBy());
+      member.addsTo[query] = passes(output.sources());
+    }
+    members.put(stratum, member);
+    return member;
+  }
+
+  private GroupKey keyOf(List<Integer> groupBy) {
+    String[] values = new String[groupBy.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = fields.text(groupBy.get(i));
+    }
+    return keys.computeIfAbsent(new GroupKey(values), first -> first);
+  }
+
+  private boolean[] passes(List<Layout.Source> sources) {
+    boolean[] passes = new boolean[sources.size()];
+    for (int source = 0; source < passes.length; source++) {
+      passes[source] = sources.get(source).strata().test(fields);
+    }
+    return passes;
+  }
+
+  /** The member for the strata that a window had no room for. It is in no group. */
+  static Member overflow() {
+    return new Member(Stratum.OVERFLOW, 0);
+  }
+}

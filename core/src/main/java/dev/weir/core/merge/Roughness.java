@@ -1,0 +1,142 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.control.Plans;
+import dev.weir.core.estimate.Confidence;
+import dev.weir.core.estimate.Tally;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * How rough each group of one query was in earlier windows, meaning how badly sizes predicted
+ * values, and so how large a sample it needs.
+ */
+final class Roughness {
+
+  /** Hears the capacity, over all partitions, that a group needs for one of its sources. */
+  interface Needs {
+    void atLeast(Group group, int source, double capacity);
+  }
+
+  /** The weight of a new window in remembered roughness, when it is smoother than before. */
+  private static final double FORGETTING = 0.2;
+
+  /** Thresholds climb through a window, so the variance is about half that of their last value. */
+  private static final double VARIANCE_SHARE = 0.6;
+
+  /** The arm of a ratio is made of two, which only rarely point the same way in full. */
+  private static final double AIM_IN_RATIO = 0.7;
+
+  /** A source that some measure reads, with the arm that it must keep to. */
+  private record Demand(int source, Confidence confidence, double aim) {}
+
+  private final Query query;
+  private final Confidence confidence;
+  private final Demand[] demands;
+
+  /** By source. Holds the last window's groups only. */
+  private Map<List<String>, double[]> byGroup = Map.of();
+
+  /** The mean, which stands in for a new group's. */
+  private double[] typical;
+
+  Roughness(Layout.Output output) {
+    query = output.query();
+    confidence = Confidence.stated(query.confidence());
+    demands = demands(output).toArray(Demand[]::new);
+    typical = new double[output.sources().size()];
+  }
+
+  private static List<Demand> demands(Layout.Output output) {
+    Query query = output.query();
+    double aim = Plans.AIM * query.target();
+    List<Demand> demands = new ArrayList<>();
+    for (Measure measure : query.measures()) {
+      int top = output.sourceOf().get(measure.numerator());
+      if (measure.denominator().isEmpty()) {
+        demands.add(new Demand(top, Confidence.stated(query.confidence()), aim));
+      } else {
+        Confidence each = Confidence.statedForPair(query.confidence());
+        int bottom = output.sourceOf().get(measure.denominator().get());
+        demands.add(new Demand(top, each, aim * AIM_IN_RATIO));
+        demands.add(new Demand(bottom, each, aim * AIM_IN_RATIO));
+      }
+    }
+    return demands;
+  }
+
+  /** The groups whose samples could meet the target only by luck. */
+  BitSet tooSmall(List<Group> groups) {
+    BitSet flagged = new BitSet();
+    IntStream.range(0, groups.size()).filter(i -> isTooSmall(groups.get(i))).forEach(flagged::set);
+    return flagged;
+  }
+
+  private boolean isTooSmall(Group group) {
+    for (Demand demand : demands) {
+      Tally tally = group.tally(demand.source());
+      if (!tally.isWhole()) {
+        double rough = byGroup.getOrDefault(group.key(), typical)[demand.source()];
+        if (tally.plannedArm(confidence, rough) > query.target() * tally.scannedEstimate()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Remembers a window's groups, and says what they need in the next.
+   *
+   * @param invalidShare among the events decoded in all groups
+   */
+  void learn(List<Group> groups, double invalidShare, Needs needs) {
+    Map<List<String>, double[]> before = byGroup;
+    byGroup = new HashMap<>(2 * groups.size());
+    typical = new double[typical.length];
+    groups.forEach(
+        group -> {
+          double[] rough = blend(before.get(group.key()), group, invalidShare);
+          byGroup.put(group.key(), rough);
+          for (int source = 0; source < rough.length; source++) {
+            typical[source] += rough[source] / groups.size();
+          }
+          for (Demand demand : demands) {
+            int source = demand.source();
+            needs.atLeast(group, source, need(group.tally(source), rough[source], demand));
+          }
+        });
+  }
+
+  /** Quick to believe that a group has become rough, and slow to believe that it has not. */
+  private double[] blend(double[] before, Group group, double invalidShare) {
+    double[] rough = new double[typical.length];
+    for (int source = 0; source < rough.length; source++) {
+      Tally tally = group.tally(source);
+      double seen = Math.max(tally.roughness(), invalidShare * tally.ratio() * tally.ratio());
+      double old = before == null ? seen : before[source];
+      rough[source] = Math.max(seen, old + FORGETTING * (seen - old));
+    }
+    return rough;
+  }
+
+  /**
+   * The capacity n, over all partitions, at which the arm meets the aim. Relative to the total
+   * size, the arm's square is z²·roughness/n from variance, plus (phantoms/n)² from phantoms.
+   */
+  private static double need(Tally tally, double roughness, Demand demand) {
+    double ratio = tally.size() == 0 ? 1 : tally.scannedEstimate() / tally.size();
+    double allowed = demand.aim() * ratio;
+    double z = demand.confidence().z();
+    double linear = z * z * VARIANCE_SHARE * roughness;
+    double phantoms = demand.confidence().phantoms() * Math.max(ratio, 1 - ratio);
+    double root = Math.sqrt(linear * linear + 4 * allowed * allowed * phantoms * phantoms);
+    return allowed == 0 ? Double.POSITIVE_INFINITY : (linear + root) / (2 * allowed * allowed);
+  }
+}
