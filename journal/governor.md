@@ -24,7 +24,7 @@ Reading the code and the lanes' traces gave five causes:
 | Three lanes on two cores | Two shared a core for seconds and fell 0.5 s behind the third. Now each core has one lane, or two if there is no slack |
 
 Each step of the ladder now has a lag that it bears at the close, and more for each second left:
-0.16 s for exact, 0.4 s for the cheap part of effort, 0.88 s for the rest, and 1.04 s for blocks.
+0.16 s for exact, 0.4 s for the cheap part of effort, 0.68 s for the rest, and 0.8 s for blocks.
 
 ## Before and after
 
@@ -66,10 +66,45 @@ At full speed on a quiet machine, under a quota, one run each (`./weir bench cap
   1.08 times the capacity, which noise reaches; now at 1.2. And a window with under 0.1 s of work left
   keeps its blocks, however late it is.
 
+## Late with no fault
+
+With 820 campaigns on too little CPU, windows came 2.2 to 4.4 s after their close. The first guess was
+the longer wait before shedding blocks, since an older commit without it took 1.7 s. Traces showed
+three other causes.
+
+- **A stale cost.** A node that starts under load is exact only while its code is cold, and so
+  remembered 18,500 ns for an exact event. Every cut in effort was sized by that figure, and was a
+  twentieth of what was needed. And since cuts looked so rewarding, no block was ever shed. The cap of
+  2.5 scans, which only the return to exact had used, now holds for all who ask. From a quarter of a
+  second after the close, only savings that have shown are counted on.
+- **No time for the merge.** Readers aimed at 0.88 and 1.04 s of lag. On 0.75 CPU, 2,640 rows then
+  took 0.6 s more, beside lanes running flat out. They now aim at 0.68 and 0.8 s. Having the merger
+  tell readers its time would keep the old figures for small jobs, but that is worth 1% of a 25 s
+  burst's CPU, and was not built.
+- **Putting the cut off.** Effort bore more lag early in a window and less towards its close, so it
+  stayed high and then fell to a few percent. A bound rests on the deepest cut. Now the extra
+  patience ends 4.5 s into the window.
+
+One simulated reader with 80 campaigns at 200,000 events/s, over seven windows, of which five are in
+the burst. Cells are good answers and the slowest result:
+
+| Exact work at normal load, over CPU | Before | After |
+|---|---|---|
+| 0.37 | 100%, 500 ms | 100%, 460 ms |
+| 0.38 | 95%, 1,100 ms | 95%, 620 ms |
+| 0.39 | 62%, 1,190 ms | 80%, 720 ms |
+| 0.40 | 46%, 1,230 ms | 67%, 770 ms |
+| 0.42 | 36%, 1,320 ms | 46%, 840 ms |
+| 0.44 | 30%, 1,030 ms, blocks shed | 34%, 950 ms |
+
+The first fix alone was not enough. In one run on real processes, with 330 campaigns on a busy machine,
+the worst delay went from 1,581 to 1,566 ms on 0.5 CPU, from 2,160 to 1,341 on 0.62, and from 2,376 to
+3,994 on 0.75. That last trace showed the other two causes.
+
 ## Late windows
 
 They got only spare CPU, and a lasting overload has none. Once they have lost 15 s of ground (it was
-60), live windows plan on 70% of the CPU, and the late ones' block keep halves every 3 s (it was 10).
+60), live windows plan on two thirds of the CPU, and the late ones' block keep halves every 3 s (it was 10).
 A node that keeps all its live blocks with next to nothing spare still serves them slowly: spoiling
 good windows for the sake of late ones would be the worse trade.
 
