@@ -3,69 +3,93 @@ package dev.weir.tap;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.digest.Terms;
-import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.query.JsonDecoder;
+import java.util.Arrays;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.RecordMetadata;
 
 /**
  * All that is done at a send, while the event is in this core's cache. It peeks with the reader's
- * own decoder, so it finds just what the reader would, in any bytes at all. One thread at a time
- * may use an instance.
+ * own decoder, so it finds just what the reader would, in any bytes at all. It makes no object for
+ * an event. One thread at a time may use an instance.
  */
-public final class Copier {
+final class Copier {
 
-  private static final byte[] ABSENT = {};
+  private static final int LONGEST_SHEET = 256;
 
   private final Pages pages;
+  private final Consumer<Sheet> begun;
+  private final long openRows;
   private final Hasher64 hasher;
   private final JsonDecoder decoder;
   private final Event event;
   private final int[] summedFields;
-  private Pages.Page page;
-  private int filled;
+  private Page page;
 
-  public Copier(Terms terms, Pages pages) {
+  /** By partition, after one for the events whose partition is not known. */
+  private Sheet[] sheets = {};
+
+  /**
+   * Starts with no page.
+   *
+   * @param roomBytes for the sheets that it is filling
+   * @param begun is given each new sheet
+   */
+  Copier(Terms terms, Pages pages, long roomBytes, Consumer<Sheet> begun) {
     this.pages = pages;
+    this.begun = begun;
     hasher = Hashing.komihash5_0(terms.seed());
     decoder = new JsonDecoder(terms);
     event = new Event(terms.fields().size());
     summedFields = terms.summed().stream().mapToInt(Integer::intValue).toArray();
+    openRows = roomBytes / Sheet.rowBytes(summedFields.length);
   }
 
-  /** Does nothing if the event is larger than a page. The key or the value may be null. */
-  public void copy(byte[] keyOrNull, byte[] valueOrNull, Copy into) {
-    byte[] key = keyOrNull == null ? ABSENT : keyOrNull;
-    byte[] value = valueOrNull == null ? ABSENT : valueOrNull;
-    long needed = (long) key.length + value.length + Decoder.PADDING;
-    if (page == null || filled + needed > page.bytes.length) {
-      if (needed > pages.pageBytes()) {
-        return;
-      }
-      page = pages.after(page);
-      filled = 0;
+  /** Does nothing if there is no room for the event. */
+  void copy(
+      byte[] key, byte[] value, int partition, int transaction, Future<RecordMetadata> answer) {
+    long eventBytes = (long) key.length + value.length;
+    if ((page == null || !page.hasRoom(eventBytes)) && !turnPage(eventBytes)) {
+      return;
     }
-    into.keyHash = hasher.hashBytesToLong(key);
-    int valueStart = filled + key.length;
-    System.arraycopy(key, 0, page.bytes, filled, key.length);
-    System.arraycopy(value, 0, page.bytes, valueStart, value.length);
-    into.page = page;
-    into.start = filled;
-    into.keyLength = key.length;
-    into.valueLength = value.length;
-    filled = valueStart + value.length;
-    decoder.peekSizes(page.bytes, valueStart, value.length, event);
-    keepSizes(into);
+    Sheet sheet = sheet(answer.isDone() ? Partitioning.UNKNOWN : partition, transaction);
+    int start = page.add(key, value);
+    sheet.describe(page, start, key.length, value.length, hasher.hashBytesToLong(key));
+    decoder.peekSizes(page.bytes, start + key.length, value.length, event);
+    for (int summed = 0; summed < summedFields.length; summed++) {
+      sheet.size(summed, event.number(summedFields[summed]));
+    }
+    sheet.await(answer);
   }
 
-  private void keepSizes(Copy into) {
-    if (summedFields.length > 0) {
-      into.firstSize = event.number(summedFields[0]);
+  private boolean turnPage(long eventBytes) {
+    if (eventBytes > pages.pageBytes()) {
+      return false;
     }
-    if (summedFields.length > 1) {
-      into.laterSizes = new long[summedFields.length - 1];
-      for (int i = 1; i < summedFields.length; i++) {
-        into.laterSizes[i - 1] = event.number(summedFields[i]);
-      }
+    if (page != null) {
+      page.close();
     }
+    page = pages.open();
+    return page != null;
+  }
+
+  private Sheet sheet(int partition, int transaction) {
+    int place = partition + 1;
+    if (place >= sheets.length) {
+      sheets = Arrays.copyOf(sheets, place + 1);
+    }
+    Sheet last = sheets[place];
+    if (last != null && !last.isFull() && last.transaction == transaction) {
+      return last;
+    }
+    if (last != null) {
+      last.close();
+    }
+    int length = (int) Math.min(LONGEST_SHEET, 1 + openRows / sheets.length);
+    sheets[place] = new Sheet(pages, length, summedFields.length, transaction, place > 0);
+    begun.accept(sheets[place]);
+    return sheets[place];
   }
 }

@@ -1,10 +1,14 @@
 package dev.weir.tap;
 
+import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Rounds;
 import dev.weir.core.digest.Terms;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,20 +23,27 @@ final class Courier implements AutoCloseable {
   private static final long RETRY_MS = 5000;
   private static final long CLOSE_PATIENCE_MS = 300;
 
+  /** The longer copies and futures wait, the more memory and the more collecting they cost. */
+  private static final long SETTLE_EVERY_MS = 50;
+
   private final Settings settings;
   private final Tap tap;
+  private final Partitioning partitioning;
   private final Thread thread = new Thread(this::run, "weir-tap");
+  private final AtomicBoolean hurried = new AtomicBoolean();
   private volatile boolean running = true;
   private boolean warned;
 
-  private Courier(Settings settings, Tap tap) {
+  private Courier(Settings settings, Tap tap, Partitioning partitioning) {
     this.settings = settings;
     this.tap = tap;
+    this.partitioning = partitioning;
   }
 
   /** Starts serving a tap, unless there is an objection to that; then the tap stays idle. */
-  static Courier start(Settings settings, Tap tap, Optional<String> objection) {
-    Courier courier = new Courier(settings, tap);
+  static Courier start(
+      Settings settings, Tap tap, Partitioning partitioning, Optional<String> objection) {
+    Courier courier = new Courier(settings, tap, partitioning);
     courier.thread.setDaemon(true);
     objection.ifPresentOrElse(why -> LOG.warn("The tap is off: {}", why), courier.thread::start);
     return courier;
@@ -61,17 +72,37 @@ final class Courier implements AutoCloseable {
       rest(LOOK_AGAIN_MS);
     }
     if (terms.isPresent()) {
+      partitioning.learn(terms.get().topic());
       tap.begin(terms.get());
-      serve(line, terms.get().rounds());
+      serve(line, terms.get());
     }
   }
 
-  private void serve(Line line, Rounds rounds) {
+  private void serve(Line line, Terms terms) {
+    Rounds rounds = terms.rounds();
     while (running) {
-      line.receive(tap::follow);
       long nowMs = System.currentTimeMillis();
-      rest(rounds.nextPublishMs(nowMs) - nowMs);
-      tap.take().forEach(line::publish);
+      if (rounds.isPlanDue(nowMs)) {
+        line.receive(tap::follow);
+      }
+      settleUntil(rounds.nextPublishMs(nowMs));
+      List<Draft> drafts = tap.take();
+      if (!drafts.isEmpty() && !partitioning.stillHolds(terms.topic())) {
+        throw new KafkaException(terms.topic() + " has more partitions than it had");
+      }
+      drafts.forEach(line::publish);
+    }
+  }
+
+  private void settleUntil(long untilMs) {
+    for (long leftMs = untilMs - System.currentTimeMillis(); ; ) {
+      rest(Math.min(leftMs, SETTLE_EVERY_MS));
+      long stillLeftMs = untilMs - System.currentTimeMillis();
+      if (hurried.getAndSet(false) || stillLeftMs <= 0 || stillLeftMs > leftMs) {
+        return; // The last if the clock was set back.
+      }
+      leftMs = stillLeftMs;
+      tap.settle();
     }
   }
 
@@ -81,6 +112,7 @@ final class Courier implements AutoCloseable {
 
   /** Starts the next round now. */
   void hurry() {
+    hurried.set(true);
     LockSupport.unpark(thread);
   }
 

@@ -12,9 +12,9 @@ import dev.weir.query.JsonDecoder;
 import dev.weir.tap.Slots.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.producer.RecordMetadata;
 
 /**
  * Turns acknowledged events into drafts of digests. This is all of the tap's logic; it has no I/O,
@@ -22,7 +22,7 @@ import java.util.Map;
  *
  * <p>Whatever does not fit is simply left out, and the reader reads those offsets from the log.
  */
-public final class Digester {
+final class Digester {
 
   /**
    * A digest that is more than this share of its events' bytes is not sent. It would save the
@@ -40,6 +40,7 @@ public final class Digester {
     Draft draft;
     long drafts;
     long coveredBytes;
+    int lastDraftBytes;
 
     Partition(int number, long seed) {
       this.number = number;
@@ -53,12 +54,11 @@ public final class Digester {
   private final int[] stratumFields;
   private final byte[] name = new byte[Stratum.MAX_BYTES];
   private final double[] sizes;
-  private final Map<Integer, Partition> partitions = new HashMap<>();
   private final List<Draft> finished = new ArrayList<>();
 
   private Outlook outlook;
   private long plans;
-  private Partition last;
+  private Partition[] partitions = {};
   private long slotBytes;
   private long draftBytes;
 
@@ -67,7 +67,7 @@ public final class Digester {
    *
    * @param roomBytes for its tables, and as much again for drafts that have not been taken
    */
-  public Digester(Terms terms, long roomBytes) {
+  Digester(Terms terms, long roomBytes) {
     this.terms = terms;
     this.roomBytes = roomBytes;
     decoder = new JsonDecoder(terms);
@@ -77,32 +77,45 @@ public final class Digester {
     outlook = new Outlook(terms);
   }
 
-  public void follow(int shard, Plan plan) {
+  void follow(int shard, Plan plan) {
     outlook = outlook.with(shard, plan);
     plans++;
   }
 
-  /** Takes an event that the log has saved. Those of a partition come in log order. */
-  public void add(int partition, long offset, long timeMs, Copy copy) {
-    Partition in = last != null && last.number == partition ? last : partition(partition);
+  /**
+   * Takes rows [from, to), which the log has saved at consecutive offsets. Those of a partition
+   * come in about the log's order.
+   */
+  void add(Sheet sheet, int from, int to, RecordMetadata first) {
+    Partition in = partition(first.partition());
+    long timeMs = first.timestamp();
     if (timeMs >= in.windowMs + terms.windowMs()) {
-      beginWindow(in, offset, timeMs);
+      beginWindow(in, first.offset(), timeMs);
     }
+    for (int row = from; row < to && timeMs >= in.windowMs && draftBytes <= roomBytes; row++) {
+      add(in, first.offset() + row - from, timeMs, sheet, row);
+    }
+  }
+
+  private void add(Partition in, long offset, long timeMs, Sheet sheet, int row) {
     in.events++;
-    copy.sizesTo(sizes);
-    Slot known = in.slots.get(copy.keyHash);
-    Slot slot = known != null ? known : admit(in, copy);
-    byte[] whole = slot == null || mightBeDrawn(in, slot, offset) ? copy.bytes() : null;
-    if ((slot == null && whole == null) || draftBytes > roomBytes) {
-      return;
-    }
+    sheet.sizesTo(row, sizes);
+    Slot known = in.slots.get(sheet.keyHash(row));
+    Slot slot = known != null ? known : admit(in, sheet, row);
     if (in.draft == null) {
-      in.draft = new Draft(terms, partition);
+      in.draft = new Draft(terms, in.number, in.lastDraftBytes);
     }
     int before = in.draft.bytes();
-    int label = whole != null ? in.draft.whole(whole, copy.keyLength) : label(in, slot);
+    int label =
+        slot == null || mightBeDrawn(in, slot, offset)
+            ? in.draft.whole(
+                sheet.page(row).bytes,
+                sheet.start(row),
+                sheet.keyLength(row),
+                sheet.valueLength(row))
+            : label(in, slot);
     in.draft.add(offset, timeMs, label, sizes);
-    in.coveredBytes += copy.length();
+    in.coveredBytes += sheet.keyLength(row) + sheet.valueLength(row);
     draftBytes += in.draft.bytes() - before;
     if (in.draft.isFull()) {
       finish(in);
@@ -110,8 +123,13 @@ public final class Digester {
   }
 
   private Partition partition(int number) {
-    last = partitions.computeIfAbsent(number, n -> new Partition(n, terms.seed()));
-    return last;
+    if (number >= partitions.length) {
+      partitions = Arrays.copyOf(partitions, number + 1);
+    }
+    if (partitions[number] == null) {
+      partitions[number] = new Partition(number, terms.seed());
+    }
+    return partitions[number];
   }
 
   private void beginWindow(Partition in, long offset, long timeMs) {
@@ -125,22 +143,23 @@ public final class Digester {
   }
 
   /** Null unless the key is well formed and short enough to name a stratum, and there is room. */
-  private Slot admit(Partition in, Copy copy) {
-    byte[] bytes = copy.keyLength == 0 || slotBytes > roomBytes ? null : copy.bytes();
-    if (bytes == null) {
+  private Slot admit(Partition in, Sheet sheet, int row) {
+    int keyLength = sheet.keyLength(row);
+    if (keyLength == 0 || slotBytes > roomBytes) {
       return null;
     }
+    byte[] key =
+        Arrays.copyOfRange(sheet.page(row).bytes, sheet.start(row), sheet.start(row) + keyLength);
     Event fields = new Event(terms.fields().size());
-    byte[] padded = Arrays.copyOf(bytes, copy.keyLength + Decoder.PADDING);
-    if (!decoder.readKey(padded, 0, copy.keyLength, fields)) {
+    if (!decoder.readKey(Arrays.copyOf(key, keyLength + Decoder.PADDING), 0, keyLength, fields)) {
       return null;
     }
     int length = Stratum.spell(stratumFields, fields, name);
     if (length < 0) {
       return null;
     }
-    byte[] key = Arrays.copyOf(bytes, copy.keyLength);
-    Slot slot = new Slot(copy.keyHash, key, new Stratum(Arrays.copyOf(name, length)), sizes.length);
+    Stratum stratum = new Stratum(Arrays.copyOf(name, length));
+    Slot slot = new Slot(sheet.keyHash(row), key, stratum, sizes.length);
     in.slots.add(slot);
     slotBytes += slot.bytes();
     return slot;
@@ -178,6 +197,7 @@ public final class Digester {
       } else {
         draftBytes -= in.draft.bytes();
       }
+      in.lastDraftBytes = in.draft.bytes();
       in.draft = null;
       in.drafts++;
       in.coveredBytes = 0;
@@ -185,8 +205,8 @@ public final class Digester {
   }
 
   /** Ends every draft, and gives those that are worth sending. The caller seals them. */
-  public List<Draft> take() {
-    partitions.values().forEach(this::finish);
+  List<Draft> take() {
+    Arrays.stream(partitions).filter(Objects::nonNull).forEach(this::finish);
     List<Draft> taken = List.copyOf(finished);
     finished.clear();
     draftBytes = 0;

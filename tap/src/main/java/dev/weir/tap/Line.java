@@ -39,6 +39,12 @@ final class Line implements AutoCloseable {
           "segment.ms", "300000",
           "compression.type", "producer");
 
+  /**
+   * Empty and not null. The application's producer runs the same compiled code, and once that has
+   * seen both kinds of key it allocates six more buffers for each event.
+   */
+  private static final byte[] NO_KEY = {};
+
   private final Settings settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private KafkaProducer<byte[], byte[]> producer;
@@ -163,7 +169,8 @@ final class Line implements AutoCloseable {
   void publish(Draft draft) {
     byte[] digest = draft.seal();
     producer.send(
-        new ProducerRecord<>(digests, routing.of(draft.partition(), digest.length), null, digest));
+        new ProducerRecord<>(
+            digests, routing.of(draft.partition(), digest.length), NO_KEY, digest));
   }
 
   @Override

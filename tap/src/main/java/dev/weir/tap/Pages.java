@@ -1,83 +1,67 @@
 package dev.weir.tap;
 
-import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.function.LongSupplier;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The memory in which events are kept until they are acknowledged. Pages are reused, since a copy
- * on the heap outlives a young collection and cost the collector 400 ns. For any thread.
- *
- * <p>Nothing is ever given back, so nothing can leak and an acknowledgement writes nothing here. A
- * page is simply taken again when it is old, or when there is no room for another, and whoever
- * still wanted an event from it finds that out.
+ * The memory in which events wait for their acknowledgement. It is reused, since an array kept on
+ * the heap for so long is often caught by a young collection, and cost the collector more than the
+ * copy does. For any thread; the lock is taken once for some hundreds of events, and held briefly.
  */
-public final class Pages {
+final class Pages {
 
   private static final int LARGEST_PAGE_BYTES = 256 << 10;
 
   /** So that most pages are full ones, however many threads are filling theirs. */
-  private static final int FEWEST_PAGES = 32;
-
-  /** One use of a buffer. One thread at a time fills it, and any may read it. */
-  static final class Page {
-    final byte[] bytes;
-    private volatile boolean reused;
-
-    private Page(byte[] bytes) {
-      this.bytes = bytes;
-    }
-
-    /** Null if they have been written over, even while they were being read. */
-    byte[] read(int start, int length) {
-      byte[] read = Arrays.copyOfRange(bytes, start, start + length);
-      VarHandle.acquireFence();
-      return reused ? null : read;
-    }
-
-    private Page reuse() {
-      reused = true;
-      VarHandle.storeStoreFence();
-      return new Page(bytes);
-    }
-  }
-
-  private record Full(Page page, long sinceMs) {}
+  private static final int FEWEST_PAGES = 64;
 
   private final int pageBytes;
-  private final long keepMs;
-  private final LongSupplier clockMs;
-  private final ArrayDeque<Full> full = new ArrayDeque<>();
-  private long roomBytes;
+  private final Page[] all;
+  private final ArrayDeque<Page> free = new ArrayDeque<>();
 
-  /**
-   * Starts with no pages.
-   *
-   * @param keepMs how long an event is kept, room permitting
-   */
-  public Pages(long roomBytes, long keepMs, LongSupplier clockMs) {
-    this.roomBytes = roomBytes;
-    this.keepMs = keepMs;
-    this.clockMs = clockMs;
+  /** Oldest first. */
+  private final List<Page> inUse = new ArrayList<>();
+
+  /** Starts with no pages. */
+  Pages(long roomBytes, int summed) {
     pageBytes = (int) Math.min(LARGEST_PAGE_BYTES, roomBytes / FEWEST_PAGES);
+    long rowsBytes = (1L + pageBytes / Page.LEAST_EVENT_BYTES) * Sheet.rowBytes(summed);
+    all = new Page[Math.toIntExact(roomBytes / (pageBytes + rowsBytes))];
   }
 
   int pageBytes() {
     return pageBytes;
   }
 
-  /** Gives a page to fill, in exchange for the last one, if there was one. */
-  synchronized Page after(Page filled) {
-    long nowMs = clockMs.getAsLong();
-    if (filled != null) {
-      full.add(new Full(filled, nowMs));
+  /** Null if all are in use. */
+  synchronized Page open() {
+    int made = inUse.size() + free.size();
+    if (free.isEmpty() && made < all.length) {
+      all[made] = new Page(made, pageBytes);
+      free.push(all[made]);
     }
-    Full oldest = full.peek();
-    if (oldest != null && (roomBytes < pageBytes || nowMs - oldest.sinceMs() > keepMs)) {
-      return full.remove().page().reuse();
+    Page page = free.poll();
+    if (page != null) {
+      page.empty();
+      inUse.add(page);
     }
-    roomBytes -= pageBytes;
-    return new Page(new byte[pageBytes]);
+    return page;
+  }
+
+  /** One that a sheet refers to. */
+  Page get(int number) {
+    return all[number];
+  }
+
+  /**
+   * Frees the pages that are spent. If that leaves less than half of the room, the oldest become
+   * overdue, or one broker that did not answer would soon hold them all.
+   */
+  synchronized void reclaim() {
+    inUse.removeIf(page -> page.isSpent() && free.offerFirst(page));
+    inUse.stream()
+        .limit(Math.max(0, inUse.size() - all.length / 2))
+        .forEach(page -> page.overdue = true);
   }
 }

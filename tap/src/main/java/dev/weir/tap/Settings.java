@@ -43,8 +43,14 @@ final class Settings {
     return effective.getString(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null;
   }
 
-  long lingerMs() {
-    return effective.getLong(ProducerConfig.LINGER_MS_CONFIG);
+  boolean hasInterceptors() {
+    return !effective.getList(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG).isEmpty();
+  }
+
+  /** Whether a key's partition is the one that Kafka itself chooses. */
+  boolean hashesKeys() {
+    return effective.getClass(ProducerConfig.PARTITIONER_CLASS_CONFIG) == null
+        && !effective.getBoolean(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG);
   }
 
   long memoryBytes() {

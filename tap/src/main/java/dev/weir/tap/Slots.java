@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 final class Slots {
 
   /** About what a key takes, besides its own bytes. */
-  private static final int SLOT_BYTES = 400;
+  private static final int SLOT_BYTES = 450;
 
   static final class Slot {
     final long hash;

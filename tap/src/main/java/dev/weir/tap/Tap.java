@@ -5,21 +5,27 @@ import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where a tap's threads meet. The application's threads each borrow a {@link Copier}, and wait for
- * nobody. The producer's network thread digests copies as they are acknowledged, a run at a time.
- * The {@link Courier} holds the lock just long enough to take what is ready.
+ * A tap without its clients, and where its threads meet. The application's threads each borrow a
+ * {@link Copier}, and wait for nobody. The {@link Courier} learns offsets from the futures that
+ * their sends gave, so there is no callback, and nothing runs on the producer's network thread.
  *
  * <p>It does nothing until it is given a job's terms, and nothing more after a failure of its own.
+ * Applications use {@link TappedProducer} or {@link TapInterceptor}.
  */
-final class Tap {
+public final class Tap {
 
   private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
+
+  private static final byte[] ABSENT = {};
 
   /** A power of two. A thread that finds them all in use sends its event untapped. */
   private static final int COPIERS = 16;
@@ -27,55 +33,46 @@ final class Tap {
   /** Copiers stand a cache line apart, so that threads do not slow each other. */
   private static final int SPACING = 16;
 
-  /** An answer that takes longer than this gives a digest that no reader still waits for. */
-  private static final long SLOWEST_ANSWER_MS = 500;
-
   private final boolean transactional;
   private final long memoryBytes;
-  private final Pages pages;
   private final AtomicReferenceArray<Copier> copiers =
       new AtomicReferenceArray<>(COPIERS * SPACING);
+  private final Queue<Sheet> begun = new ConcurrentLinkedQueue<>();
   private volatile String topic;
   private volatile int transaction;
 
-  /** The last run that was acknowledged. Only the network thread replaces it, under the lock. */
-  private Saved latest;
-
-  /** The courier's own. */
+  // Guarded by this, which no send takes.
   private Terms terms;
-
-  // Guarded by this.
+  private Pages pages;
   private Digester digester;
+  private final List<Sheet> sheets = new ArrayList<>();
   private final List<Draft> committed = new ArrayList<>();
 
   /** Half of the memory is for copies; tables and three stages of drafts share the rest. */
-  Tap(boolean transactional, long memoryBytes, long lingerMs) {
+  public Tap(boolean transactional, long memoryBytes) {
     this.transactional = transactional;
     this.memoryBytes = memoryBytes;
-    pages =
-        new Pages(
-            memoryBytes / 2, lingerMs + SLOWEST_ANSWER_MS, () -> System.nanoTime() / 1_000_000);
   }
 
   /** A tap serves one job for life, since copies in flight were sized on its terms. */
-  void begin(Terms given) {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
+  public synchronized void begin(Terms given) {
     if (terms == null) {
+      pages = new Pages(memoryBytes / 2, given.summed().size());
       for (int i = 0; i < COPIERS; i++) {
-        copiers.set(i * SPACING, new Copier(given, pages));
+        copiers.set(i * SPACING, new Copier(given, pages, memoryBytes / 16 / COPIERS, begun::add));
       }
     } else if (!terms.equals(given)) {
       throw new IllegalStateException(
           "The job has been replaced. Restart this producer to tap it.");
     }
     terms = given;
-    Digester made = new Digester(given, memoryBytes / 8);
-    synchronized (this) {
-      digester = made;
-    }
+    transaction++; // Whatever was sent before is forgotten.
+    digester = new Digester(given, memoryBytes / 8);
     topic = given.topic();
   }
 
-  synchronized void follow(int shard, Plan plan) {
+  public synchronized void follow(int shard, Plan plan) {
     if (digester != null) {
       digester.follow(shard, plan);
     }
@@ -85,62 +82,58 @@ final class Tap {
     return sentTo.equals(topic);
   }
 
-  /** Tells one transaction's events from the next one's. */
-  int transaction() {
+  /** Tells one transaction's events from the next one's. Ask before the send. */
+  public int transaction() {
     return transaction;
   }
 
-  /** Copies an event that is about to be sent, if it can. */
-  void copy(byte[] key, byte[] value, Copy into) {
-    into.page = null; // A serializer may itself have sent something.
-    int favourite = Thread.currentThread().hashCode();
+  /**
+   * Copies an event that is being sent, if it can. The key or the value may be null.
+   *
+   * @param partition where it is certain to go, or -1
+   */
+  public void copy(
+      byte[] key, byte[] value, int partition, int sentIn, Future<RecordMetadata> answer) {
+    int favourite = (int) Thread.currentThread().getId();
     for (int tried = 0; tried < COPIERS; tried++) {
       int place = ((favourite + tried) & (COPIERS - 1)) * SPACING;
       Copier borrowed = copiers.getAndSet(place, null);
       if (borrowed != null) {
-        borrowed.copy(key, value, into);
+        borrowed.copy(
+            key == null ? ABSENT : key, value == null ? ABSENT : value, partition, sentIn, answer);
         copiers.setRelease(place, borrowed);
         return;
       }
     }
   }
 
-  /** Takes an event that the log has acknowledged. For the network thread. Never throws. */
-  void settle(Copy copy, int sentInTransaction, RecordMetadata where) {
-    if (describes(where, copy)
-        && (latest == null || !latest.extend(copy, sentInTransaction, where))) {
-      beginRun(new Saved(copy, sentInTransaction, where));
+  /** Digests what the log has acknowledged, which makes room for more copies. Never throws. */
+  public synchronized void settle() {
+    if (digester == null) {
+      return;
+    }
+    try {
+      for (Sheet sheet = begun.poll(); sheet != null; sheet = begun.poll()) {
+        sheets.add(sheet);
+      }
+      sheets.removeIf(sheet -> sheet.settle(this::digest));
+      pages.reclaim();
+    } catch (RuntimeException e) {
+      LOG.error("The tap has failed, and is off. Events are sent as before.", e);
+      end();
     }
   }
 
-  private synchronized void beginRun(Saved run) {
-    digestLatest();
-    latest = run;
-  }
-
-  private void digestLatest() {
-    if (digester != null && latest != null && latest.transaction() == transaction) {
-      try {
-        latest.drainTo(digester);
-      } catch (RuntimeException e) {
-        LOG.error("The tap has failed, and is off. Events are sent as before.", e);
-        end();
-      }
+  /** An interceptor may have sent them to another topic. */
+  private void digest(Sheet sheet, int from, int to, RecordMetadata first) {
+    if (sheet.transaction == transaction && watches(first.topic())) {
+      digester.add(sheet, from, to, first);
     }
   }
 
   private List<Draft> drafts() {
-    digestLatest();
+    settle();
     return digester == null ? List.of() : digester.take();
-  }
-
-  /** A broker may confirm a retried batch without saying where it is. */
-  private static boolean describes(RecordMetadata saved, Copy copy) {
-    return copy.page != null
-        && saved.hasOffset()
-        && saved.hasTimestamp()
-        && Math.max(0, saved.serializedKeySize()) == copy.keyLength
-        && Math.max(0, saved.serializedValueSize()) == copy.valueLength;
   }
 
   /** Lets the transaction's digests go if it is known to be committed, and else forgets them. */
@@ -153,8 +146,8 @@ final class Tap {
     }
   }
 
-  /** The drafts that may be published now. */
-  synchronized List<Draft> take() {
+  /** The drafts that may be published now. The caller seals them. */
+  public synchronized List<Draft> take() {
     if (!transactional) {
       return drafts();
     }
@@ -166,5 +159,6 @@ final class Tap {
   synchronized void end() {
     topic = null;
     digester = null;
+    committed.clear();
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
@@ -46,7 +47,8 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
     }
   }
 
-  private final Map<Identity, Copy> unanswered = new ConcurrentHashMap<>();
+  private final Map<Identity, CompletableFuture<RecordMetadata>> unanswered =
+      new ConcurrentHashMap<>();
 
   private long mostUnanswered;
   private Tap tap;
@@ -55,10 +57,14 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
   @Override
   public void configure(Map<String, ?> config) {
     Settings settings = new Settings(config);
-    tap = new Tap(false, settings.memoryBytes(), settings.lingerMs());
+    tap = new Tap(false, settings.memoryBytes());
     mostUnanswered = settings.memoryBytes() / 2 / UNANSWERED_BYTES;
     courier =
-        Courier.start(settings, tap, settings.objection().or(() -> objection(settings, config)));
+        Courier.start(
+            settings,
+            tap,
+            new Partitioning(settings, topic -> 0),
+            settings.objection().or(() -> objection(settings, config)));
   }
 
   static Optional<String> objection(Settings settings, Map<String, ?> config) {
@@ -95,8 +101,13 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
     if (unanswered.size() >= mostUnanswered) {
       unanswered.clear(); // A send that fails early comes back with other headers, and stays here.
     }
-    Copy copy = new Copy();
-    tap.copy(bytes(record.key()), bytes(record.value()), copy);
+    var answer = new CompletableFuture<RecordMetadata>();
+    tap.copy(
+        bytes(record.key()),
+        bytes(record.value()),
+        Partitioning.UNKNOWN,
+        tap.transaction(),
+        answer);
     // A record of its own, since an application may send the same one many times.
     var own =
         new ProducerRecord<>(
@@ -106,7 +117,7 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
             record.key(),
             record.value(),
             record.headers());
-    unanswered.put(new Identity(own.headers()), copy);
+    unanswered.put(new Identity(own.headers()), answer);
     return own;
   }
 
@@ -116,9 +127,9 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
 
   @Override
   public void onAcknowledgement(RecordMetadata metadata, Exception error, Headers headers) {
-    Copy copy = unanswered.remove(new Identity(headers));
-    if (copy != null && error == null) {
-      tap.settle(copy, tap.transaction(), metadata);
+    var answer = unanswered.remove(new Identity(headers));
+    if (answer != null) {
+      answer.complete(error == null ? metadata : null);
     }
   }
 

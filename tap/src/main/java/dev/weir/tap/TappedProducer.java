@@ -32,16 +32,17 @@ import org.apache.kafka.common.serialization.Serializer;
  */
 public final class TappedProducer<K, V> implements Producer<K, V> {
 
-  /** The send that a thread is making, for the serializers to find. */
+  /** What the serializers made of the record that a thread is sending. */
   private static final class Sending {
-    String topic;
-    Receipt receipt;
     byte[] key;
+    byte[] value;
+    int sends;
   }
 
   private final ThreadLocal<Sending> sending = ThreadLocal.withInitial(Sending::new);
   private final Tap tap;
   private final Producer<K, V> producer;
+  private final Partitioning partitioning;
   private final Courier courier;
 
   public TappedProducer(Properties config) {
@@ -58,9 +59,10 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
 
   public TappedProducer(Map<String, Object> config, Serializer<K> keys, Serializer<V> values) {
     Settings settings = new Settings(config);
-    tap = new Tap(settings.isTransactional(), settings.memoryBytes(), settings.lingerMs());
+    tap = new Tap(settings.isTransactional(), settings.memoryBytes());
     producer = new KafkaProducer<>(config, new Heard<>(keys, true), new Heard<>(values, false));
-    courier = Courier.start(settings, tap, settings.objection());
+    partitioning = new Partitioning(settings, topic -> producer.partitionsFor(topic).size());
+    courier = Courier.start(settings, tap, partitioning, settings.objection());
   }
 
   private static Map<String, Object> toMap(Properties properties) {
@@ -89,18 +91,19 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
 
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, Callback callback) {
-    if (!tap.watches(record.topic())) {
-      return producer.send(record, callback);
-    }
-    Receipt receipt = new Receipt(tap, callback);
+    int transaction = tap.transaction();
     Sending mine = sending.get();
-    mine.topic = record.topic();
-    mine.receipt = receipt;
+    int sends = ++mine.sends; // It moves on if a serializer itself sends something.
     try {
-      return producer.send(record, receipt);
+      Future<RecordMetadata> answer = producer.send(record, callback);
+      if (mine.sends == sends && tap.watches(record.topic())) {
+        int partition = partitioning.of(record.partition(), mine.key);
+        tap.copy(mine.key, mine.value, partition, transaction, answer);
+      }
+      return answer;
     } finally {
-      mine.receipt = null;
       mine.key = null;
+      mine.value = null;
     }
   }
 
@@ -123,12 +126,10 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
     public byte[] serialize(String topic, Headers headers, T data) {
       byte[] bytes = serializer.serialize(topic, headers, data);
       Sending mine = sending.get();
-      if (mine.receipt != null && topic.equals(mine.topic)) {
-        if (forKeys) {
-          mine.key = bytes;
-        } else {
-          tap.copy(mine.key, bytes, mine.receipt);
-        }
+      if (forKeys) {
+        mine.key = bytes;
+      } else {
+        mine.value = bytes;
       }
       return bytes;
     }

@@ -10,12 +10,12 @@ import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -24,6 +24,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 /** Runs without Jackson, the SQL parser or commons-math, as a tap in an application would. */
+@SuppressWarnings("FutureReturnValueIgnored")
 class TapTest {
 
   private static final Terms TERMS = terms(1);
@@ -46,7 +47,7 @@ class TapTest {
   }
 
   private static Tap tap(boolean transactional) {
-    Tap tap = new Tap(transactional, MEMORY, 0);
+    Tap tap = new Tap(transactional, MEMORY);
     tap.begin(TERMS);
     return tap;
   }
@@ -60,11 +61,19 @@ class TapTest {
         new TopicPartition("in", 3), offset, 0, timeMs, key.length, value.length);
   }
 
+  /** Sends an event to partition 3, and gives the means to answer it. */
+  private static CompletableFuture<RecordMetadata> send(Tap tap, byte[] key, byte[] value) {
+    var answer = new CompletableFuture<RecordMetadata>();
+    tap.copy(key, value, 3, tap.transaction(), answer);
+    return answer;
+  }
+
   private static void send(Tap tap, long from, long to, long timeMs) {
     for (long offset = from; offset < to; offset++) {
-      Receipt receipt = new Receipt(tap, null);
-      tap.copy(KEY, value(7), receipt);
-      receipt.onCompletion(saved(offset, timeMs, KEY, value(7)), null);
+      send(tap, KEY, value(7)).complete(saved(offset, timeMs, KEY, value(7)));
+      if (offset % 500 == 499) {
+        tap.settle();
+      }
     }
   }
 
@@ -83,10 +92,9 @@ class TapTest {
     Tap tap = tap(false);
     for (int offset = 0; offset < 1000; offset++) {
       byte[] value = value(offset);
-      Receipt receipt = new Receipt(tap, null);
-      tap.copy(KEY, value, receipt);
+      var answer = send(tap, KEY, value);
       Arrays.fill(value, (byte) '9');
-      receipt.onCompletion(saved(offset, 5, KEY, value), null);
+      answer.complete(saved(offset, 5, KEY, value));
     }
 
     Digest.Events at = digests(tap).get(0).runs().get(0).events(0, Long.MAX_VALUE);
@@ -121,22 +129,60 @@ class TapTest {
   }
 
   @Test
-  void whatWasNotSavedAsCopiedIsLeftOutAndTheApplicationStillHears() {
+  void whatWasNotSavedAsCopiedIsLeftOut() {
     Tap tap = tap(false);
-    List<Exception> heard = new ArrayList<>();
-    Exception failure = new TimeoutException();
     send(tap, 0, 500, 5);
-    for (var metadata :
-        List.of(
-            saved(500, 5, KEY, value(7)),
-            saved(-1, 5, KEY, value(7)),
-            saved(500, 5, KEY, value(77)))) {
-      Receipt receipt = new Receipt(tap, (saved, error) -> heard.add(error));
-      tap.copy(KEY, value(7), receipt);
-      receipt.onCompletion(metadata, heard.isEmpty() ? failure : null);
+    send(tap, KEY, value(7)).completeExceptionally(new TimeoutException());
+    send(tap, KEY, value(7)).complete(saved(-1, 5, KEY, value(7)));
+    send(tap, KEY, value(7)).complete(saved(500, 5, KEY, value(77)));
+    var elsewhere = new TopicPartition("other", 3);
+    send(tap, KEY, value(7))
+        .complete(new RecordMetadata(elsewhere, 500, 0, 5, KEY.length, value(7).length));
+
+    assertThat(ranges(digests(tap).get(0))).containsExactly("0-500");
+  }
+
+  @Test
+  void anEventThatFailsAtOnceIsNotTakenForAnotherThreadsThatFillsItsPlace() {
+    Tap tap = tap(false);
+    send(tap, 0, 100, 5);
+    var failed = CompletableFuture.<RecordMetadata>failedFuture(new TimeoutException());
+    tap.copy(KEY, value(7), 3, tap.transaction(), failed);
+    send(tap, 101, 400, 5);
+
+    assertThat(ranges(digests(tap).get(0))).containsExactly("0-100", "101-400");
+  }
+
+  @Test
+  void fewAnswersOfOneThreadsBatchAreLookedAt() {
+    Tap tap = new Tap(false, 64 * MEMORY);
+    tap.begin(TERMS);
+    AtomicInteger looks = new AtomicInteger();
+    for (int event = 0; event < 6000; event++) {
+      var answer =
+          new CompletableFuture<RecordMetadata>() {
+            @Override
+            public RecordMetadata get() {
+              looks.incrementAndGet();
+              return join();
+            }
+          };
+      tap.copy(KEY, value(7), 3, tap.transaction(), answer);
+      answer.complete(saved(event + event / 2000, 5, KEY, value(7)));
     }
 
-    assertThat(heard).containsExactly(failure, null, null);
+    assertThat(ranges(digests(tap).get(0))).containsExactly("0-2000", "2001-4001", "4002-6002");
+    assertThat(looks).hasValueLessThan(120);
+  }
+
+  @Test
+  void anEventIsDigestedOnceItsAnswerComesThoughLaterOnesCameFirst() {
+    Tap tap = tap(false);
+    var slow = send(tap, KEY, value(7));
+    CompletableFuture.runAsync(() -> send(tap, 1, 500, 5)).join();
+    tap.settle();
+    slow.complete(saved(0, 5, KEY, value(7)));
+
     assertThat(ranges(digests(tap).get(0))).containsExactly("0-500");
   }
 
@@ -144,10 +190,9 @@ class TapTest {
   void aTransactionIsDigestedOnlyAfterItsCommit() {
     Tap tap = tap(true);
     send(tap, 0, 500, 5);
-    Receipt straggler = new Receipt(tap, null);
-    tap.copy(KEY, value(7), straggler);
+    var straggler = send(tap, KEY, value(7));
     tap.endTransaction(false);
-    straggler.onCompletion(saved(500, 5, KEY, value(7)), null);
+    straggler.complete(saved(500, 5, KEY, value(7)));
     send(tap, 502, 1000, 6);
     assertThat(tap.take()).isEmpty();
 
@@ -157,42 +202,61 @@ class TapTest {
   }
 
   @Test
-  void anEventWhosePageHasBeenReusedIsOnlyOutlined() {
+  void aPartitionThatIsNeverAnsweredDoesNotStarveTheOthers() {
     Tap tap = tap(false);
-    send(tap, 0, 500, 5);
-    tap.take();
-    Receipt slow = new Receipt(tap, null);
-    tap.copy(KEY, value(1000), slow); // Dear enough to be drawn for certain.
-    for (long bytes = 0; bytes < MEMORY / 2; bytes += 1000) {
-      tap.copy(KEY, new byte[1000], new Copy());
+    for (int offset = 0; offset < 20_000; offset += 10) {
+      tap.copy(KEY, value(7), 0, tap.transaction(), new CompletableFuture<>());
+      send(tap, offset, offset + 10, 5);
+      tap.settle();
     }
-    slow.onCompletion(saved(500, 5, KEY, value(1000)), null);
-    send(tap, 501, 1000, 5);
 
-    Digest.Events at = digests(tap).get(0).runs().get(0).events(500, 501);
-    assertThat(at.next()).isTrue();
-    assertThat(at.isWhole()).isFalse();
-    assertThat(at.size(1)).isEqualTo(1000);
+    assertThat(ranges(digests(tap).get(0))).containsExactly("0-20000");
   }
 
   @Test
-  void threadsThatSendAtOnceDoNotMixTheirEvents() {
-    Tap tap = new Tap(false, 64 * MEMORY, 60_000);
+  void whatIsSentWhileThereIsNoRoomIsLeftOut() {
+    Tap tap = tap(false);
+    for (int offset = 0; offset < 20_000; offset++) {
+      send(tap, KEY, value(7)).complete(saved(offset, 5, KEY, value(7)));
+    }
+
+    assertThat(digests(tap).get(0).events()).isBetween(500, (int) (MEMORY / 2 / 300));
+  }
+
+  @Test
+  void threadsThatShareAPartitionGiveEachEventItsOwnOffset() {
+    Tap tap = new Tap(false, 256 * MEMORY);
     tap.begin(TERMS);
-    List<Receipt> sent = Stream.generate(() -> new Receipt(tap, null)).limit(50_000).toList();
+    AtomicInteger end = new AtomicInteger();
+    Runnable sending =
+        () -> {
+          for (int i = 0; i < 2000; i++) {
+            int offset = end.getAndIncrement();
+            byte[] value = value(offset % 1000);
+            send(tap, KEY, value).complete(saved(offset, 5, KEY, value));
+          }
+        };
+    Stream.generate(() -> CompletableFuture.runAsync(sending, task -> new Thread(task).start()))
+        .limit(24) // More than there are copiers.
+        .toList()
+        .forEach(thread -> await(thread, tap));
 
-    IntStream.range(0, sent.size())
-        .parallel()
-        .forEach(i -> tap.copy(KEY, value(i % 1000), sent.get(i)));
-
-    for (int i = 0; i < sent.size(); i++) {
-      Receipt one = sent.get(i);
-      if (one.page != null) {
-        assertThat(one.bytes()).startsWith(KEY).endsWith(value(i % 1000));
-        assertThat(one.firstSize).isEqualTo(i % 1000);
+    int events = 0;
+    for (Digest.Run run : digests(tap).stream().flatMap(one -> one.runs().stream()).toList()) {
+      for (Digest.Events at = run.events(run.from(), run.to()); at.next(); events++) {
+        assertThat(at.size(1)).isEqualTo(at.offset() % 1000);
+        if (at.isWhole()) {
+          assertThat(slice(at, at.valueStart(), at.valueLength()))
+              .isEqualTo(value((int) at.offset() % 1000));
+        }
       }
     }
-    assertThat(sent).filteredOn(one -> one.page != null).hasSizeGreaterThan(sent.size() / 2);
+    assertThat(events).isBetween(end.get() / 2, end.get());
+  }
+
+  private static void await(CompletableFuture<Void> thread, Tap tap) {
+    tap.settle();
+    thread.join();
   }
 
   @Test
@@ -218,9 +282,7 @@ class TapTest {
     Tap tap = tap(false);
     for (int offset = 0; offset < 2000; offset++) {
       byte[] key = ("c" + offset).getBytes(UTF_8);
-      Copy copy = new Copy();
-      tap.copy(key, value(7), copy);
-      tap.settle(copy, tap.transaction(), saved(offset, 5, key, value(7)));
+      send(tap, key, value(7)).complete(saved(offset, 5, key, value(7)));
     }
 
     assertThat(tap.take()).isEmpty();

@@ -14,6 +14,8 @@ public record Rounds(long windowMs, long lengthMs) {
 
   private static final long SHORTEST_MS = 20;
 
+  private static final long ROUNDS_TO_A_RESULT = 8;
+
   public static Rounds of(Job job) {
     long affordableMs = new Schedule(job).readerLagMs() / 4;
     return new Rounds(job.windowMs(), Math.max(SHORTEST_MS, Math.min(LONGEST_MS, affordableMs)));
@@ -32,6 +34,15 @@ public record Rounds(long windowMs, long lengthMs) {
   /** Whether a reader's time to fetch lies between two times. */
   public boolean isFetchDue(long lastMs, long nowMs) {
     return nextFetchMs(lastMs) != nextFetchMs(nowMs);
+  }
+
+  /**
+   * Whether a tap should look for plans in this round. They follow a window's results, and looking
+   * in every round was a tenth of what its own threads did.
+   */
+  public boolean isPlanDue(long nowMs) {
+    long round = Math.floorMod(nowMs, windowMs) / lengthMs;
+    return round < ROUNDS_TO_A_RESULT || round % ROUNDS_TO_A_RESULT == 0;
   }
 
   private long next(long nowMs, long delayMs) {

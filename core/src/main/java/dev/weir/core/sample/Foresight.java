@@ -17,11 +17,19 @@ public final class Foresight {
   private static final double TRUSTED_SHARE = 0.9;
   private static final double DEVIATIONS = 3;
 
+  private static final int THRESHOLD = 0;
+  private static final int PASSED = 1;
+  private static final int PER_CHANNEL = 2;
+
+  /** As in the {@link Sieve}: most events are shed by an old threshold, and need nothing else. */
+  private final double[] gate;
+
   private final Reservoir[] reservoirs;
   private double events;
   private double density;
 
   public Foresight(int channels) {
+    gate = new double[channels * PER_CHANNEL];
     reservoirs = new Reservoir[channels];
     Arrays.setAll(reservoirs, channel -> new Reservoir());
   }
@@ -29,6 +37,7 @@ public final class Foresight {
   /** Starts a window. A plan must be followed before the first event. */
   public void empty() {
     events = 0;
+    Arrays.fill(gate, 0);
     for (Reservoir reservoir : reservoirs) {
       reservoir.empty();
       reservoir.resize(0, Float.POSITIVE_INFINITY, 1);
@@ -40,6 +49,7 @@ public final class Foresight {
    */
   public void follow(int channel, Reservoir planned) {
     reservoirs[channel].widenTo(planned);
+    gate[channel * PER_CHANNEL + THRESHOLD] = 0;
   }
 
   /** Sets the stratum's share of the partition's events, as the plan found it; 0 if unknown. */
@@ -54,20 +64,34 @@ public final class Foresight {
    * @param allEvents those of all producers, as offsets show
    */
   public boolean mightDraw(double[] sizes, double rank, long ownEvents, long allEvents) {
-    events++;
     for (int channel = 0; channel < sizes.length; channel++) {
-      reservoirs[channel].fill(sizes[channel], 1);
+      gate[channel * PER_CHANNEL + PASSED] += sizes[channel];
     }
-    return draws(sizes, rank, 0) && draws(sizes, rank, fewestOthers(ownEvents, allEvents));
+    if (isShed(sizes, rank)) {
+      return false;
+    }
+    raiseGate(ownEvents, allEvents);
+    return !isShed(sizes, rank);
   }
 
-  private boolean draws(double[] sizes, double rank, double otherEvents) {
+  private boolean isShed(double[] sizes, double rank) {
+    boolean shed = true;
     for (int channel = 0; channel < sizes.length; channel++) {
-      if (rank <= HEADROOM * reservoirs[channel].keepAmong(sizes[channel], otherEvents)) {
-        return true;
-      }
+      shed &= Reservoir.sheds(sizes[channel], rank, gate[channel * PER_CHANNEL + THRESHOLD]);
     }
-    return false;
+    return shed;
+  }
+
+  private void raiseGate(long ownEvents, long allEvents) {
+    double passed = gate[PASSED];
+    events += passed;
+    double others = fewestOthers(ownEvents, allEvents);
+    for (int channel = 0; channel < reservoirs.length; channel++) {
+      int at = channel * PER_CHANNEL;
+      reservoirs[channel].fill(gate[at + PASSED], passed);
+      gate[at + PASSED] = 0;
+      gate[at + THRESHOLD] = reservoirs[channel].thresholdAmong(others) / HEADROOM;
+    }
   }
 
   /**

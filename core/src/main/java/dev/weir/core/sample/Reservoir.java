@@ -60,11 +60,11 @@ public final class Reservoir {
     return ((expected < size ? expected : size) + 1) / (capacity * (share < 1 ? share : 1));
   }
 
-  /** The keep probability at full effort, had so many more events of the mean size come. */
-  double keepAmong(double size, double otherEvents) {
+  /** The threshold at full effort, had so many more events of the mean size come. */
+  double thresholdAmong(double otherEvents) {
     boolean counted = otherEvents > 0 && meanSize < Float.POSITIVE_INFINITY;
     double own = Math.min(sizeSoFar, eventsSoFar * meanSize);
-    return size * capacity / (own + (counted ? otherEvents * meanSize : 0) + 1);
+    return (own + (counted ? otherEvents * meanSize : 0) + 1) / capacity;
   }
 
   /** Makes it keep whatever another would, as well. */

@@ -60,7 +60,8 @@ public final class Out {
     return copy(other.bytes, 0, other.size);
   }
 
-  private Out copy(byte[] buffer, int start, int length) {
+  /** Writes bytes with no length before them. */
+  public Out copy(byte[] buffer, int start, int length) {
     reserve(length);
     System.arraycopy(buffer, start, bytes, size, length);
     size += length;

@@ -16,6 +16,14 @@ class RoundsTest {
   }
 
   @Test
+  void aTapLooksForPlansInEveryRoundWhileOneIsExpectedAndSeldomAfterwards() {
+    Rounds rounds = new Rounds(5000, 200);
+
+    assertThat(LongStream.range(25, 50).filter(round -> rounds.isPlanDue(round * 200 + 20)))
+        .containsExactly(25L, 26L, 27L, 28L, 29L, 30L, 31L, 32L, 33L, 41L, 49L);
+  }
+
+  @Test
   void aReaderFetchesOnceARoundAndAfterTapsHavePublished() {
     Rounds rounds = new Rounds(10_000, 200);
 

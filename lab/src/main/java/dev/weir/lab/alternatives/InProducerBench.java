@@ -13,20 +13,19 @@ import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
-import dev.weir.tap.Copier;
-import dev.weir.tap.Copy;
-import dev.weir.tap.Digester;
-import dev.weir.tap.Pages;
+import dev.weir.tap.Tap;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import picocli.CommandLine.Command;
 
 /**
@@ -37,6 +36,7 @@ import picocli.CommandLine.Command;
 public final class InProducerBench implements Runnable {
 
   private static final Job JOB = JobFile.parse(JobFile.defaultText());
+  private static final Load LOAD = Load.reference(0.0125);
   private static final int ROUNDS = 5;
   private static final long FLUSH_MS = 100;
   private static final int EVENTS_PER_FLUSH = 50_000;
@@ -64,7 +64,7 @@ public final class InProducerBench implements Runnable {
   }
 
   private static List<Sent> events() {
-    Traffic traffic = new Traffic(Load.reference(0.0125), Bursts.NONE, Set.of(), 1);
+    Traffic traffic = new Traffic(LOAD, Bursts.NONE, Set.of(), 1);
     EventWriter writer = new EventWriter(traffic);
     AdEvent event = new AdEvent();
     List<Sent> events = new ArrayList<>();
@@ -73,45 +73,53 @@ public final class InProducerBench implements Runnable {
       events.add(
           new Sent(event.partition(), writer.key(event), writer.value(event), event.costMicros()));
     }
-    events.sort(Comparator.comparingInt(Sent::partition)); // As acknowledgements come.
     return events;
   }
 
   private static void time(String name, Design design, List<Sent> events) {
     long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    long offset = 0;
+    long[] ends = new long[LOAD.partitions()];
     long bytes = 0;
     for (long timeMs = 0; timeMs < JOB.windowMs(); timeMs += FLUSH_MS) {
       for (Sent event : events) {
-        design.add(event, offset++, timeMs);
+        design.add(event, ends[event.partition()]++, timeMs);
       }
       bytes += design.flush();
     }
     long spentNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+    long sent = Arrays.stream(ends).sum();
     System.out.printf(
         Locale.ROOT,
         "%-36s %6.0f ns %8.2f bytes%n",
         name,
-        (double) spentNs / (double) offset,
-        (double) bytes / (double) offset);
+        (double) spentNs / (double) sent,
+        (double) bytes / (double) sent);
   }
 
   private static final class Tapping implements Design {
-    private final Terms terms = Terms.of(JOB, 1);
-    private final Pages pages = new Pages(32 << 20, 500, System::currentTimeMillis);
-    private final Copier copier = new Copier(terms, pages);
-    private final Digester digester = new Digester(terms, 64 << 20);
+    private final Tap tap = new Tap(false, 256 << 20);
+
+    Tapping() {
+      tap.begin(Terms.of(JOB, 1));
+    }
 
     @Override
     public void add(Sent event, long offset, long timeMs) {
-      Copy copy = new Copy();
-      copier.copy(event.key(), event.value(), copy);
-      digester.add(event.partition(), offset, timeMs, copy);
+      var partition = new TopicPartition(JOB.topic(), event.partition());
+      var saved =
+          new RecordMetadata(
+              partition, offset, 0, timeMs, event.key().length, event.value().length);
+      tap.copy(
+          event.key(),
+          event.value(),
+          event.partition(),
+          tap.transaction(),
+          CompletableFuture.completedFuture(saved));
     }
 
     @Override
     public long flush() {
-      return digester.take().stream().map(Draft::seal).mapToLong(digest -> digest.length).sum();
+      return tap.take().stream().map(Draft::seal).mapToLong(digest -> digest.length).sum();
     }
   }
 

@@ -106,10 +106,7 @@ final class Trial {
             System.currentTimeMillis() + BOOT_MS,
             options.warmUpSeconds * 1000L,
             options.burstSeconds * 1000L);
-    var warmUp = workload.warmUp(kafka.bootstrap(), schedule, options.rehearsalSeconds * 1000L);
-    generate(cores.pin(warmUp), "warm-up.log");
-    Child generator =
-        generate(cores.pin(workload.measured(kafka.bootstrap(), schedule)), "generate.log");
+    Child generator = startLoad(kafka.bootstrap(), schedule, cores);
 
     // Sharing one core with its work, a JIT needs minutes. So nobody is confined until now.
     watch(schedule.warmMs(), () -> false);
@@ -124,6 +121,18 @@ final class Trial {
     watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;
+  }
+
+  /** Gives the generator that will send the burst. */
+  private Child startLoad(String bootstrap, Schedule schedule, Cores cores) throws IOException {
+    int rehearsalS = options.rehearsalSeconds;
+    if (options.producers.areStock()) {
+      return generate(
+          cores.pin(workload.unbroken(bootstrap, schedule, rehearsalS)), "generate.log");
+    }
+    generate(cores.pin(workload.warmUp(bootstrap, schedule, rehearsalS * 1000L)), "warm-up.log");
+    var measured = workload.measured(bootstrap, schedule, schedule.warmMs());
+    return generate(cores.pin(measured), "generate.log");
   }
 
   private Rerun rerun(Entrant entrant, KafkaSettings kafka) {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /** What producers and the broker have spent. A tap moves work here, and is charged for it. */
 record Upstream(double producerSeconds, double brokerSeconds, long inputBytes, long digestBytes) {
 
-  /** The totals so far. The JIT is left out, as the measured generator is only seconds old. */
+  /** The totals so far. The JIT is left out, as the measured generator is only a minute old. */
   static Upstream read(long generatorPid, long brokerPid, Path log) throws IOException {
     return new Upstream(
         seconds(generatorPid), seconds(brokerPid), bytes(log, Trial.INPUT), bytes(log, ".digests"));

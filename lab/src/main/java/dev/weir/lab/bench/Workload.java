@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.weir.cli.local.Home;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The traffic of one trial, as commands for the generator. */
@@ -53,8 +54,17 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
         WARM_UP_LAG_MS);
   }
 
-  List<String> measured(String bootstrap, Schedule schedule) {
-    long startMs = schedule.warmMs();
+  /**
+   * Warm-up and burst from one process. A stock producer's CPU is measured, and one that is seconds
+   * old spends the start of a burst in cold code, and falls behind.
+   */
+  List<String> unbroken(String bootstrap, Schedule schedule, int rehearsalSeconds) {
+    List<String> command = new ArrayList<>(measured(bootstrap, schedule, schedule.startMs()));
+    command.add("--rehearsal=" + rehearsalSeconds);
+    return command;
+  }
+
+  List<String> measured(String bootstrap, Schedule schedule, long startMs) {
     long burstMs = schedule.burstEndMs() - schedule.burstStartMs();
     return generate(
         bootstrap,

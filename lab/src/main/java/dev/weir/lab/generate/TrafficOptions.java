@@ -7,6 +7,7 @@ import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -82,6 +83,13 @@ public final class TrafficOptions {
   @Option(names = "--burst-factor", paramLabel = "TIMES", description = "Default: 5.")
   private Double burstFactor;
 
+  @Option(
+      names = "--rehearsal",
+      paramLabel = "SECONDS",
+      description =
+          "A fivefold burst this long, half-way to the first real one, for the compilers.")
+  private double rehearsal;
+
   /** How long the traffic lasts; {@link Long#MAX_VALUE} if it is endless. */
   public long durationMs() {
     return duration == 0 ? Long.MAX_VALUE : millis(positive("--duration", duration));
@@ -101,12 +109,17 @@ public final class TrafficOptions {
   private Bursts bursts(Set<Scenario> all) {
     Bursts usual = Bursts.of(all, duration == 0 ? ENDLESS_AS_MS : durationMs());
     try {
+      long startMs = burstStart == null ? usual.startMs() : millis(burstStart);
+      long rehearsalMs = Math.min(millis(rehearsal), startMs / 2);
       return new Bursts(
-          burstStart == null ? usual.startMs() : millis(burstStart),
+          startMs,
           burstLength == null ? usual.lengthMs() : millis(burstLength),
           burstEvery == null ? usual.everyMs() : millis(burstEvery),
           burstFactor == null ? usual.factor() : burstFactor,
-          usual.rampShare());
+          usual.rampShare(),
+          rehearsalMs == 0
+              ? Optional.empty()
+              : Optional.of(Bursts.step(startMs / 2, rehearsalMs, 5)));
     } catch (IllegalArgumentException e) {
       throw new SetupException(
           "No --burst option may be negative, and --burst-every must be at least --burst-length.",

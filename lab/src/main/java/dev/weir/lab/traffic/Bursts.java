@@ -1,5 +1,6 @@
 package dev.weir.lab.traffic;
 
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -9,8 +10,15 @@ import java.util.Set;
  * @param everyMs from the start of one burst to the start of the next, or {@link #ONCE}
  * @param factor the rate at the top of a burst, as a multiple of the normal rate
  * @param rampShare the share of a burst's length that it takes to rise, and again to fall
+ * @param rehearsal a burst of another shape, which comes before them
  */
-public record Bursts(long startMs, long lengthMs, long everyMs, double factor, double rampShare) {
+public record Bursts(
+    long startMs,
+    long lengthMs,
+    long everyMs,
+    double factor,
+    double rampShare,
+    Optional<Bursts> rehearsal) {
 
   public static final long ONCE = Long.MAX_VALUE;
   public static final Bursts NONE = step(0, 0, 1);
@@ -22,6 +30,10 @@ public record Bursts(long startMs, long lengthMs, long everyMs, double factor, d
     if (startMs < 0 || lengthMs < 0 || everyMs < Math.max(1, lengthMs) || factor < 0) {
       throw new IllegalArgumentException("bursts may not overlap or have a negative size");
     }
+  }
+
+  public Bursts(long startMs, long lengthMs, long everyMs, double factor, double rampShare) {
+    this(startMs, lengthMs, everyMs, factor, rampShare, Optional.empty());
   }
 
   public static Bursts step(long startMs, long lengthMs, double factor) {
@@ -56,7 +68,9 @@ public record Bursts(long startMs, long lengthMs, long everyMs, double factor, d
 
   /** Whether a time is inside a burst, whatever its factor. */
   public boolean covers(long timeMs) {
-    return timeMs >= startMs && phase(timeMs) < lengthMs;
+    return timeMs >= startMs
+        ? phase(timeMs) < lengthMs
+        : rehearsal.isPresent() && rehearsal.get().covers(timeMs);
   }
 
   /** The rate at a time, as a multiple of the normal rate. */
@@ -64,17 +78,21 @@ public record Bursts(long startMs, long lengthMs, long everyMs, double factor, d
     if (!covers(timeMs)) {
       return 1;
     }
+    if (timeMs < startMs) {
+      return rehearsal.orElseThrow().factorAt(timeMs);
+    }
     long fromEdge = Math.min(phase(timeMs), lengthMs - phase(timeMs));
     return fromEdge >= rampMs() ? factor : 1 + (factor - 1) * fromEdge / rampMs();
   }
 
   /** The integral of {@link #factorAt}: how long the normal rate would take to send as much. */
   double equivalentMs(long timeMs) {
+    double without = rehearsal.isPresent() ? rehearsal.get().equivalentMs(timeMs) : timeMs;
     if (timeMs <= startMs) {
-      return timeMs;
+      return without;
     }
     long finished = (timeMs - startMs) / everyMs;
-    return timeMs + (factor - 1) * (finished * area(lengthMs) + area(phase(timeMs)));
+    return without + (factor - 1) * (finished * area(lengthMs) + area(phase(timeMs)));
   }
 
   /** The area under a trapezoid of height 1, from its start. */

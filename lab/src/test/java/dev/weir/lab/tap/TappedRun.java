@@ -27,19 +27,19 @@ import dev.weir.lab.traffic.AdEvent;
 import dev.weir.lab.traffic.EventWriter;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JsonDecoder;
-import dev.weir.tap.Copier;
-import dev.weir.tap.Copy;
-import dev.weir.tap.Digester;
-import dev.weir.tap.Pages;
+import dev.weir.tap.Tap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Real taps, a real reader and a real planner, around a log in memory and a clock that is made up.
@@ -74,8 +74,7 @@ final class TappedRun {
   private final Scanner.Setup scanning;
   private final Reader reader;
   private final Planner planner;
-  private final Copier copier;
-  private final List<Digester> taps;
+  private final List<Tap> taps;
   private final List<List<MemoryBatch>> log;
   private final TreeMap<Long, List<byte[]>> inTransit = new TreeMap<>();
   private final SplittableRandom random;
@@ -95,8 +94,8 @@ final class TappedRun {
         new Reader(
             new Reader.Setup(scanning, controller, false, outbox, random::nextLong, () -> 0));
     planner = new Planner(layout);
-    copier = new Copier(terms, new Pages(8 << 20, STEP_MS, () -> nowMs));
-    taps = Stream.generate(() -> new Digester(terms, 8 << 20)).limit(producers).toList();
+    taps = Stream.generate(() -> new Tap(false, 64 << 20)).limit(producers).toList();
+    taps.forEach(tap -> tap.begin(terms));
     log =
         Stream.<List<MemoryBatch>>generate(ArrayList::new)
             .limit(traffic.load().partitions())
@@ -147,15 +146,24 @@ final class TappedRun {
         byte[] key = writer.key(event);
         byte[] value = writer.value(event);
         var batch = batches.computeIfAbsent(event.partition(), p -> new ArrayList<>());
-        Copy copy = new Copy();
-        copier.copy(key, value, copy);
-        long offset = end(event.partition()) + batch.size();
-        taps.get(producer).add(event.partition(), offset, nowMs, copy);
         MemoryBatch.Sent sent = MemoryBatch.Sent.of(key, value);
+        var saved =
+            new RecordMetadata(
+                new TopicPartition(job.topic(), event.partition()),
+                end(event.partition()),
+                batch.size(),
+                nowMs,
+                sent.keyLength(),
+                sent.valueLength());
+        Tap tap = taps.get(producer);
+        var answer = new CompletableFuture<RecordMetadata>();
+        tap.copy(key, value, event.partition(), tap.transaction(), answer);
+        answer.complete(saved);
         inputBytes += sent.keyLength() + sent.valueLength();
         batch.add(sent);
       }
       batches.forEach((p, batch) -> log.get(p).add(new MemoryBatch(end(p), nowMs, batch)));
+      taps.get(producer).settle();
     }
   }
 

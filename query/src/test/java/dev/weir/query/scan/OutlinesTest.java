@@ -34,7 +34,7 @@ class OutlinesTest {
 
   private Digest digestOfEverMoreKeys() {
     Terms terms = Terms.of(layout.job(), SEED);
-    Draft draft = new Draft(terms, 0);
+    Draft draft = new Draft(terms, 0, 0);
     Random random = new Random(SEED);
     int keys = 0;
     for (int offset = 0; offset < EVENTS; offset++) {
