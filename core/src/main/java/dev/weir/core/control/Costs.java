@@ -30,6 +30,7 @@ final class Costs {
   private final Ratio exact = new Ratio(700, 1000);
   private final Ratio scan = new Ratio(250, 200);
   private final Ratio logScan = new Ratio(250, 5000); // A scan with no help from digests.
+  private final Ratio logDecodes = new Ratio(CHEAP_DECODE_SHARE, 5000);
   private final Ratio decodesWanted = new Ratio(1, 200);
   private final Ratio decodesMade = new Ratio(0, 200);
   private double usualScanNs = scan.value();
@@ -46,9 +47,9 @@ final class Costs {
    * Opening and decoding it. While sampling this cannot be measured, only remembered or guessed.
    */
   double exactNs() {
-    return exactIsStale
-        ? Math.min(exact.value(), EXACT_OVER_SCAN * logScan.value())
-        : exact.value();
+    // With taps the log is scanned only while reservoirs are empty, which is nearly an exact read.
+    double overScan = Math.min(EXACT_OVER_SCAN, 1 / logDecodes.value());
+    return exactIsStale ? Math.min(exact.value(), overScan * logScan.value()) : exact.value();
   }
 
   /** Says whether the exact cost was measured too long ago, or on code too cold, to be believed. */
@@ -99,8 +100,9 @@ final class Costs {
   void learn(Usage usage) {
     fetch.add(usage.fetching);
     exact.add(usage.exact);
-    logScan.fade(keptAfter(usage.logScans.events));
+    fadeLogScans(keptAfter(usage.logScans.events));
     logScan.add(usage.logScans);
+    logDecodes.add(usage.logScans.events, (double) usage.logDecodes);
     learnScans(usage.logScans);
     learnScans(usage.digestScans);
     if (usage.digestScans.events > 0) {
@@ -120,6 +122,11 @@ final class Costs {
     decodesMade.add(scans.events, 0);
   }
 
+  private void fadeLogScans(double kept) {
+    logScan.fade(kept);
+    logDecodes.fade(kept);
+  }
+
   private static double keptAfter(long events) {
     return Math.pow(0.5, (double) events / SCAN_HALF_LIFE_EVENTS);
   }
@@ -130,6 +137,7 @@ final class Costs {
     double learnt = 1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS);
     if (withoutDigestsMs < DIGESTS_GONE_MS) {
       usualWithDigestsNs *= Math.pow(scanNs() / usualWithDigestsNs, learnt);
+      fadeLogScans(1 - learnt); // They are too few now to displace those of cold code.
     } else {
       usualScanNs *= Math.pow(scanNs() / usualScanNs, learnt);
     }

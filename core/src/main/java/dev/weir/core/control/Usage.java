@@ -22,6 +22,7 @@ public final class Usage {
   // Of live samples, which leaves rehearsals out.
   long sampledEvents;
   long decodes;
+  long logDecodes;
   double decodesAtFullEffort;
 
   public void fetched(long events, long cpuNs) {
@@ -37,9 +38,10 @@ public final class Usage {
   }
 
   /** Notes what a live sample took, at the effort that it was given. */
-  public void decoded(long events, long moreDecodes, double effort) {
+  public void decoded(long events, long moreDecodes, double effort, boolean withDigests) {
     sampledEvents += events;
     decodes += moreDecodes;
+    logDecodes += withDigests ? 0 : moreDecodes;
     decodesAtFullEffort += (double) moreDecodes / effort;
   }
 

@@ -155,6 +155,32 @@ public final class Digest {
       return true;
     }
 
+    /** How many events come after the one in hand. */
+    public int left() {
+      return (int) (until - offset - 1);
+    }
+
+    /** Of a later event, where 0 is the next. */
+    public int labelAhead(int later) {
+      return outlines.label(bytes, at + (later + 1) * outlines.stride());
+    }
+
+    /** Likewise, its size in the first summed field. */
+    public long firstSizeAhead(int later) {
+      return outlines.size(bytes, at + (later + 1) * outlines.stride(), 1);
+    }
+
+    /** Passes over events. None is in hand until {@link #next}. */
+    public void skip(int count) {
+      offset += count;
+      at += count * outlines.stride();
+    }
+
+    /** Every label is less than this. */
+    public int labels() {
+      return slices.length / SLICE;
+    }
+
     /** The same for all outlines in the digest that have one key. */
     public int label() {
       return slice / SLICE;
@@ -164,7 +190,7 @@ public final class Digest {
       return slices[slice + VALUE_START] != 0;
     }
 
-    /** An outline's size in a channel other than the count. */
+    /** Its size in a channel other than the count. */
     public long size(int channel) {
       return outlines.size(bytes, at, channel);
     }

@@ -66,7 +66,9 @@ final class Outlines {
     int end = start + events * stride;
     for (int at = start; at < end; at += stride) {
       negativeIfNot |= labels - 1 - label(table, at);
-      for (int channel = 1; channel <= caps.length; channel++) {
+    }
+    for (int channel = 1; channel <= caps.length; channel++) {
+      for (int at = start; at < end; at += stride) {
         long size = size(table, at, channel);
         negativeIfNot |= size | (caps[channel - 1] - size);
       }

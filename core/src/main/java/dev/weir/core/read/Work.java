@@ -47,7 +47,7 @@ final class Work {
       usage.decodedAll(newlyOpened, spentNs);
     } else {
       usage.sampled(newlyOpened, spentNs, newlyDigested > 0);
-      usage.decoded(newlyOpened, newlyDecoded, budget.effort());
+      usage.decoded(newlyOpened, newlyDecoded, budget.effort(), newlyDigested > 0);
     }
     return newlyOpened;
   }

@@ -160,14 +160,10 @@ public final class Scanner {
     }
     strata.effort(effort);
     rows.beginBlock(from, 1);
-    Sieve gates = strata.gatesForDigest();
+    Sieve gates = strata.gatesForDigest(at.labels());
     int taken = 0;
-    for (; at.next(); taken++) {
-      if (at.isWhole()) {
-        sampleOne(at, effort, false);
-      } else if (!shedOutline(at, gates, effort)) {
-        break;
-      }
+    while (at.next() && takeOne(at, gates, effort)) {
+      taken += 1 + gates.shedAhead(at, decodeStream);
     }
     if (taken > 0) {
       record(from, new Budget(1, effort));
@@ -178,12 +174,19 @@ public final class Scanner {
   }
 
   /** Leaves no trace if it returns false. */
-  private boolean shedOutline(Digest.Events at, Sieve gates, double effort) {
+  private boolean takeOne(Digest.Events at, Sieve gates, double effort) {
     for (int channel = 1; channel < sizes.length; channel++) {
       sizes[channel] = (double) at.size(channel);
     }
     double rank = Stage.rank(decodeStream, at.offset());
-    return (gates.seek(at) && gates.sheds(sizes, rank)) || shedAtCell(at, rank, effort);
+    if (gates.seek(at) && gates.sheds(sizes, rank)) {
+      return true;
+    }
+    if (at.isWhole()) {
+      sampleOne(at, effort, false);
+      return true;
+    }
+    return shedAtCell(at, rank, effort);
   }
 
   private boolean shedAtCell(Digest.Events at, double rank, double effort) {

@@ -29,9 +29,6 @@ final class Sieve {
 
   private static final int AHEAD = 64;
 
-  /** Keys come early in a digest, so few have a later label than this. */
-  private static final int LABELS = 512;
-
   private final CellTable table = new CellTable();
   private final List<Cell> opened = new ArrayList<>();
   private final double[] collected;
@@ -49,7 +46,7 @@ final class Sieve {
   private long touched;
 
   /** For labels of the digest in hand, one more than the place of the gate; 0 if not known. */
-  private final int[] gateOfLabel = new int[LABELS];
+  private int[] gateOfLabel = {};
 
   private int sought;
   private double effort;
@@ -91,23 +88,52 @@ final class Sieve {
     return gates[sought + THRESHOLD] > 0;
   }
 
-  /** The same for an outline, whose key is looked up only once. */
+  /** The same for an event of a digest, whose key is looked up only once. */
   boolean seek(Digest.Events at) {
     int label = at.label();
-    if (label < LABELS && gateOfLabel[label] > 0) {
+    if (gateOfLabel[label] > 0) {
       sought = gateOfLabel[label] - 1;
       return gates[sought + THRESHOLD] > 0;
     }
     boolean open = at.keyLength() > 0 && seek(at.buffer(), at.keyStart(), at.keyLength());
-    if (open && label < LABELS) {
+    if (open) {
       gateOfLabel[label] = sought + 1;
     }
     return open;
   }
 
-  /** Call before the outlines of another digest. */
-  void forgetLabels() {
-    Arrays.fill(gateOfLabel, 0);
+  /** Call before the events of another digest. */
+  void forgetLabels(int labels) {
+    if (gateOfLabel.length < labels) {
+      gateOfLabel = new int[2 * labels];
+    }
+    Arrays.fill(gateOfLabel, 0, labels, 0);
+  }
+
+  /**
+   * Sheds a digest's next events for as long as their gates are known and shed them. It does just
+   * what {@link #seek} and {@link #sheds} would, for the usual job with one summed field, in a loop
+   * that has no call and no inner loop.
+   *
+   * @return how many it shed and skipped
+   */
+  int shedAhead(Digest.Events at, long ranks) {
+    int left = width == 2 * PER_CHANNEL ? at.left() : 0;
+    int shed = 0;
+    for (; shed < left; shed++) {
+      int gate = gateOfLabel[at.labelAhead(shed)] - 1;
+      double size = (double) at.firstSizeAhead(shed);
+      double rank = Stage.rank(ranks, at.offset() + 1 + shed);
+      if (gate < 0
+          || !Reservoir.sheds(size, rank, gates[gate + PER_CHANNEL + THRESHOLD])
+          || !Reservoir.sheds(1, rank, gates[gate + THRESHOLD])) {
+        break;
+      }
+      gates[gate + PASSED]++;
+      gates[gate + PER_CHANNEL + PASSED] += size;
+    }
+    at.skip(shed);
+    return shed;
   }
 
   /** Sheds an event at the gate just sought, unless it might be drawn. */
@@ -198,7 +224,7 @@ final class Sieve {
     for (int i = 0; i < oldSlots.length; i++) {
       System.arraycopy(oldGates, oldSlots[i] * width, gates, opened.get(i).slot * width, width);
     }
-    forgetLabels();
+    Arrays.fill(gateOfLabel, 0);
   }
 
   void retain(Predicate<Cell> wanted) {

@@ -93,8 +93,8 @@ final class Strata {
   }
 
   /** The gates that outlines go to, ready for those of another digest. */
-  Sieve gatesForDigest() {
-    keyed.forgetLabels();
+  Sieve gatesForDigest(int labels) {
+    keyed.forgetLabels(labels);
     return keyed;
   }
 

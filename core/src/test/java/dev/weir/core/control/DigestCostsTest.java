@@ -21,6 +21,25 @@ class DigestCostsTest {
     assertThat(costs.warmNs()).isGreaterThan(0.9 * costs.leanNs());
   }
 
+  @Test
+  void scansOfEmptyReservoirsAndOfColdCodeDoNotMakeAnExactReadLookDear() {
+    Usage cold = new Usage();
+    cold.decodedAll(100_000, 100_000 * 9000L);
+    cold.sampled(100_000, 100_000 * 5000L, false);
+    costs.learn(cold);
+    costs.doubtExact(true);
+
+    for (int window = 0; window < 3; window++) {
+      read(9900, 50, true);
+      Usage start = new Usage();
+      start.sampled(50_000, 50_000 * 900, false);
+      start.decoded(50_000, 40_000, 1, false);
+      costs.learn(start);
+    }
+
+    assertThat(costs.exactNs()).isBetween(900.0, 1400.0);
+  }
+
   private void read(long forMs, long eventNs, boolean withDigests) {
     for (long timeMs = 0; timeMs < forMs; timeMs += 100) {
       Usage usage = new Usage();

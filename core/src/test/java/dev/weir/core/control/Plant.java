@@ -74,7 +74,7 @@ final class Plant {
       usage.decodedAll(opened, (long) (opened * openedNs(budget)));
     } else {
       usage.sampled(opened, (long) (opened * openedNs(budget)), false);
-      usage.decoded(opened, (long) (opened * decoded(budget)), budget.effort());
+      usage.decoded(opened, (long) (opened * decoded(budget)), budget.effort(), false);
     }
     return events * eventNs(budget) / 1e6 / TICK_MS;
   }
