@@ -7,7 +7,6 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
 import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -388,7 +387,7 @@ public final class Scanner {
   }
 
   public int strata() {
-    return strata.entered().size();
+    return strata.entered();
   }
 
   /** About how many bytes of rows the partial holds. */
@@ -398,27 +397,7 @@ public final class Scanner {
 
   /** Ends the partial. Call {@code begin} before offering more. */
   public Output finish(Span span) {
-    strata.closeGates();
-    int shards = setup.shards();
-    Out[] sums = IntStream.range(0, shards).mapToObj(shard -> new Out()).toArray(Out[]::new);
-    int[] cells = new int[shards];
-    long[] invalidHere = new long[shards];
-    invalidHere[0] = invalid; // Shard 0 counts those that belong to no group.
-    for (Cell cell : strata.entered()) {
-      invalidHere[0] -= cell.invalid;
-      invalidHere[cell.shard] += cell.invalid;
-      int last = strata.isOverflow(cell) ? shards - 1 : cell.shard;
-      for (int shard = cell.shard; shard <= last; shard++) {
-        cell.write(sums[shard]);
-        cells[shard]++;
-      }
-    }
-    Counts counts = new Counts(events, decoded, invalid, unopened);
-    List<Partial> partials = new ArrayList<>(shards);
-    for (int shard = 0; shard < shards; shard++) {
-      partials.add(
-          new Partial(span, counts, invalidHere[shard], cells[shard], sums[shard].toBytes()));
-    }
+    List<Partial> partials = strata.partials(span, new Counts(events, decoded, invalid, unopened));
     // Reservoirs decide draws, and the size of an invalid event. They are as long as the partials.
     boolean mattered = invalid > 0 || !budgets.values().stream().allMatch(Budget::decodesAll);
     byte[] reservoirs = mattered ? strata.record() : new byte[0];

@@ -9,6 +9,7 @@ import dev.weir.core.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A scanner's cells: finds the one for an event, and admits a bounded number to each partial.
@@ -216,9 +217,30 @@ final class Strata {
     record.cutTo(recordedBeforeLast);
   }
 
-  /** The cells in the current partial, in the order of their first events. */
-  List<Cell> entered() {
-    return entered;
+  /** How many cells the current partial has. */
+  int entered() {
+    return entered.size();
+  }
+
+  /** Each shard's share of the cells, in the order of their first events. All get the overflow. */
+  List<Partial> partials(Span span, Counts counts) {
+    closeGates();
+    Out[] sums = IntStream.range(0, shards).mapToObj(shard -> new Out()).toArray(Out[]::new);
+    int[] cells = new int[shards];
+    long[] invalid = new long[shards];
+    invalid[0] = counts.invalid(); // Shard 0 counts those that belong to no group.
+    for (Cell cell : entered) {
+      invalid[0] -= cell.invalid;
+      invalid[cell.shard] += cell.invalid;
+      int last = isOverflow(cell) ? shards - 1 : cell.shard;
+      for (int shard = cell.shard; shard <= last; shard++) {
+        cell.write(sums[shard]);
+        cells[shard]++;
+      }
+    }
+    return IntStream.range(0, shards)
+        .mapToObj(at -> new Partial(span, counts, invalid[at], cells[at], sums[at].toBytes()))
+        .toList();
   }
 
   byte[] record() {
