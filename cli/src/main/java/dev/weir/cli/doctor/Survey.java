@@ -1,18 +1,19 @@
 package dev.weir.cli.doctor;
 
+import static dev.weir.engine.kafka.Replies.await;
+
 import dev.weir.core.job.SetupException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.ApiException;
 
 /**
  * The facts about a cluster that a {@link Diagnosis} is made from.
@@ -28,37 +29,34 @@ public record Survey(Map<Integer, Map<String, String>> brokers, List<Topic> topi
   public static Survey take(Admin admin, List<String> topicNames) {
     try {
       Map<Integer, Map<String, String>> brokers = new TreeMap<>();
-      for (Node node : admin.describeCluster().nodes().get()) {
+      for (Node node : await(admin.describeCluster().nodes())) {
         brokers.put(node.id(), settings(admin, ConfigResource.Type.BROKER, node.idString()));
       }
-      Set<String> existing = admin.listTopics().names().get();
+      Set<String> existing = await(admin.listTopics().names());
       List<Topic> topics = new ArrayList<>();
       for (String name : topicNames) {
         if (existing.contains(name)) {
           TopicDescription topic =
-              admin.describeTopics(List.of(name)).allTopicNames().get().get(name);
+              await(admin.describeTopics(List.of(name)).allTopicNames()).get(name);
           int replicas =
               topic.partitions().stream().mapToInt(p -> p.replicas().size()).min().orElse(0);
           topics.add(new Topic(name, replicas, settings(admin, ConfigResource.Type.TOPIC, name)));
         }
       }
       return new Survey(brokers, topics);
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    } catch (ExecutionException e) {
+    } catch (ApiException e) {
       throw new SetupException(
           "Cannot read Kafka's settings (%s). This needs DescribeConfigs on the cluster and its topics."
-              .formatted(e.getCause().getMessage()),
+              .formatted(e.getMessage()),
           e);
     }
   }
 
-  private static Map<String, String> settings(Admin admin, ConfigResource.Type type, String name)
-      throws ExecutionException, InterruptedException {
+  private static Map<String, String> settings(Admin admin, ConfigResource.Type type, String name) {
     ConfigResource resource = new ConfigResource(type, name);
     Map<String, String> settings = new TreeMap<>();
     for (ConfigEntry entry :
-        admin.describeConfigs(List.of(resource)).all().get().get(resource).entries()) {
+        await(admin.describeConfigs(List.of(resource)).all()).get(resource).entries()) {
       if (entry.value() != null) {
         settings.put(entry.name(), entry.value());
       }

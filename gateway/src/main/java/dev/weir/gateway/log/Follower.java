@@ -55,7 +55,7 @@ public final class Follower implements AutoCloseable {
     final long[] offsets;
     final boolean hasPast;
 
-    Start(Landmarks results) throws InterruptedException {
+    Start(Landmarks results) {
       timeMs = results.newestMs() - RECENT_MS;
       offsets = results.at(timeMs);
       hasPast = !Arrays.equals(offsets, results.earliest());

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -61,10 +62,14 @@ final class Client implements AutoCloseable {
     }
   }
 
-  /** The same on the topic and from a gateway, which may spell a number differently. */
+  /**
+   * The same on the topic and from a gateway, which may spell a number differently. It is mixed, or
+   * else a sum of hashes would not change if two groups swapped their bounds.
+   */
   static long hashOfRow(JsonNode row) {
     List<Bound> bounds = row.path("measures").valueStream().map(Client::bound).toList();
-    return Objects.hash(row.path("group"), bounds, row.path("reasons"));
+    return new SplittableRandom(Objects.hash(row.path("group"), bounds, row.path("reasons")))
+        .nextLong();
   }
 
   static Bound bound(JsonNode measure) {

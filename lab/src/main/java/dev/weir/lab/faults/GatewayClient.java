@@ -1,7 +1,6 @@
 package dev.weir.lab.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
@@ -10,12 +9,9 @@ import dev.weir.engine.kafka.Json;
 import dev.weir.lab.faults.judge.Served;
 import dev.weir.lab.faults.rig.Host;
 import dev.weir.lab.faults.rig.Rig;
-import dev.weir.lab.verify.audit.Bound;
-import dev.weir.lab.verify.truth.Totals;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -118,57 +114,9 @@ final class GatewayClient {
       boolean sameRows = event.rowsHash() == client.rowsHash(query.name(), event.startMs());
       events.add(new Served.Event(event.startMs() + Track.WINDOW_MS, event.late(), sameRows));
     }
-    List<JsonNode> counted = totals.stream().filter(t -> t.path("to").asLong() <= toMs).toList();
-    return new Served(events, connections.get(), List.copyOf(latest), check(counted, truth));
-  }
-
-  private Served.Sums check(List<JsonNode> answers, NavigableMap<Long, WindowTruth> truth) {
-    List<String> wrong = new ArrayList<>(disagreements(answers));
-    long exact = 0;
-    long bounded = 0;
-    long missed = 0;
-    for (JsonNode answer : answers) {
-      var windows = truth.subMap(answer.path("from").asLong(), answer.path("to").asLong()).values();
-      for (JsonNode row : answer.path("rows")) {
-        for (int measure = 0; measure < query.measures().size(); measure++) {
-          if (query.measures().get(measure).denominator().isPresent()) {
-            continue; // Exact ratios do not add up.
-          }
-          Bound bound = Client.bound(row.path("measures").path(nameOf(measure)));
-          double sum = sum(windows, row.path("group"), measure);
-          boolean misses = sum < bound.low() || sum > bound.high();
-          exact += bound.isExact() ? 1 : 0;
-          bounded += bound.isExact() ? 0 : 1;
-          missed += !bound.isExact() && misses ? 1 : 0;
-          if (bound.isExact() && misses) {
-            wrong.add("%s is %s, given as %s".formatted(nameOf(measure), sum, row));
-          }
-        }
-      }
-    }
-    return new Served.Sums(exact, bounded, missed, query.confidence(), wrong);
-  }
-
-  private static List<String> disagreements(List<JsonNode> distinctAnswers) {
-    return distinctAnswers.stream()
-        .filter(answer -> answer.path("missing_windows").asLong() == 0)
-        .collect(groupingBy(answer -> List.of(answer.path("from"), answer.path("to"))))
-        .entrySet()
-        .stream()
-        .filter(range -> range.getValue().size() > 1)
-        .map(range -> "Gateways gave different totals for " + range.getKey())
-        .toList();
-  }
-
-  private String nameOf(int measure) {
-    return query.measures().get(measure).name();
-  }
-
-  private double sum(Collection<WindowTruth> windows, JsonNode group, int measure) {
-    List<String> values = groupFields.stream().map(name -> group.path(name).asText(null)).toList();
-    return windows.stream()
-        .map(window -> window.groups(query).getOrDefault(values, Totals.zero(query)))
-        .mapToDouble(exact -> exact.value(query, measure))
-        .sum();
+    Served.Sums sums =
+        new TotalsCheck(query, groupFields, truth)
+            .of(totals.stream().filter(answer -> answer.path("to").asLong() <= toMs).toList());
+    return new Served(events, connections.get(), List.copyOf(latest), sums);
   }
 }

@@ -1,15 +1,17 @@
 package dev.weir.lab.generate;
 
+import static dev.weir.engine.kafka.Replies.await;
+
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -35,25 +37,22 @@ public record InputTopic(String name, int partitions, long retentionMs, long ret
    */
   public int ensure(KafkaSettings kafka) throws InterruptedException {
     try (Admin admin = kafka.admin()) {
-      if (!admin.listTopics().names().get().contains(name)) {
+      if (!await(admin.listTopics().names()).contains(name)) {
         create(admin);
       }
       return awaitLeaders(admin);
-    } catch (ExecutionException e) {
-      throw new SetupException(
-          "Cannot set up topic %s: %s".formatted(name, e.getCause().getMessage()), e);
+    } catch (ApiException e) {
+      throw new SetupException("Cannot set up topic %s: %s".formatted(name, e.getMessage()), e);
     }
   }
 
-  private void create(Admin admin) throws InterruptedException, ExecutionException {
-    int replicas = Math.min(REPLICAS, admin.describeCluster().nodes().get().size());
+  private void create(Admin admin) {
+    int replicas = Math.min(REPLICAS, await(admin.describeCluster().nodes()).size());
     NewTopic topic = new NewTopic(name, partitions, (short) replicas).configs(settings(replicas));
     try {
-      admin.createTopics(List.of(topic)).all().get();
-    } catch (ExecutionException e) {
-      if (!(e.getCause() instanceof TopicExistsException)) { // Another part got there first.
-        throw e;
-      }
+      await(admin.createTopics(List.of(topic)).all());
+    } catch (TopicExistsException e) {
+      // Another part got there first.
     }
   }
 
@@ -77,19 +76,18 @@ public record InputTopic(String name, int partitions, long retentionMs, long ret
     return settings;
   }
 
-  private int awaitLeaders(Admin admin) throws InterruptedException, ExecutionException {
+  private int awaitLeaders(Admin admin) throws InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        var description = admin.describeTopics(List.of(name)).allTopicNames().get().get(name);
+        var description = await(admin.describeTopics(List.of(name)).allTopicNames()).get(name);
         Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
         for (var partition : description.partitions()) {
           ends.put(new TopicPartition(name, partition.partition()), OffsetSpec.latest());
         }
-        return admin.listOffsets(ends).all().get().size();
-      } catch (ExecutionException e) {
+        return await(admin.listOffsets(ends).all()).size();
+      } catch (UnknownTopicOrPartitionException e) {
         // News of a topic takes a moment to reach every broker.
-        if (attempt == READY_ATTEMPTS
-            || !(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+        if (attempt == READY_ATTEMPTS) {
           throw e;
         }
         Thread.sleep(READY_PAUSE_MS);

@@ -1,5 +1,6 @@
 package dev.weir.lab.verify;
 
+import static dev.weir.engine.kafka.Replies.await;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.Job;
@@ -8,6 +9,8 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.lab.Part;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.EventParser;
+import dev.weir.lab.verify.truth.ParsedEvent;
 import dev.weir.lab.verify.truth.PartitionCensus;
 import dev.weir.lab.verify.truth.Span;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -31,11 +35,16 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
 
-/** A job's input topic, read in full with a stock consumer for each partition. */
+/**
+ * A job's input topic, read in full with a stock consumer for each partition. Parsing is most of
+ * the work, so threads that have no partition of their own help with that.
+ */
 final class InputLog {
 
   /** Longer than a stock producer's transaction can stay open. */
@@ -48,6 +57,7 @@ final class InputLog {
           "auto.offset.reset", "none",
           "receive.buffer.bytes", -1,
           "fetch.max.wait.ms", 50,
+          "max.poll.records", 10_000,
           "request.timeout.ms", 15_000);
 
   /** The offsets of one partition to read. */
@@ -55,11 +65,13 @@ final class InputLog {
 
   private final KafkaSettings kafka;
   private final Job job;
+  private final EventParser parser;
   private final List<TopicPartition> partitions;
 
   InputLog(KafkaSettings kafka, Job job) {
     this.kafka = kafka;
     this.job = job;
+    parser = new EventParser(job);
     try (var consumer = kafka.consumer(BULK_READ)) {
       partitions =
           IntStream.range(0, consumer.partitionsFor(job.topic()).size())
@@ -76,11 +88,11 @@ final class InputLog {
     return partitions.size();
   }
 
-  OptionalLong firstStampMs() throws InterruptedException {
+  OptionalLong firstStampMs() {
     return stamps(OffsetSpec.forTimestamp(0)).min();
   }
 
-  OptionalLong lastStampMs() throws InterruptedException {
+  OptionalLong lastStampMs() {
     return stamps(OffsetSpec.maxTimestamp()).max();
   }
 
@@ -91,7 +103,7 @@ final class InputLog {
    */
   Census census(Span span, Part part, List<AckedRange> acked, int threads, DoubleConsumer progress)
       throws InterruptedException {
-    ExecutorService pool = Executors.newFixedThreadPool(threads);
+    ExecutorService pool = new ForkJoinPool(threads);
     ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
     try {
       List<Future<Census>> pending = new ArrayList<>();
@@ -119,8 +131,7 @@ final class InputLog {
   }
 
   /** The longest come first, so that a hot partition does not start last. */
-  private List<Task> tasks(Span span, Part part, List<AckedRange> acked)
-      throws InterruptedException {
+  private List<Task> tasks(Span span, Part part, List<AckedRange> acked) {
     var ends = list(OffsetSpec.latest());
     var firsts = list(OffsetSpec.forTimestamp(span.fromMs()));
     var nexts = list(OffsetSpec.forTimestamp(span.toMs()));
@@ -166,11 +177,15 @@ final class InputLog {
     }
   }
 
-  private static void poll(
+  private void poll(
       KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, PartitionCensus census) {
     try {
-      for (var record : consumer.poll(POLL)) {
-        census.accept(record.offset(), record.timestamp(), record.key(), record.value());
+      var records = List.copyOf(consumer.poll(POLL).records(partition));
+      List<ParsedEvent> events =
+          records.parallelStream().map(each -> parser.parse(each.key(), each.value())).toList();
+      for (int i = 0; i < records.size(); i++) {
+        ConsumerRecord<byte[], byte[]> each = records.get(i);
+        census.accept(each.offset(), each.timestamp(), each.key(), each.value(), events.get(i));
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {
       seek(consumer, partition, consumer.position(partition), census);
@@ -189,21 +204,20 @@ final class InputLog {
     consumer.seek(partition, Math.max(logStart, offset));
   }
 
-  private LongStream stamps(OffsetSpec spec) throws InterruptedException {
+  private LongStream stamps(OffsetSpec spec) {
     return list(spec).values().stream()
         .mapToLong(ListOffsetsResultInfo::timestamp)
         .filter(stamp -> stamp >= 0);
   }
 
-  private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec)
-      throws InterruptedException {
+  private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec) {
     try (Admin admin = kafka.admin()) {
       var specs = partitions.stream().collect(toMap(partition -> partition, partition -> spec));
-      return admin.listOffsets(specs).all().get();
-    } catch (ExecutionException e) {
+      return await(admin.listOffsets(specs).all());
+    } catch (ApiException e) {
       throw new SetupException(
           "Cannot list the offsets of %s (%s). Check that every partition has a leader."
-              .formatted(job.topic(), e.getCause().getMessage()),
+              .formatted(job.topic(), e.getMessage()),
           e);
     }
   }

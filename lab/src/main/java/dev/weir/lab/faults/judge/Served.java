@@ -30,7 +30,8 @@ public record Served(List<Event> stream, int connections, List<Latest> latest, S
   /**
    * Totals, held against the exact sums.
    *
-   * @param bounded those that were not exact, of which {@code missed} did not hold the sum
+   * @param bounded those that were neither exact nor open, of which {@code missed} did not hold the
+   *     sum
    * @param wrong exact totals that were wrong, and ranges on which gateways disagreed
    */
   public record Sums(long exact, long bounded, long missed, double confidence, List<String> wrong) {

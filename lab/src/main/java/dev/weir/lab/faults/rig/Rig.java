@@ -6,6 +6,7 @@ import dev.weir.cli.local.Home;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.local.Ports;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Replies;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -140,13 +141,8 @@ public final class Rig implements AutoCloseable {
             .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
             .toList();
     try (Admin admin = kafka().admin()) {
-      admin
-          .incrementalAlterConfigs(
-              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes))
-          .all()
-          .toCompletionStage()
-          .toCompletableFuture()
-          .join();
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      Replies.await(admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
     }
   }
 

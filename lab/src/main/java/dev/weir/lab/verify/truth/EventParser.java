@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. */
+/**
+ * The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. For any thread.
+ */
 public final class EventParser {
 
   private static final int DEEPEST_NESTING = 1000;

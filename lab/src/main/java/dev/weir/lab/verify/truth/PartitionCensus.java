@@ -19,7 +19,6 @@ public final class PartitionCensus {
   private final Job job;
   private final int partition;
   private final Span span;
-  private final EventParser parser;
   private final AckCheck acks;
   private final NavigableMap<Long, WindowTruth> windows = new TreeMap<>();
 
@@ -33,13 +32,13 @@ public final class PartitionCensus {
     this.job = job;
     this.partition = partition;
     this.span = span;
-    this.parser = new EventParser(job);
     this.acks = new AckCheck(acked);
     this.nextOffset = offset;
     this.intactFromMs = span.fromMs();
   }
 
-  public void accept(long offset, long timestampMs, byte[] key, byte[] value) {
+  /** Takes the next record, and what {@link EventParser} made of it. */
+  public void accept(long offset, long timestampMs, byte[] key, byte[] value, ParsedEvent event) {
     long start = Math.max(windowStartMs, timestampMs - Math.floorMod(timestampMs, job.windowMs()));
     skipTo(offset, start);
     nextOffset = offset + 1;
@@ -50,7 +49,7 @@ public final class PartitionCensus {
     }
     acks.accept(offset, key, value);
     if (span.contains(start)) {
-      window(start).add(job, parser.parse(key, value));
+      window(start).add(job, event);
     }
   }
 

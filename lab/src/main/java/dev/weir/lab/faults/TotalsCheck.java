@@ -1,0 +1,93 @@
+package dev.weir.lab.faults;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.Query;
+import dev.weir.lab.faults.judge.Served;
+import dev.weir.lab.verify.audit.Bound;
+import dev.weir.lab.verify.truth.Totals;
+import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/** Holds the totals that gateways gave against the exact sums. Use an instance once. */
+final class TotalsCheck {
+
+  private final Query query;
+  private final List<String> groupFields;
+  private final NavigableMap<Long, WindowTruth> truth;
+  private final List<String> wrong = new ArrayList<>();
+  private long exact;
+  private long bounded;
+  private long missed;
+
+  TotalsCheck(Query query, List<String> groupFields, NavigableMap<Long, WindowTruth> truth) {
+    this.query = query;
+    this.groupFields = groupFields;
+    this.truth = truth;
+  }
+
+  /** Of answers that all differ, each with a total for every group. */
+  Served.Sums of(List<JsonNode> answers) {
+    answers.stream()
+        .filter(answer -> answer.path("missing_windows").asLong() == 0)
+        .collect(groupingBy(answer -> List.of(answer.path("from"), answer.path("to"))))
+        .forEach(
+            (range, versions) -> {
+              if (versions.size() > 1) {
+                wrong.add("Gateways gave different totals for " + range);
+              }
+            });
+    answers.forEach(this::check);
+    return new Served.Sums(exact, bounded, missed, query.confidence(), wrong);
+  }
+
+  private void check(JsonNode answer) {
+    var windows = truth.subMap(answer.path("from").asLong(), answer.path("to").asLong()).values();
+    Set<List<String>> unlisted = new HashSet<>();
+    windows.forEach(window -> unlisted.addAll(window.groups(query).keySet()));
+    JsonNode rows = answer.path("rows");
+    for (JsonNode row : rows) {
+      List<String> group =
+          groupFields.stream().map(name -> row.path("group").path(name).asText(null)).toList();
+      unlisted.remove(group);
+      for (int measure = 0; measure < query.measures().size(); measure++) {
+        if (query.measures().get(measure).denominator().isEmpty()) { // Ratios do not add up.
+          check(row, measure, sum(windows, group, measure));
+        }
+      }
+    }
+    boolean claimsAll =
+        !rows.isEmpty() && rows.valueStream().allMatch(row -> row.path("reasons").isEmpty());
+    if (claimsAll && !unlisted.isEmpty()) {
+      wrong.add("Unflagged totals to %s leave out %s".formatted(answer.path("to"), unlisted));
+    }
+  }
+
+  private void check(JsonNode row, int measure, double sum) {
+    String name = query.measures().get(measure).name();
+    Bound bound = Client.bound(row.path("measures").path(name));
+    boolean misses = sum < bound.low() || sum > bound.high();
+    if (bound.isExact()) {
+      exact++;
+      if (sum != bound.estimate()) {
+        wrong.add("%s is %s, given as %s".formatted(name, sum, row));
+      }
+    } else if (misses || !bound.isOpen()) { // Open bounds that hold would only hide misses.
+      bounded++;
+      missed += misses ? 1 : 0;
+    }
+  }
+
+  private double sum(Collection<WindowTruth> windows, List<String> group, int measure) {
+    return windows.stream()
+        .map(window -> window.groups(query).getOrDefault(group, Totals.zero(query)))
+        .mapToDouble(totals -> totals.value(query, measure))
+        .sum();
+  }
+}
