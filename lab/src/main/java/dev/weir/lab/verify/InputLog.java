@@ -1,6 +1,8 @@
 package dev.weir.lab.verify;
 
 import static dev.weir.engine.kafka.Replies.await;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.Job;
@@ -9,22 +11,22 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.lab.Part;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.EventParser;
-import dev.weir.lab.verify.truth.ParsedEvent;
 import dev.weir.lab.verify.truth.PartitionCensus;
 import dev.weir.lab.verify.truth.Span;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -35,21 +37,21 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 
 /**
- * A job's input topic, read in full with a stock consumer for each partition. Parsing is most of
- * the work, so threads that have no partition of their own help with that.
+ * A job's input topic, read in full with stock consumers. Each reads one partition for one run of
+ * windows, so that a few partitions, or a hot one, still keep every thread busy.
  */
 final class InputLog {
 
   /** Longer than a stock producer's transaction can stay open. */
   private static final Duration STALL_LIMIT = Duration.ofSeconds(90);
 
+  private static final int TASKS_PER_THREAD = 4;
   private static final long PROGRESS_S = 10;
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Map<String, Object> BULK_READ =
@@ -57,21 +59,19 @@ final class InputLog {
           "auto.offset.reset", "none",
           "receive.buffer.bytes", -1,
           "fetch.max.wait.ms", 50,
-          "max.poll.records", 10_000,
           "request.timeout.ms", 15_000);
 
-  /** The offsets of one partition to read. */
-  private record Task(TopicPartition partition, long start, long end, List<AckedRange> acked) {}
+  /** The offsets of one partition to read, for a run of windows. */
+  private record Task(
+      TopicPartition partition, Span span, long start, long end, List<AckedRange> acked) {}
 
   private final KafkaSettings kafka;
   private final Job job;
-  private final EventParser parser;
   private final List<TopicPartition> partitions;
 
   InputLog(KafkaSettings kafka, Job job) {
     this.kafka = kafka;
     this.job = job;
-    parser = new EventParser(job);
     try (var consumer = kafka.consumer(BULK_READ)) {
       partitions =
           IntStream.range(0, consumer.partitionsFor(job.topic()).size())
@@ -103,25 +103,29 @@ final class InputLog {
    */
   Census census(Span span, Part part, List<AckedRange> acked, int threads, DoubleConsumer progress)
       throws InterruptedException {
-    ExecutorService pool = new ForkJoinPool(threads);
+    ExecutorService pool = Executors.newFixedThreadPool(threads);
     ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
     try {
-      List<Future<Census>> pending = new ArrayList<>();
-      List<Task> tasks = tasks(span, part, acked);
+      int runs = TASKS_PER_THREAD * threads * part.count() / partitions.size();
+      List<Span> spans = span.split(runs, job.windowMs());
+      List<Task> tasks = tasks(spans, part, acked);
+      Queue<Future<Census>> pending = new ArrayDeque<>();
       double offsets = (double) tasks.stream().mapToLong(task -> task.end() - task.start()).sum();
       AtomicLong done = new AtomicLong();
-      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, span, done))));
+      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, done))));
       var unused =
           ticker.scheduleAtFixedRate(
               () -> progress.accept(Math.min(1, done.get() / offsets)),
               PROGRESS_S,
               PROGRESS_S,
               TimeUnit.SECONDS);
-      Census all = Census.of(span, new TreeMap<>());
+      Map<Span, Census> bySpan = new LinkedHashMap<>();
+      spans.forEach(run -> bySpan.put(run, Census.of(run, new TreeMap<>())));
       while (!pending.isEmpty()) {
-        all = all.merge(pending.remove(0).get());
+        Census next = pending.remove().get();
+        bySpan.merge(next.span(), next, Census::merge);
       }
-      return all;
+      return bySpan.values().stream().reduce(Census::followedBy).orElseThrow();
     } catch (ExecutionException e) {
       throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
     } finally {
@@ -131,33 +135,41 @@ final class InputLog {
   }
 
   /** The longest come first, so that a hot partition does not start last. */
-  private List<Task> tasks(Span span, Part part, List<AckedRange> acked) {
+  private List<Task> tasks(List<Span> spans, Part part, List<AckedRange> acked) {
     var ends = list(OffsetSpec.latest());
-    var firsts = list(OffsetSpec.forTimestamp(span.fromMs()));
-    var nexts = list(OffsetSpec.forTimestamp(span.toMs()));
+    var firsts = list(OffsetSpec.forTimestamp(spans.get(0).fromMs()));
+    var unclaimed = acked.stream().collect(groupingBy(AckedRange::partition));
     List<Task> tasks = new ArrayList<>();
-    for (int i = part.index(); i < partitions.size(); i += part.count()) {
-      TopicPartition partition = partitions.get(i);
-      long logEnd = ends.get(partition).offset();
-      long start = firsts.get(partition).offset() < 0 ? logEnd : firsts.get(partition).offset();
-      // One record beyond the span shows which window any deleted records ran up to.
-      long end = nexts.get(partition).offset() < 0 ? logEnd : nexts.get(partition).offset() + 1;
-      List<AckedRange> own =
-          acked.stream().filter(range -> range.partition() == partition.partition()).toList();
-      for (AckedRange range : own) {
-        start = Math.min(start, range.start());
-        end = Math.max(end, Math.min(range.end(), logEnd));
+    for (Span span : spans) {
+      boolean isLast = span.equals(spans.get(spans.size() - 1));
+      var nexts = list(OffsetSpec.forTimestamp(span.toMs()));
+      for (int i = part.index(); i < partitions.size(); i += part.count()) {
+        TopicPartition partition = partitions.get(i);
+        long next = nexts.get(partition).offset();
+        var isOwn =
+            unclaimed.getOrDefault(i, List.of()).stream()
+                .collect(partitioningBy(range -> isLast || next < 0 || range.start() < next));
+        unclaimed.put(i, isOwn.get(false));
+        long logEnd = ends.get(partition).offset();
+        long start = firsts.get(partition).offset() < 0 ? logEnd : firsts.get(partition).offset();
+        // One record beyond the span shows which window any deleted records ran up to.
+        long end = next < 0 ? logEnd : next + 1;
+        for (AckedRange range : isOwn.get(true)) {
+          start = Math.min(start, range.start());
+          end = Math.max(end, Math.min(range.end(), logEnd));
+        }
+        tasks.add(new Task(partition, span, start, end, isOwn.get(true)));
       }
-      tasks.add(new Task(partition, start, end, own));
+      firsts = nexts;
     }
     tasks.sort(Comparator.comparingLong(task -> task.start() - task.end()));
     return tasks;
   }
 
-  private Census read(Task task, Span span, AtomicLong done) {
+  private Census read(Task task, AtomicLong done) {
     TopicPartition partition = task.partition();
     PartitionCensus census =
-        new PartitionCensus(job, partition.partition(), span, task.start(), task.acked());
+        new PartitionCensus(job, partition.partition(), task.span(), task.start(), task.acked());
     try (var consumer = kafka.consumer(BULK_READ)) {
       consumer.assign(List.of(partition));
       seek(consumer, partition, task.start(), census);
@@ -177,15 +189,11 @@ final class InputLog {
     }
   }
 
-  private void poll(
+  private static void poll(
       KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, PartitionCensus census) {
     try {
-      var records = List.copyOf(consumer.poll(POLL).records(partition));
-      List<ParsedEvent> events =
-          records.parallelStream().map(each -> parser.parse(each.key(), each.value())).toList();
-      for (int i = 0; i < records.size(); i++) {
-        ConsumerRecord<byte[], byte[]> each = records.get(i);
-        census.accept(each.offset(), each.timestamp(), each.key(), each.value(), events.get(i));
+      for (var record : consumer.poll(POLL)) {
+        census.accept(record.offset(), record.timestamp(), record.key(), record.value());
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {
       seek(consumer, partition, consumer.position(partition), census);

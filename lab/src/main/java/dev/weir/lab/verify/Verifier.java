@@ -148,7 +148,7 @@ public final class Verifier {
     return census.span().intersect(new Span(fromMs, toMs));
   }
 
-  /** One thread reads a partition, so a hot one is read sooner if parts split the time as well. */
+  /** Parts may split the time as well, so that several machines share a hot partition. */
   private Census merge(List<Census> parts) {
     Map<Long, List<Census>> byStart = new TreeMap<>();
     parts.forEach(

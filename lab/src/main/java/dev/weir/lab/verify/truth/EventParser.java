@@ -15,9 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/**
- * The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. For any thread.
- */
+/** The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. */
 public final class EventParser {
 
   private static final int DEEPEST_NESTING = 1000;

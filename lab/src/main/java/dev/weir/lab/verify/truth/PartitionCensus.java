@@ -19,6 +19,7 @@ public final class PartitionCensus {
   private final Job job;
   private final int partition;
   private final Span span;
+  private final EventParser parser;
   private final AckCheck acks;
   private final NavigableMap<Long, WindowTruth> windows = new TreeMap<>();
 
@@ -32,13 +33,13 @@ public final class PartitionCensus {
     this.job = job;
     this.partition = partition;
     this.span = span;
+    this.parser = new EventParser(job);
     this.acks = new AckCheck(acked);
     this.nextOffset = offset;
     this.intactFromMs = span.fromMs();
   }
 
-  /** Takes the next record, and what {@link EventParser} made of it. */
-  public void accept(long offset, long timestampMs, byte[] key, byte[] value, ParsedEvent event) {
+  public void accept(long offset, long timestampMs, byte[] key, byte[] value) {
     long start = Math.max(windowStartMs, timestampMs - Math.floorMod(timestampMs, job.windowMs()));
     skipTo(offset, start);
     nextOffset = offset + 1;
@@ -49,7 +50,7 @@ public final class PartitionCensus {
     }
     acks.accept(offset, key, value);
     if (span.contains(start)) {
-      window(start).add(job, event);
+      window(start).add(job, parser.parse(key, value));
     }
   }
 

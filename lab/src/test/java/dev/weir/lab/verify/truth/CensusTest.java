@@ -20,10 +20,16 @@ class CensusTest {
 
   private static final Job PACING = JobFile.parse(JobFile.defaultText());
   private static final Span SPAN = new Span(0, 40_000);
-  private static final EventParser PARSER = new EventParser(PACING);
-  private static final byte[] BROKEN = "[".getBytes(UTF_8);
   private static final byte[] KEY = "c|r|click".getBytes(UTF_8);
   private static final byte[] VALUE = "{".getBytes(UTF_8);
+
+  @Test
+  void aSpanSplitsIntoRunsOfWholeWindowsThatLeaveNoneOut() {
+    assertThat(SPAN.split(3, 10_000))
+        .containsExactly(new Span(0, 10_000), new Span(10_000, 20_000), new Span(20_000, 40_000));
+    assertThat(SPAN.split(99, 10_000)).hasSize(4);
+    assertThat(SPAN.split(0, 10_000)).containsExactly(SPAN);
+  }
 
   @Test
   void aRecordStaysInTheOpenWindowWhenTheClockStepsBack() {
@@ -56,7 +62,7 @@ class CensusTest {
   void findsAcknowledgedEventsThatWereChangedOverwrittenOrCutOff() {
     PartitionCensus partition =
         partition(0, List.of(acked(0, 3), acked(1, 3), acked(3, 4), acked(4, 14)));
-    feed(partition, 0, 1, 1, 1).accept(3, 1, KEY, BROKEN, PARSER.parse(KEY, BROKEN));
+    feed(partition, 0, 1, 1, 1).accept(3, 1, KEY, "[".getBytes(UTF_8));
 
     assertThat(feed(partition, 4, 1).finish(5).acks()).isEqualTo(new AckTally(3, 2 + 1 + 10, 0));
   }
@@ -120,7 +126,7 @@ class CensusTest {
 
   private static PartitionCensus feed(PartitionCensus partition, long offset, long... stamps) {
     for (int i = 0; i < stamps.length; i++) {
-      partition.accept(offset + i, stamps[i], KEY, VALUE, PARSER.parse(KEY, VALUE));
+      partition.accept(offset + i, stamps[i], KEY, VALUE);
     }
     return partition;
   }
