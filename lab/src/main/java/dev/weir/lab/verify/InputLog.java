@@ -1,6 +1,5 @@
 package dev.weir.lab.verify;
 
-import static dev.weir.engine.kafka.Replies.await;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toMap;
@@ -40,7 +39,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.ApiException;
 
 /**
  * A job's input topic, read in full with stock consumers. Each reads one partition for one run of
@@ -88,11 +86,11 @@ final class InputLog {
     return partitions.size();
   }
 
-  OptionalLong firstStampMs() {
+  OptionalLong firstStampMs() throws InterruptedException {
     return stamps(OffsetSpec.forTimestamp(0)).min();
   }
 
-  OptionalLong lastStampMs() {
+  OptionalLong lastStampMs() throws InterruptedException {
     return stamps(OffsetSpec.maxTimestamp()).max();
   }
 
@@ -135,7 +133,8 @@ final class InputLog {
   }
 
   /** The longest come first, so that a hot partition does not start last. */
-  private List<Task> tasks(List<Span> spans, Part part, List<AckedRange> acked) {
+  private List<Task> tasks(List<Span> spans, Part part, List<AckedRange> acked)
+      throws InterruptedException {
     var ends = list(OffsetSpec.latest());
     var firsts = list(OffsetSpec.forTimestamp(spans.get(0).fromMs()));
     var unclaimed = acked.stream().collect(groupingBy(AckedRange::partition));
@@ -212,20 +211,21 @@ final class InputLog {
     consumer.seek(partition, Math.max(logStart, offset));
   }
 
-  private LongStream stamps(OffsetSpec spec) {
+  private LongStream stamps(OffsetSpec spec) throws InterruptedException {
     return list(spec).values().stream()
         .mapToLong(ListOffsetsResultInfo::timestamp)
         .filter(stamp -> stamp >= 0);
   }
 
-  private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec) {
+  private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec)
+      throws InterruptedException {
     try (Admin admin = kafka.admin()) {
       var specs = partitions.stream().collect(toMap(partition -> partition, partition -> spec));
-      return await(admin.listOffsets(specs).all());
-    } catch (ApiException e) {
+      return admin.listOffsets(specs).all().get();
+    } catch (ExecutionException e) {
       throw new SetupException(
           "Cannot list the offsets of %s (%s). Check that every partition has a leader."
-              .formatted(job.topic(), e.getMessage()),
+              .formatted(job.topic(), e.getCause().getMessage()),
           e);
     }
   }

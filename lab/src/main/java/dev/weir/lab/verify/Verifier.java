@@ -117,7 +117,7 @@ public final class Verifier {
     }
   }
 
-  private long firstWindowMs(long otherwiseMs) {
+  private long firstWindowMs(long otherwiseMs) throws InterruptedException {
     if (options.fromMs().isPresent()) {
       long asked = job.windowOf(options.fromMs().getAsLong() + job.windowMs() - 1);
       return Math.max(asked, isChartered() ? charter.get().firstWindowMs() : 0);
