@@ -41,8 +41,12 @@ public interface Controller {
     }
   }
 
-  /** What is known at a tick. All of it is local, but for whether a plan has ever come. */
-  record Load(long nowMs, Cpu cpu, Live live, Late late, boolean planned) {
+  /**
+   * What is known at a tick.
+   *
+   * @param wantsPlan whether no plan has ever come, and without one next to nothing is shed
+   */
+  record Load(long nowMs, Cpu cpu, Live live, Late late, boolean wantsPlan) {
     public static final Load NONE =
         new Load(0, new Cpu(1, 0, 0), new Live(0, 0, 0), Late.NONE, false);
   }

@@ -81,8 +81,8 @@ public final class Governor implements Controller {
   private Ruling ruling;
   private Forecast forecast;
   private Effort effort;
+  private Debounce fallingKeep;
   private Budget budget = Budget.EXACT;
-  private long firstCloseMs = Long.MAX_VALUE;
   private double steadyEventsPerSecond;
 
   /** Follows a rise at once and a fall slowly, since a merge or a compilation passes. */
@@ -102,7 +102,6 @@ public final class Governor implements Controller {
   public void tick(Load now, Usage usage) {
     long elapsedMs = load.nowMs() == 0 ? 0 : Math.max(0, now.nowMs() - load.nowMs());
     load = now;
-    firstCloseMs = Math.min(firstCloseMs, now.live().closeMs());
     costs.learn(usage);
     costs.pass(elapsedMs, budget.decodesAll());
     forecast = forecast();
@@ -112,7 +111,7 @@ public final class Governor implements Controller {
     double kept = Math.pow(0.5, elapsedMs / STEADY_CORES_HALF_LIFE_MS);
     steadyCores = Math.max(forecast.cores(), kept * steadyCores + (1 - kept) * forecast.cores());
     if (budget.decodesAll()) {
-      effort = new Effort(schedule.windowMs(), load.nowMs(), firstCloseMs);
+      effort = new Effort(schedule.windowMs());
     }
     budget = neverSheds || exactness.decide(forecast, costs, elapsedMs) ? Budget.EXACT : shed();
     ruling = rule();
@@ -185,6 +184,10 @@ public final class Governor implements Controller {
             forecast.affordableNs(BLOCK_HORIZON_S, LAG_WITH_BLOCKS_SHED),
             forecast.affordableNs(forecast.untilCloseS(), 1));
     double keep = (affordableNs - costs.fetchNs()) / (openedNs - costs.fetchNs());
+    if (budget.blockKeep() == 1) {
+      fallingKeep = new Debounce(keep);
+    }
+    keep = fallingKeep.of(keep);
     boolean rises = keep > WORTH_RAISING * budget.blockKeep() && lagIsUnder(SPARE_LAG);
     return rises ? keep : Math.min(keep, budget.blockKeep());
   }

@@ -57,6 +57,7 @@ public final class Cursor {
   private double eventsPerSecond;
   private long parkedUntilMs;
 
+  private int strataOfLastWindow;
   private long digested;
   private long countedWindowMs = -1;
   private long windowEvents;
@@ -198,6 +199,11 @@ public final class Cursor {
     return countedWindowMs == windowMs ? (windowOpened + 1.0) / (windowEvents + 1.0) : 1;
   }
 
+  /** How many strata the partial had that closed the last window. */
+  int strataOfLastWindow() {
+    return strataOfLastWindow;
+  }
+
   /** How many events it has ever taken from digests. */
   long digested() {
     return digested;
@@ -243,6 +249,7 @@ public final class Cursor {
 
   private void close(boolean byProof) {
     Span span = span(true);
+    strataOfLastWindow = scanner.strata();
     windowMs += windowLengthMs;
     startWasProven = byProof;
     finish(span, true);

@@ -78,6 +78,9 @@ public final class Reader {
   /** Late cursors stay this close to the oldest unpublished window, to spare mergers' memory. */
   private static final int LATE_WINDOWS_AHEAD = 30;
 
+  /** A stratum with fewer events in a window than fill so many reservoirs has most decoded. */
+  private static final int SPARSE_RESERVOIRS = 3;
+
   private final Setup setup;
   private final Controller controller;
   private final Schedule schedule;
@@ -314,10 +317,20 @@ public final class Reader {
             new Controller.Cpu(cores, usedCores, 0),
             new Controller.Live(rate, backlog, closeMs),
             measureLate(nowMs),
-            settledBeforeMs != 0);
+            settledBeforeMs == 0 && isSparse(rate));
     controller.tick(load, work.lap(cpuNs - tickedCpuNs));
     tickedMs = nowMs;
     tickedCpuNs = cpuNs;
+  }
+
+  /**
+   * With no plan, each partition tries to meet the target alone. If its strata get too few events
+   * for that, keys are most likely spread. Never true before a window has closed.
+   */
+  private boolean isSparse(double eventsPerSecond) {
+    int strata = live.values().stream().mapToInt(Cursor::strataOfLastWindow).sum();
+    double capacity = Plans.unplannedCapacity(setup.scanning().layout());
+    return eventsPerSecond * schedule.windowMs() / 1e3 < SPARSE_RESERVOIRS * capacity * strata;
   }
 
   /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */

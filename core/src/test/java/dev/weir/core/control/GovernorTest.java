@@ -118,7 +118,7 @@ class GovernorTest {
   @Test
   void withNoPlanDearDecodesAreCutOnceAndStayCut() {
     plant.decodeShare = 1;
-    plant.planned = false;
+    plant.wantsPlan = true;
     plant.run(500_000, 15);
     List<Budget> settled = plant.run(2_500_000, 30).subList(10, 300);
 
@@ -127,13 +127,15 @@ class GovernorTest {
   }
 
   @Test
-  void aNewJobThatIsCatchingUpIsNotTakenForOneWithSpreadKeys() {
-    plant.decodeShare = 0.7;
-    plant.planned = false;
-    plant.run(1000, 3);
-    plant.backlog = 3_000_000;
+  void aBacklogThatShowsForOneTickCostsNoEffort() {
+    plant.decodeShare = 0.3;
+    plant.run(2_000_000, 16);
+    plant.backlog += 4_000_000;
+    List<Budget> budgets = plant.run(2_000_000, 0.1);
+    plant.backlog = 0;
+    budgets.addAll(plant.run(2_000_000, 1));
 
-    assertThat(plant.run(1_200_000, 6)).allMatch(budget -> budget.effort() > 0.3);
+    assertThat(budgets).containsOnly(Budget.ON_TARGET);
   }
 
   @Test

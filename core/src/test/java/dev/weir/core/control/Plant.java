@@ -23,7 +23,7 @@ final class Plant {
   double scanNs = 200;
   double decodeNs = 400;
   double decodeShare = 0.04;
-  boolean planned = true;
+  boolean wantsPlan;
   Late late = Late.NONE;
   double backlog;
   double worstBacklogS;
@@ -58,7 +58,7 @@ final class Plant {
       boolean owesLastWindow = backlog / eventsPerSecond > intoWindowMs / 1e3;
       long closeMs = nextWindowMs() - (owesLastWindow ? SCHEDULE.windowMs() : 0);
       Live live = new Live(eventsPerSecond, (long) backlog, closeMs);
-      controller.tick(new Load(nowMs, new Cpu(1, usedCores, 0), live, late, planned), usage);
+      controller.tick(new Load(nowMs, new Cpu(1, usedCores, 0), live, late, wantsPlan), usage);
       budgets.add(controller.ruling().budget());
     }
     return budgets;

@@ -92,6 +92,6 @@ class PoolTest {
 
   private void report(Controller reader, long nowMs, double used, double rate, long backlog) {
     Live live = new Live(rate, backlog, CLOSE_MS);
-    reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, true), new Usage());
+    reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, false), new Usage());
   }
 }

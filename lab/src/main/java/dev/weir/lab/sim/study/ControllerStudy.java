@@ -23,7 +23,7 @@ public final class ControllerStudy extends Study {
   /** What a case is held to. Each includes those before it, and every promise. */
   private enum Aim {
     DEADLINE,
-    /** For a reader that must shed blocks, and first waits to see whether the burst lasts. */
+    /** Where effort has cause to move later on, or blocks are shed once the burst has lasted. */
     NO_RINGING,
     QUICK_SETTLING
   }
@@ -100,6 +100,12 @@ public final class ControllerStudy extends Study {
       String name = "5x at " + phase / 1e3 + " s";
       cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, false));
       cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, true));
+      if (phase != phases.get(0)) {
+        cases.add(new Case(name + ", keys spread", Aim.QUICK_SETTLING, Fleet.SPREAD, step, true));
+        cases.add(new Case(name + ", keys spread", Aim.NO_RINGING, Fleet.SPREAD, step, false));
+        cases.add(new Case(name + ", barely fits", Aim.NO_RINGING, Fleet.TIGHT, step, false));
+        cases.add(new Case(name + ", undersized", Aim.DEADLINE, Fleet.UNDERSIZED, step, false));
+      }
     }
     return cases;
   }

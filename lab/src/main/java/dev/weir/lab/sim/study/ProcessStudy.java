@@ -170,7 +170,11 @@ public final class ProcessStudy extends Study {
         scrapes.get(scrapes.size() - 1).of("results_late_total")
             - scrapes.get(0).of("results_late_total");
     List<Scrape> sampling = scrapes.stream().filter(scrape -> scrape.of("sampling") == 1).toList();
-    demand(!sampling.isEmpty(), "the node never had to shed; lower --share");
+    demand(
+        scrapes.stream()
+            .filter(scrape -> scrape.timeS() >= BURST_S / 2.0 && scrape.timeS() < BURST_S)
+            .allMatch(sampling::contains),
+        "the node did not have to shed throughout; lower --share");
     demand(late == 0, "a window was late");
     demand(backlogS < 1, "the node fell a second behind");
     if (!sampling.isEmpty()) {
