@@ -78,8 +78,12 @@ final class Costs {
 
   /** The same, if whatever is dearer than usual is only cold. */
   double warmNs() {
-    double usualNs = withoutDigestsMs < DIGESTS_GONE_MS ? usualWithDigestsNs : usualScanNs;
+    double usualNs = hasDigests() ? usualWithDigestsNs : usualScanNs;
     return Math.min(leanNs(), Math.min(fetchNs(), usualNs) + usualNs);
+  }
+
+  boolean hasDigests() {
+    return withoutDigestsMs < DIGESTS_GONE_MS;
   }
 
   /** About what one decode adds to a scan. The floor is for when a scan decodes nearly all. */
@@ -135,7 +139,7 @@ final class Costs {
     double kept = Math.pow(0.5, elapsedMs / HALF_LIFE_MS);
     fetch.fade(kept);
     double learnt = 1 - Math.pow(0.5, elapsedMs / USUAL_HALF_LIFE_MS);
-    if (withoutDigestsMs < DIGESTS_GONE_MS) {
+    if (hasDigests()) {
       usualWithDigestsNs *= Math.pow(scanNs() / usualWithDigestsNs, learnt);
       fadeLogScans(1 - learnt); // They are too few now to displace those of cold code.
     } else {

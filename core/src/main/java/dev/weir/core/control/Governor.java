@@ -38,6 +38,7 @@ public final class Governor implements Controller {
 
   private static final double EARLY_SHARE = 0.45;
   private static final double STEADY_RATE_HALF_LIFE_MS = 800;
+  private static final double SUDDEN_RISE = 1.5;
   private static final double STEADY_CORES_HALF_LIFE_MS = 4000;
 
   /** Until this long before the close, dear code is taken to be cold, and lost CPU to return. */
@@ -150,7 +151,8 @@ public final class Governor implements Controller {
     boolean early = 1e3 * forecast.untilCloseS() > (1 - EARLY_SHARE) * schedule.windowMs();
     boolean plain = overload() > (early ? PLAIN_OVERLOAD_EARLY : PLAIN_OVERLOAD);
     double leastNs = forecast.untilCloseS() > -CUTS_TAKE_S ? costs.leanNs() : costs.sampledNs();
-    if (closeMs <= spoiledBeforeMs || onTimeNs(plain ? FOR_BLOCKS.spent() : FOR_BLOCKS) < leastNs) {
+    boolean tooDear = onTimeNs(plain ? FOR_BLOCKS.spent() : FOR_BLOCKS) < leastNs;
+    if (closeMs <= spoiledBeforeMs || (tooDear && !isTappedBurstUnmeasured())) {
       double keep = blockKeep(leastNs);
       boolean lasting = keep < 1 && plain;
       spoiledBeforeMs = closeMs + (lasting ? schedule.windowMs() : 0);
@@ -161,6 +163,16 @@ public final class Governor implements Controller {
     // A cut that is put off must be deeper, and a bound rests on the deepest.
     double onTimeNs = onTimeNs(early ? FOR_DECODES : FOR_DECODES.spent());
     return new Budget(1, effort.decide(load, forecast, costs, onTimeNs));
+  }
+
+  /**
+   * With digests, most of an event's cost is its share of a sample that does not grow with the
+   * rate. So what events cost before a burst says nothing, and the first second must show it.
+   */
+  private boolean isTappedBurstUnmeasured() {
+    return costs.hasDigests()
+        && forecast.eventsPerSecond() > SUDDEN_RISE * steadyEventsPerSecond
+        && forecast.untilCloseS() > HOPING_S;
   }
 
   /** What an event may cost now, before there is no hope left of being on time without a cut. */

@@ -47,6 +47,22 @@ class GovernorTest {
     assertThat(plant.worstLagAtCloseS).isLessThan(0.2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBurstIsNotJudgedByWhatEventsCostBeforeItIfTheyCameInDigests(boolean hasDigests) {
+    plant.hasDigests = hasDigests;
+    plant.scanNs = 2000;
+    plant.decodeNs = 2000;
+    plant.run(300_000, 35);
+    List<Budget> unmeasured = plant.run(6_000_000, 0.4);
+    plant.scanNs = plant.decodeNs = 40;
+
+    assertThat(unmeasured.stream().allMatch(b -> b.blockKeep() == 1)).isEqualTo(hasDigests);
+    if (hasDigests) {
+      assertThat(plant.run(6_000_000, 20)).allMatch(budget -> budget.blockKeep() == 1);
+    }
+  }
+
   @Test
   void aSpellOfColdCodeAtTheStartOfABurstCostsNoBlocks() {
     plant.run(700_000, 12);

@@ -24,6 +24,7 @@ final class Plant {
   double decodeNs = 400;
   double decodeShare = 0.04;
   boolean wantsPlan;
+  boolean hasDigests;
   Late late = Late.NONE;
   double backlog;
   double worstBacklogS;
@@ -73,8 +74,8 @@ final class Plant {
     if (budget.decodesAll()) {
       usage.decodedAll(opened, (long) (opened * openedNs(budget)));
     } else {
-      usage.sampled(opened, (long) (opened * openedNs(budget)), false);
-      usage.decoded(opened, (long) (opened * decoded(budget)), budget.effort(), false);
+      usage.sampled(opened, (long) (opened * openedNs(budget)), hasDigests);
+      usage.decoded(opened, (long) (opened * decoded(budget)), budget.effort(), hasDigests);
     }
     return events * eventNs(budget) / 1e6 / TICK_MS;
   }
