@@ -60,8 +60,8 @@ final class Pages {
    */
   synchronized void reclaim() {
     inUse.removeIf(page -> page.isSpent() && free.offerFirst(page));
-    inUse.stream()
-        .limit(Math.max(0, inUse.size() - all.length / 2))
-        .forEach(page -> page.overdue = true);
+    for (int i = 0; i < inUse.size(); i++) {
+      inUse.get(i).overdue = inUse.size() - i > all.length / 2;
+    }
   }
 }

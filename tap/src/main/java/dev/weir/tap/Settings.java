@@ -14,7 +14,8 @@ final class Settings {
   static final String NAMESPACE = "weir.namespace";
   static final String MEMORY = "weir.tap.memory.bytes";
 
-  private static final long USUAL_MEMORY_BYTES = 64 << 20;
+  private static final long USUAL_MEMORY_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   /** Shared with the other kinds of client, but not about reaching the brokers. */
   private static final Set<String> NOT_INHERITED =
