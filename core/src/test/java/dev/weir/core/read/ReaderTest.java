@@ -294,6 +294,30 @@ class ReaderTest {
   }
 
   @Test
+  void aPlanIsWantedOnlyOnceAWindowHasShownItsStrataToBeSparse() {
+    read(block(0, 5, window(0)));
+    assertThat(wantsPlanAt(100)).as("while a new job catches up").isFalse();
+
+    nowMs = window(1);
+    read(block(5, 6, window(1)));
+    assertThat(wantsPlanAt(100_000)).as("with dense strata").isFalse();
+    assertThat(wantsPlanAt(10)).isTrue();
+
+    reader.follow(new Plans(Toy.LAYOUT, 1), window(1));
+    assertThat(wantsPlanAt(10)).as("once one has come").isFalse();
+  }
+
+  /** After three seconds in which so many events arrive in each. */
+  private boolean wantsPlanAt(long eventsPerSecond) {
+    for (int second = 0; second < 3; second++) {
+      nowMs += 1000;
+      live().sawEnd(live().position() + live().backlog() + eventsPerSecond, nowMs);
+    }
+    reader.tick(nowMs, 1);
+    return reader.load().wantsPlan();
+  }
+
+  @Test
   void onlyWeirsOwnCheckpointsAreBelieved() {
     assertThat(Stream.of(null, "", "12", "1,2,yes,1", "1,2,true,99999999999999999999"))
         .allMatch(text -> Checkpoint.parse(text).isEmpty());
