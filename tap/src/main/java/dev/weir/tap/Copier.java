@@ -48,16 +48,14 @@ final class Copier {
   }
 
   /** Does nothing if there is no room for the event. */
-  void copy(
-      byte[] key, byte[] value, int partition, int transaction, Future<RecordMetadata> answer) {
-    long eventBytes = (long) key.length + value.length;
-    if ((page == null || !page.hasRoom(eventBytes)) && !turnPage(eventBytes)) {
+  void keep(Copy copy, int partition, int transaction, Future<RecordMetadata> answer) {
+    if ((page == null || !page.hasRoom(copy.length())) && !turnPage(copy.length())) {
       return;
     }
     Sheet sheet = sheet(answer.isDone() ? Partitioning.UNKNOWN : partition, transaction);
-    int start = page.add(key, value);
-    sheet.describe(page, start, key.length, value.length, hasher.hashBytesToLong(key));
-    decoder.peekSizes(page.bytes, start + key.length, value.length, event);
+    sheet.describe(
+        page, page.add(copy), copy, hasher.hashBytesToLong(copy.bytes, 0, copy.keyLength));
+    decoder.peekSizes(copy.bytes, copy.keyLength, copy.valueLength, event);
     for (int summed = 0; summed < summedFields.length; summed++) {
       sheet.size(summed, event.number(summedFields[summed]));
     }

@@ -1,7 +1,5 @@
 package dev.weir.tap;
 
-import dev.weir.core.job.Decoder;
-
 /**
  * The bytes of some events between their send and their acknowledgement. They are copied because an
  * application may reuse its arrays as soon as {@code send} returns, and are read again only for the
@@ -34,7 +32,7 @@ final class Page {
 
   Page(int number, int length) {
     this.number = number;
-    bytes = new byte[length + Decoder.PADDING];
+    bytes = new byte[length];
   }
 
   void empty() {
@@ -43,26 +41,24 @@ final class Page {
   }
 
   boolean hasRoom(long eventBytes) {
-    return filled + eventBytes + Decoder.PADDING <= bytes.length
-        && events * LEAST_EVENT_BYTES < bytes.length;
+    return filled + eventBytes <= bytes.length && events * LEAST_EVENT_BYTES < bytes.length;
   }
 
-  /** Copies a key and then its value, and says where. */
-  int add(byte[] key, byte[] value) {
+  /** Says where it has put the key, which the value follows. */
+  int add(Copy copy) {
     int start = filled;
-    filled += key.length + value.length;
+    filled += copy.keyLength + copy.valueLength;
     if (filled > warmed) {
       warm();
     }
-    System.arraycopy(key, 0, bytes, start, key.length);
-    System.arraycopy(value, 0, bytes, start + key.length, value.length);
+    System.arraycopy(copy.bytes, 0, bytes, start, filled - start);
     events++;
     return start;
   }
 
   /**
    * Brings the next stretch into the cache. In a loop this short the processor waits for many lines
-   * at once, where a copy into cold memory, and the peek after it, wait for them one by one.
+   * at once, where a copy into cold memory holds up every later store for each in turn.
    */
   private void warm() {
     int end = Math.min(bytes.length, filled + WARMED_AT_ONCE);

@@ -11,7 +11,7 @@ import java.util.List;
  */
 final class Pages {
 
-  private static final int LARGEST_PAGE_BYTES = 256 << 10;
+  static final int LARGEST_PAGE_BYTES = 256 << 10;
 
   /** So that most pages are full ones, however many threads are filling theirs. */
   private static final int FEWEST_PAGES = 64;

@@ -41,28 +41,29 @@ final class Partitioning {
     return !byKey || partitionsOf.applyAsInt(topic) == partitions;
   }
 
-  /** Either may be null. */
-  int of(Integer addressed, byte[] key) {
+  /** The partition that the record names may be null. */
+  int of(Integer addressed, Copy copy) {
     if (addressed != null) {
       return asAddressed ? addressed : UNKNOWN;
     }
     int count = partitions;
-    return key == null || count == 0 ? UNKNOWN : (murmur2(key) & Integer.MAX_VALUE) % count;
+    boolean hashed = count > 0 && copy.keyLength > 0 && copy.length() <= copy.bytes.length;
+    return hashed ? (murmur2(copy.bytes, copy.keyLength) & Integer.MAX_VALUE) % count : UNKNOWN;
   }
 
   /** With Kafka's seed. Its own copy is not in its public API. */
-  private static int murmur2(byte[] key) {
+  private static int murmur2(byte[] key, int length) {
     int multiplier = 0x5bd1e995;
-    int hash = 0x9747b28c ^ key.length;
-    int whole = key.length & -Integer.BYTES;
+    int hash = 0x9747b28c ^ length;
+    int whole = length & -Integer.BYTES;
     for (int at = 0; at < whole; at += Integer.BYTES) {
       int word = (int) INTS.get(key, at) * multiplier;
       hash = (hash * multiplier) ^ ((word ^ (word >>> 24)) * multiplier);
     }
-    for (int at = whole; at < key.length; at++) {
+    for (int at = whole; at < length; at++) {
       hash ^= Byte.toUnsignedInt(key[at]) << (Byte.SIZE * (at - whole));
     }
-    hash = whole < key.length ? hash * multiplier : hash;
+    hash = whole < length ? hash * multiplier : hash;
     hash = (hash ^ (hash >>> 13)) * multiplier;
     return hash ^ (hash >>> 15);
   }

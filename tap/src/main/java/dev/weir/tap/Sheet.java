@@ -74,12 +74,12 @@ final class Sheet {
   }
 
   /** Starts the next row. It counts only once it has its sizes and is {@link #await}ed. */
-  void describe(Page page, int start, int keyLength, int valueLength, long keyHash) {
+  void describe(Page page, int start, Copy copy, long keyHash) {
     int at = rows * width;
     table[at + PAGE] = page.number;
     table[at + START] = start;
-    table[at + KEY_LENGTH] = keyLength;
-    table[at + VALUE_LENGTH] = valueLength;
+    table[at + KEY_LENGTH] = copy.keyLength;
+    table[at + VALUE_LENGTH] = copy.valueLength;
     setLong(at + KEY_HASH, keyHash);
   }
 

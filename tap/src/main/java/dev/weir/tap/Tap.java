@@ -25,8 +25,6 @@ public final class Tap {
 
   private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
 
-  private static final byte[] ABSENT = {};
-
   /** A power of two. A thread that finds them all in use sends its event untapped. */
   private static final int COPIERS = 16;
 
@@ -88,19 +86,17 @@ public final class Tap {
   }
 
   /**
-   * Copies an event that is being sent, if it can. The key or the value may be null.
+   * Keeps an event that is being sent, if it can.
    *
    * @param partition where it is certain to go, or -1
    */
-  public void copy(
-      byte[] key, byte[] value, int partition, int sentIn, Future<RecordMetadata> answer) {
+  public void keep(Copy copy, int partition, int sentIn, Future<RecordMetadata> answer) {
     int favourite = (int) Thread.currentThread().getId();
     for (int tried = 0; tried < COPIERS; tried++) {
       int place = ((favourite + tried) & (COPIERS - 1)) * SPACING;
       Copier borrowed = copiers.getAndSet(place, null);
       if (borrowed != null) {
-        borrowed.copy(
-            key == null ? ABSENT : key, value == null ? ABSENT : value, partition, sentIn, answer);
+        borrowed.keep(copy, partition, sentIn, answer);
         copiers.setRelease(place, borrowed);
         return;
       }

@@ -50,6 +50,8 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
   private final Map<Identity, CompletableFuture<RecordMetadata>> unanswered =
       new ConcurrentHashMap<>();
 
+  private final ThreadLocal<Copy> copies = ThreadLocal.withInitial(Copy::new);
+
   private long mostUnanswered;
   private Tap tap;
   private Courier courier;
@@ -102,12 +104,9 @@ public final class TapInterceptor implements ProducerInterceptor<Object, Object>
       unanswered.clear(); // A send that fails early comes back with other headers, and stays here.
     }
     var answer = new CompletableFuture<RecordMetadata>();
-    tap.copy(
-        bytes(record.key()),
-        bytes(record.value()),
-        Partitioning.UNKNOWN,
-        tap.transaction(),
-        answer);
+    Copy copy = copies.get().of(bytes(record.key()), bytes(record.value()));
+    tap.keep(copy, Partitioning.UNKNOWN, tap.transaction(), answer);
+    copy.release();
     // A record of its own, since an application may send the same one many times.
     var own =
         new ProducerRecord<>(

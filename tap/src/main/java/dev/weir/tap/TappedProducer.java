@@ -34,8 +34,9 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
 
   /** What the serializers made of the record that a thread is sending. */
   private static final class Sending {
+    final Copy copy = new Copy();
     byte[] key;
-    byte[] value;
+    boolean isCopied;
     int sends;
   }
 
@@ -94,16 +95,16 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
     int transaction = tap.transaction();
     Sending mine = sending.get();
     int sends = ++mine.sends; // It moves on if a serializer itself sends something.
+    mine.isCopied = false;
     try {
       Future<RecordMetadata> answer = producer.send(record, callback);
-      if (mine.sends == sends && tap.watches(record.topic())) {
-        int partition = partitioning.of(record.partition(), mine.key);
-        tap.copy(mine.key, mine.value, partition, transaction, answer);
+      if (mine.isCopied && mine.sends == sends) {
+        tap.keep(mine.copy, partitioning.of(record.partition(), mine.copy), transaction, answer);
       }
       return answer;
     } finally {
       mine.key = null;
-      mine.value = null;
+      mine.copy.release();
     }
   }
 
@@ -128,8 +129,9 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
       Sending mine = sending.get();
       if (forKeys) {
         mine.key = bytes;
-      } else {
-        mine.value = bytes;
+      } else if (tap.watches(topic)) {
+        mine.copy.of(mine.key, bytes);
+        mine.isCopied = true;
       }
       return bytes;
     }

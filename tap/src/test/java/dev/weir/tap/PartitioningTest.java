@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class PartitioningTest {
 
-  private static final byte[] KEY = {1, 2, 3};
+  private static final Copy KEY = new Copy().of(new byte[] {1, 2, 3}, null);
 
   private int partitions = 400;
 
@@ -26,9 +26,9 @@ class PartitioningTest {
     Partitioning plain = with("acks", "all");
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 1000; trial++) {
-      byte[] key = new byte[trial % 40];
+      byte[] key = new byte[1 + trial % 40];
       random.nextBytes(key);
-      assertThat(plain.of(null, key))
+      assertThat(plain.of(null, new Copy().of(key, key)))
           .isEqualTo(BuiltInPartitioner.partitionForKey(key, partitions));
     }
     assertThat(plain.of(7, KEY)).isEqualTo(7);
@@ -36,7 +36,8 @@ class PartitioningTest {
 
   @Test
   void nothingIsClaimedThatSomeoneElseDecides() {
-    assertThat(with("acks", "all").of(null, null)).isEqualTo(Partitioning.UNKNOWN);
+    assertThat(with("acks", "all").of(null, new Copy().of(null, null)))
+        .isEqualTo(Partitioning.UNKNOWN);
     assertThat(with("partitioner.ignore.keys", true).of(null, KEY)).isEqualTo(Partitioning.UNKNOWN);
     assertThat(with("partitioner.class", RoundRobinPartitioner.class).of(null, KEY))
         .isEqualTo(Partitioning.UNKNOWN);

@@ -64,7 +64,7 @@ class TapTest {
   /** Sends an event to partition 3, and gives the means to answer it. */
   private static CompletableFuture<RecordMetadata> send(Tap tap, byte[] key, byte[] value) {
     var answer = new CompletableFuture<RecordMetadata>();
-    tap.copy(key, value, 3, tap.transaction(), answer);
+    tap.keep(new Copy().of(key, value), 3, tap.transaction(), answer);
     return answer;
   }
 
@@ -147,7 +147,7 @@ class TapTest {
     Tap tap = tap(false);
     send(tap, 0, 100, 5);
     var failed = CompletableFuture.<RecordMetadata>failedFuture(new TimeoutException());
-    tap.copy(KEY, value(7), 3, tap.transaction(), failed);
+    tap.keep(new Copy().of(KEY, value(7)), 3, tap.transaction(), failed);
     send(tap, 101, 400, 5);
 
     assertThat(ranges(digests(tap).get(0))).containsExactly("0-100", "101-400");
@@ -167,7 +167,7 @@ class TapTest {
               return join();
             }
           };
-      tap.copy(KEY, value(7), 3, tap.transaction(), answer);
+      tap.keep(new Copy().of(KEY, value(7)), 3, tap.transaction(), answer);
       answer.complete(saved(event + event / 2000, 5, KEY, value(7)));
     }
 
@@ -205,7 +205,7 @@ class TapTest {
   void aPartitionThatIsNeverAnsweredDoesNotStarveTheOthers() {
     Tap tap = tap(false);
     for (int offset = 0; offset < 20_000; offset += 10) {
-      tap.copy(KEY, value(7), 0, tap.transaction(), new CompletableFuture<>());
+      tap.keep(new Copy().of(KEY, value(7)), 0, tap.transaction(), new CompletableFuture<>());
       send(tap, offset, offset + 10, 5);
       tap.settle();
     }

@@ -13,6 +13,7 @@ import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
+import dev.weir.tap.Copy;
 import dev.weir.tap.Tap;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -97,6 +98,7 @@ public final class InProducerBench implements Runnable {
   }
 
   private static final class Tapping implements Design {
+    private final Copy copy = new Copy();
     private final Tap tap = new Tap(false, 256 << 20);
 
     Tapping() {
@@ -109,9 +111,8 @@ public final class InProducerBench implements Runnable {
       var saved =
           new RecordMetadata(
               partition, offset, 0, timeMs, event.key().length, event.value().length);
-      tap.copy(
-          event.key(),
-          event.value(),
+      tap.keep(
+          copy.of(event.key(), event.value()),
           event.partition(),
           tap.transaction(),
           CompletableFuture.completedFuture(saved));

@@ -27,6 +27,7 @@ import dev.weir.lab.traffic.AdEvent;
 import dev.weir.lab.traffic.EventWriter;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JsonDecoder;
+import dev.weir.tap.Copy;
 import dev.weir.tap.Tap;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,7 @@ final class TappedRun {
   private final Scanner.Setup scanning;
   private final Reader reader;
   private final Planner planner;
+  private final Copy copy = new Copy();
   private final List<Tap> taps;
   private final List<List<MemoryBatch>> log;
   private final TreeMap<Long, List<byte[]>> inTransit = new TreeMap<>();
@@ -157,7 +159,7 @@ final class TappedRun {
                 sent.valueLength());
         Tap tap = taps.get(producer);
         var answer = new CompletableFuture<RecordMetadata>();
-        tap.copy(key, value, event.partition(), tap.transaction(), answer);
+        tap.keep(copy.of(key, value), event.partition(), tap.transaction(), answer);
         answer.complete(saved);
         inputBytes += sent.keyLength() + sent.valueLength();
         batch.add(sent);
