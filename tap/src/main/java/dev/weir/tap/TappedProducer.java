@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -41,7 +42,7 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
   }
 
   private final ThreadLocal<Sending> sending = ThreadLocal.withInitial(Sending::new);
-  private final Tap tap;
+  final Tap tap;
   private final Producer<K, V> producer;
   private final Partitioning partitioning;
   private final Courier courier;
@@ -59,9 +60,16 @@ public final class TappedProducer<K, V> implements Producer<K, V> {
   }
 
   public TappedProducer(Map<String, Object> config, Serializer<K> keys, Serializer<V> values) {
-    Settings settings = new Settings(config);
+    this(new Settings(config), keys, values, (k, v) -> new KafkaProducer<>(config, k, v));
+  }
+
+  TappedProducer(
+      Settings settings,
+      Serializer<K> keys,
+      Serializer<V> values,
+      BiFunction<Serializer<K>, Serializer<V>, Producer<K, V>> maker) {
     tap = new Tap(settings.isTransactional(), settings.memoryBytes());
-    producer = new KafkaProducer<>(config, new Heard<>(keys, true), new Heard<>(values, false));
+    producer = maker.apply(new Heard<>(keys, true), new Heard<>(values, false));
     partitioning = new Partitioning(settings, topic -> producer.partitionsFor(topic).size());
     courier = Courier.start(settings, tap, partitioning, settings.objection());
   }

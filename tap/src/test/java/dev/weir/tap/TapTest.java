@@ -12,15 +12,22 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Serializer;
 import org.junit.jupiter.api.Test;
 
 /** Runs without Jackson, the SQL parser or commons-math, as a tap in an application would. */
@@ -111,6 +118,48 @@ class TapTest {
     }
     assertThat(at.next()).isFalse();
     assertThat(wholes).isBetween(5, 60);
+  }
+
+  @Test
+  void anApplicationMayReuseItsArraysInACallbackThatRunsBeforeSendReturns() {
+    var bytes = new ByteArraySerializer();
+    var noCourier = new Settings(Map.of("bootstrap.servers", "localhost:1", "acks", "1"));
+    try (var producer = new TappedProducer<>(noCourier, bytes, bytes, Hasty::new)) {
+      producer.tap.begin(TERMS);
+      for (int event = 0; event < 1000; event++) {
+        byte[] value = value(7);
+        var record = new ProducerRecord<>("in", 3, KEY, value);
+        producer.send(record, (saved, error) -> Arrays.fill(value, (byte) ' '));
+      }
+
+      Digest digest = digests(producer.tap).get(0);
+      assertThat(ranges(digest)).containsExactly("0-1000");
+      for (Digest.Events at = digest.runs().get(0).events(0, 1000); at.next(); ) {
+        assertThat(at.size(1)).isEqualTo(7);
+      }
+    }
+  }
+
+  /** Has saved each event, and called back, by the time that it returns. */
+  private static final class Hasty extends MockProducer<byte[], byte[]> {
+    private final Serializer<byte[]> keys;
+    private final Serializer<byte[]> values;
+    private long end;
+
+    Hasty(Serializer<byte[]> keys, Serializer<byte[]> values) {
+      this.keys = keys;
+      this.values = values;
+    }
+
+    @Override
+    public synchronized Future<RecordMetadata> send(
+        ProducerRecord<byte[], byte[]> record, Callback callback) {
+      byte[] key = keys.serialize(record.topic(), record.headers(), record.key());
+      byte[] value = values.serialize(record.topic(), record.headers(), record.value());
+      RecordMetadata saved = saved(end++, 5, key, value);
+      callback.onCompletion(saved, null);
+      return CompletableFuture.completedFuture(saved);
+    }
   }
 
   private static byte[] slice(Digest.Events at, int start, int length) {
