@@ -57,4 +57,10 @@ With 0.12 they shed 93% of a burst, blocks included; with 0.16, 53 to 64%; with 
 - Seats' pulses now share a topic with the partials, so the forgeries take the last 120 records
   instead of 40, to reach at least as many partials.
 
+## A review of the gateways' check
+
+It had three holes, and each is now closed, with a test. Rows were compared by a sum of linear
+hashes, which stayed the same if two groups swapped their bounds. Open bounds counted as bounds that
+held, which could hide misses. And totals were checked only for the groups that they listed.
+
 What the runs found is in [the audit](audit.md).

@@ -73,3 +73,24 @@ one out. With nothing stolen, the final engine had 32 of 32, on another seed.
 - A new job owed a late result for every window between the launch and the moment when it could run,
   which took 9 s in a trial and had no limit while it waited for its input. It now skips those that are
   empty. One that holds events is still owed, and is late if it ends while the node is starting.
+
+## A deposed leader
+
+A broker that is cut off from the controller is replaced without knowing it. Writes to it fail, so
+producers find its successor. Fetches succeed and bring nothing, so Kafka's consumer stays. A seat
+then claimed its shard, waited 5 s to read its own claim, gave up, and could do the same again for as
+long as the split lasted. This was found by reading.
+
+- *Refreshing metadata often* does not help: the consumer asks the broker that it is connected to.
+- *Asking every replica*, as a gateway does, would mean giving up the stock consumer here. Not built.
+- *Chosen:* once a claim or a pulse has been acknowledged, the producer's idea of the leader is proven.
+  If the consumer's differs, it is replaced by one that starts from that leader, at the same offsets.
+
+The first version also replaced a consumer that had no idea yet, which cost new seats a needless
+restart. `ShardLogTest` covers both.
+
+## A backlog's transactions
+
+After an outage a seat published late windows back to back, also just after a live window had ended.
+A transaction cannot be overtaken, and on brokers that had just started each took 0.3 to 1.2 s. The
+backlog now waits for the live window, for at most a fifth of a window.

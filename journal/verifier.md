@@ -23,3 +23,16 @@ allows both, as the engine does, so the verifier replaces such escapes before it
 
 **A cross-check.** Against the Flink baseline, on 4.1M events with broken values, decoys, escapes,
 mixed keys and aborted transactions, every exact answer and count agreed.
+
+**Speed.** One thread read a partition, and the demo has two. On 6M events in two partitions and four
+windows, with eight cores of a machine that was losing much of its time to its host:
+
+| | Wall, s | CPU, s |
+|---|---|---|
+| A thread for a partition | 55, 51, 47 | 65, 64, 65 |
+| Idle threads help to parse each poll | 43, 43 | 72, 72 |
+| A thread for a partition and a run of windows (chosen) | 32, 31 | 77 |
+
+The answers were the same. The largest window had 40% of the events, which limits the gain here.
+About half of the CPU is Jackson. Borrowing the engine's decoder would cut that, and would end the
+verifier's independence.

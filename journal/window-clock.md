@@ -53,3 +53,23 @@ now just clamps the offset to that interval. Only [fresh readings](late-margin.m
 
 A partition added just before a close is input that nobody has been told to read. The merger asks
 for the partition count after each close, while it waits for partials anyway, so it costs no time.
+
+## A clock partition without a leader
+
+**Problem.** In one run on a stock Kafka, a broker with an empty disk took four minutes to be "in
+sync". The first guess was that the harness deleted input while the broker copied it, and that Weir
+had no part in it. Wiping brokers again and again showed it twice more, in 12 and 13 wipes, and the
+harness was made to name what was missing: it was Weir's own clock partition.
+
+The controller's log gave the cause. A new disk has a new folder id, and the broker reports which
+folder holds each partition after it has registered. If the controller lets the broker back in first
+(by 29 ms, here), the partition's only replica seems to be in a folder that is gone, and nobody is
+elected. The report then starts no election. The next is a periodic one: five minutes apart on a stock
+Kafka, and ten seconds on the tuned one, which hid it. Until then that broker's clock cannot be read,
+so no idle partition that it leads can close.
+
+**Choice.** A node that sees a clock partition without a leader, while its broker is in sync for the
+input, asks for an election. More replicas would not do, since the partition exists to stay on one
+broker. In 23 wipes every broker was back within the limit. Among the first 14 the controller's log
+shows the race twice, and a leader 0.7 and 0.8 s later, just after a node had asked. Nodes also ask
+needlessly at times, on old news, which Kafka ignores.
