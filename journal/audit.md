@@ -73,8 +73,8 @@ Figures are for the first five runs unless another is named: 603 faults over 585
 | 11 | Reading, then a test | Gates were collected whenever their table grew, which it does at other times in a replay, so sums above 2⁵³ could round differently | Fixed. The first fix left a digest's labels pointing at old gates, which could count an event in the wrong stratum; that was found by reading it, and fixed with a test |
 | 12 | Reading | A gateway timed its five seconds by the wall clock, so a clock set back kept it answering | Fixed. Never provoked in a run |
 | 13 | Mixed 33 | A leader cut off from the controller was deposed without knowing it, and kept showing its old end. Gateways gave an old window as `latest` for over 10 s | Fixed: they ask the other replicas who leads. On the same schedule of splits, 6 of 611 answers were stale before and 0 of 662 after. A gateway that reaches only that broker still cannot tell |
-| 14 | Stock 39 | A broker with an empty disk took four minutes to be in sync, against a limit of two | Open. No Weir node was involved; the harness deletes input while the broker copies it, which may be the cause |
-| 15 | Outages 40 | After the blackout, brokers took over 30 s to start on crowded cores. All four nodes gave up after 15 s and exited, and the harness started them again | Open: a node needs a supervisor, as the [limits](../docs/faults.md#limits) say |
+| 14 | Stock 39 | A broker with an empty disk took four minutes to be in sync, against a limit of two | Fixed, and it was Weir's: [its clock partition had no leader](window-clock.md#a-clock-partition-without-a-leader) |
+| 15 | Outages 40 | After the blackout, brokers took over 30 s to start on crowded cores. All four nodes gave up after 15 s and exited, and the harness started them again | Fixed: [a node waits](outages.md) |
 
 Changes to existing tests and to the judge were read too. One limit was loosened, the size of a
 digest in `TapTest`, since [its format grew](tap-cost.md). The simulator had stopped checking that a

@@ -50,7 +50,7 @@ Two real nodes with `--cpus 1.4` on one input of 100,000 events/s, in their last
 
 Each also had one close of 0.9 or 1.1 s, in a window with a collection of over 0.6 s. Three quarters of
 such a pause was the kernel's time, touching the heap's memory for the first time. That was a larger
-cost than all of merging, and is the launcher's to fix.
+cost than all of merging, and led to [other heap settings](cold-start.md).
 
 ## What grows with readers times groups
 

@@ -63,6 +63,11 @@ good in all four runs. The figures are the burst's:
 | 14, hashed | 5.4% | 72%, 73% | 140 ms | 8,329 | 16 MB |
 | 20, spread | 37% | 72%, 73% | 720 ms | 418,336 | 527 MB |
 
+At `6e60914`, with [shorter tallies](closing.md), the same four runs had 7.7, 211, 11 and 316 MB of
+partials. All answers were good again, and delays were within 10 ms of these, since the price of a cell
+was not changed. `failover` then had no late window in 300; 10 missed input, all after faults within
+2 s of a close, and 25 were under 99% good.
+
 With 1,000 nodes, 400 read, 32 of the others hold the seats, and there was one rebalance. A plan is
 30 KB a shard, so each reader takes in about 480 KB a window.
 

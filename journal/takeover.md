@@ -89,6 +89,11 @@ long as the split lasted. This was found by reading.
 The first version also replaced a consumer that had no idea yet, which cost new seats a needless
 restart. `ShardLogTest` covers both.
 
+In a run of 18 splits (`--profile mixed --seed 33 --only SPLIT`), a seat started its consumer again
+eight times, each within a claim that took 50 to 200 ms in all, and none timed out reading its claim.
+That did not make splits cheap: 8 of 26 windows were late, by up to 18 s, and the seats' errors were
+timeouts and fencing in transactions. The old code was not run beside it.
+
 ## A backlog's transactions
 
 After an outage a seat published late windows back to back, also just after a live window had ended.
