@@ -15,24 +15,34 @@ fits, or 70% if undersized. The plan is 3 s late unless it is lost, which means 
 arrives. No window was late or incomplete in any case, and all were exact again by the second window
 after the one in which the burst ended, most by the first.
 
+Steps come 0, 2.5, 5, 7.5 and 9.7 s into a window.
+
 | Load | Worst lag | Settled after | Slowest result | Good |
 |---|---|---|---|---|
-| 5x at five phases, plan late or lost | 0.26 to 0.38 s | 0.3 to 0.5 s | 190 ms | 100% |
-| 5x, decodes four times as dear | 0.24 s | 0.6 s | 100 ms | 100% |
-| 5x, barely fits | 0.74 s | 0.3 s | 200 ms | 100% |
-| 5x, keys spread | 0.20 s | 0.4 s | 310 ms | 100% |
-| 5x, keys spread, plan lost | 0.26 s | 0.7 s | 320 ms | 100% |
+| 5x, plan late or lost | 0.26 to 0.38 s | 0.3 to 0.5 s | 190 ms | 100% |
+| 5x, keys spread, plan lost | 0.21 to 0.33 s | 0.6 to 0.8 s | 450 ms | 100% |
+| 5x, keys spread | 0.16 to 0.72 s | 0.4 to 0.5 s; **4.3 and 3.9 s** at 0 and 2.5 | 350 ms | 100% |
+| 5x, barely fits | 0.74 to 0.84 s | 0.3 s; **17.8 s** at 0 | 410 ms | 100% |
+| 5x at 5 s, decodes four times as dear | 0.24 s | 0.6 s | 100 ms | 100% |
+| 5x, undersized | 0.65 to **1.75 s** | **1.9 to 4.5 s**, at its first shed block | 620 ms | burst degraded |
 | Flapping | 0.32 s | | 120 ms | 100% |
-| 5x, undersized | 0.92 s | **2.6 s**, at its first shed block | 500 ms | burst degraded |
-| 20x | 0.41 s | 1.2 s, 0.7 s after its first shed block | 440 ms | burst degraded |
-| Flapping, undersized | **2.22 s** | | 1,060 ms | bursts degraded |
+| Flapping, undersized | 2.12 s | | 860 ms | bursts degraded |
+| 20x | 0.43 s | 1.4 s, 1.0 s after its first shed block | 430 ms | burst degraded |
+
+The aim for a 5x step is a lag under 1 s and settling in 1 s. The figures in bold miss it, and the
+study holds those cases to less. They were found by a second reader, who tried the harder fleets at
+every phase; until then they had run only at 5 s.
+
+- With keys spread, the two slow cases step before the job's very first plan has arrived, and the
+  budget moves again when it does. The same steps a window later settle in 0.6 s.
+- At 97% of the CPU, noise in the rate now and then makes some one of 400 readers trim its effort.
 
 ![Budgets and lag](../docs/images/controller.svg)
 
 A reader that is only a little too small waits to see whether the burst lasts, because one shed block
 costs a window its exact counts. Shedding at once would settle in a second, and would lose a window to
 every hiccup upstream; [the governor's entry](governor.md) has windows that were lost that way. So
-the two figures in bold are chosen. An undersized step early in a window waits longer still.
+the undersized figures are chosen. The longest waits are for a step at the very start of a window.
 
 Two cases used never to settle:
 
@@ -42,8 +52,15 @@ Two cases used never to settle:
   **failed** with 400, in the undersized case (12.7 s). A far smaller effort made it steadier, but
   gives wider bounds.
 - **With keys spread and no plan**, effort followed the decodes through each window. Now it is cut
-  once, to 4%, and held. The first rule took a reservoir's refill for spread keys, and cost up to half
-  of the answers with keys hashed; it now waits until a quarter of the window has passed.
+  once, to 4%, and held. Knowing when took three rules. *Most events are being decoded* took a
+  reservoir's refill for spread keys, and cost up to half of the answers with keys hashed. *The same, a
+  quarter into the window* was slow for a step at the start (2.7 s). It still fired on a new job that
+  was catching up, which flagged its first window in three runs of five, and on a tight reader at one
+  phase (84% good). The rule now does not look at decodes: *the strata of the last window get too few
+  events to fill three reservoirs*. That is known at any moment, and never before a window has closed.
+
+Cuts also wait until they have been wanted for three ticks. On real CPUs effort had gone 0.62, 0.12,
+0.49 within a second, and a bound pays for the deepest cut.
 
 ## Three faults that the simulator found
 
@@ -91,42 +108,34 @@ at 387,000. And as a reader with a breakdown query is given less CPU, all three 
 | Exact work over CPU | Lag at the close | Blocks opened | Decoded | Bytes in a partial |
 |---|---|---|---|---|
 | 0.8 | 0.01 s | 100% | 100% | 166,000 |
-| 2.2 | 0.09 s | 100% | 14.0% | 274,000 |
-| 2.5 | 0.92 s | 91% | 8.3% | 340,000 |
-| 3.5 | 0.00 s | 51% | 1.2% | 40,000 |
-| 6 | 0.03 s | 26% | 1.0% | 33,000 |
+| 2.2 | 0.10 s | 100% | 14.0% | 271,000 |
+| 2.5 | 0.87 s | 94% | 7.6% | 114,000 |
+| 3.5 | 0.00 s | 51% | 1.2% | 38,000 |
+| 6 | 0.01 s | 27% | 1.0% | 33,000 |
 
 Smaller partials are sent more often, so a window's bytes only halve. The latency is the readers' own:
 a merger that is slow by itself does not shrink anyone's budget.
 
 ## On real processes
 
-`./weir simulate processes`: one broker, one node, and 80,000 to 400,000 events/s for 20 s. Only
-`--cpus` limits the node, so its real use is beside it.
+`./weir simulate processes`: one broker, one node, and 80,000 to 400,000 events/s for 20 s, from the
+middle of a window and with a prompt plan. It first measures what `--exact` uses, and a cgroup then
+holds the node to a share of that.
 
 ![A real node](../docs/images/controller-processes.svg)
 
-The study needs a budget between what a scan of the burst costs and what decoding it does. That is a
-narrow range, and it moved as the machine's other work came and went. Every run is here. In all of
-them `verify` passed, and no window of the burst was late.
-
-| Engine | `--cpus` | Used | Settled after | Worst backlog | Burst good | Study |
+| Engine | Share | CPUs given, used | Settled after | Worst backlog | Exact again after | Study |
 |---|---|---|---|---|---|---|
-| Final | 0.45 | 0.39 | 0.6 s | 0.25 s | 100% | Passed; the plot |
-| Final | 0.45 | 0.42 | 0.8 s | 0.11 s | 100% | Passed |
-| Final | 0.55 | 0.40 | 1.4 s | 0.11 s | 100% | Failed: exact nearly fitted, and was kept for longer |
-| Final | 0.55 | 0.43 | 2.8 s | 0.10 s | 100% | Failed likewise |
-| Final | 0.55 | | | | 100% | Failed: exact fitted, so nothing was shed |
-| `305a230`, busier machine | 0.55 | 0.47 | 0.9 s | 0.09 s | 100% | Passed |
-| The same | 0.42 | 0.41 | never | 0.08 s | 0% | Failed: blocks were shed |
-| The same | 0.3 | | not in 1 s | | 0% | Failed likewise |
+FINAL
+| `6492ce2` | 0.7 | 0.42, 0.39 | 0.8 s | 0.50 s | 1.1 s | Passed |
+| | 0.8 | 0.50, 0.41 | 0.5 s | 0.34 s | 1.2 s | Passed |
+| | 0.9 | 0.55, 0.41 | 0.7 s | 0.24 s | 1.1 s | Passed |
 
-Where it sampled and was timed, the node was exact again 0.9 to 1.2 s after the burst. On a noisy
-CPU, block keep does not stay within 10% as it does in the simulator.
+Three runs before these settled in 0.5 to 0.7 s and failed `verify`, because the study stopped its node
+before the last window had closed. Three more, at twice the scale, outran the generator.
 
-**Found here.** In three of the five final runs, the new job's first loaded window was flagged
-`accuracy`. The node started cold and seconds behind, so its reservoirs were refilling in the middle
-of a window with no plan yet, and the rule for spread keys cut its effort to 4% (traced in one).
-**This is not mended.** Making the rule wait until the reader has caught up changed nothing in the
-400-reader study, but in one trial on real nodes, started further behind, the window was flagged with
-it as without, so it was not kept.
+The study used to take a fixed `--cpus`, which nothing enforced. The range between what a scan costs
+and what decoding does is narrow at this scale, and moved with the machine's other work: of eleven runs
+on 0.3 to 0.55 CPUs, five passed. Below the range a node trims its effort or sheds blocks, and on a noisy
+CPU neither stays within 10%. Near its top, the node stayed exact for up to 2.8 s while lag crept up.
+It now leaves exact once the load has not fitted for 0.4 s, whatever the lag.
