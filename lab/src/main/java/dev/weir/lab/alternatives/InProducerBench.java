@@ -97,6 +97,7 @@ public final class InProducerBench implements Runnable {
         (double) bytes / (double) sent);
   }
 
+  /** Its time includes making each answer, which is the work of Kafka in a real producer. */
   private static final class Tapping implements Design {
     private final Copy copy = new Copy();
     private final Tap tap = new Tap(false, 256 << 20);
@@ -111,11 +112,9 @@ public final class InProducerBench implements Runnable {
       var saved =
           new RecordMetadata(
               partition, offset, 0, timeMs, event.key().length, event.value().length);
-      tap.keep(
-          copy.of(event.key(), event.value()),
-          event.partition(),
-          tap.transaction(),
-          CompletableFuture.completedFuture(saved));
+      var answer = new CompletableFuture<RecordMetadata>();
+      tap.keep(copy.of(event.key(), event.value()), event.partition(), tap.transaction(), answer);
+      answer.complete(saved);
     }
 
     @Override
