@@ -86,7 +86,7 @@ Cells are good answers, worst lag, and switches from exact to sampling.
 
 | Controller | 5x for 40 s | Flapping (11 bursts) | 5x, undersized |
 |---|---|---|---|
-| Two loops, plan 3 s late | 100%, 0.25 s, 1 | 100%, 0.30 s, 11 | 38%, 0.79 s, 1 |
+| Two loops, plan 3 s late | 100%, 0.25 s, 1 | 100%, 0.30 s, 11 | 38%, 0.67 s, 1 |
 | PID each 0.1 s, no delay | 100%, 0.49 s, 135 | 100%, 0.46 s, 121 | 38%, 1.11 s, 1 |
 | PID each 1 s, no delay | 100%, 0.59 s, 12 | 100%, 0.60 s, 12 | 38%, 1.21 s, 1 |
 | PID each 1 s, 3 s late | 75%, 1.09 s, 7 | 75%, 1.90 s, 2 | 13%, 2.69 s, 1; a window incomplete |
@@ -126,12 +126,15 @@ holds the node to a share of that.
 
 | Engine | Share | CPUs given, used | Settled after | Worst backlog | Exact again after | Study |
 |---|---|---|---|---|---|---|
-FINAL
+| `b4e5615` | 0.7 | 0.49, 0.41 | 0.7 s | 0.27 s | 1.0 s | Passed |
+| | 0.8 | 0.57, 0.39 | 0.7 s | 0.15 s | 0.9 s | Passed; the plot |
+| | 0.9 | 0.63, 0.43 | **1.2 s** | 0.25 s | 1.0 s | Failed |
 | `6492ce2` | 0.7 | 0.42, 0.39 | 0.8 s | 0.50 s | 1.1 s | Passed |
 | | 0.8 | 0.50, 0.41 | 0.5 s | 0.34 s | 1.2 s | Passed |
 | | 0.9 | 0.55, 0.41 | 0.7 s | 0.24 s | 1.1 s | Passed |
 
-Three runs before these settled in 0.5 to 0.7 s and failed `verify`, because the study stopped its node
+No window of a burst was late in any, and all answers were good. The nearer exact comes to fitting,
+the longer it takes to be sure that it does not. Three runs before these settled in 0.5 to 0.7 s and failed `verify`, because the study stopped its node
 before the last window had closed. Three more, at twice the scale, outran the generator.
 
 The study used to take a fixed `--cpus`, which nothing enforced. The range between what a scan costs
