@@ -1,75 +1,83 @@
 # Making the tap cheaper
 
-**Problem.** The first tap missed all three of its CPU aims, and its producers could not send 2M
-events/s. Profiles showed why: each event was copied to the heap and outlived a young collection, and
-a node spent more on asking brokers questions than on events.
+**Problem.** The first tap missed all three of its CPU aims, and did not keep ±1% through a 20x burst.
+The node's aims are now met. **The producer's are not:** it grows by a fifth, against an aim of a tenth.
 
 ## Where it stands
 
-On a quiet 32-core virtual machine, at `--scale 0.05` with eight stock producers:
-`./weir bench capacity --tap --systems weir:0.6`, and `--stock-producer --systems flink:14` without.
-The runs were made as the work went on, each on a fresh machine, so **they do not alternate** and
-the ratios are rough. All but the second had a profiler attached. `verify` passed in all.
+At `b4e5615`, on a 32-core virtual machine with nothing else on it, at `--scale 0.05` with eight stock
+producers. `./weir bench capacity --tap --systems weir:0.6` took turns with `--stock-producer --systems
+flink:14`. Every answer was good and `verify` passed in all six. Costs are ns an event, in the burst.
 
-| In the burst | Node's CPUs: given, normal load, burst | Good | Node, ns | Producers, ns | Broker, ns | Log's bytes |
+| Run | Node | Flink | Producers, with taps | Without | Broker, with taps | Without |
 |---|---|---|---|---|---|---|
-| Flink, no taps | 14, 2.02, 8.04 | 100% | 4,048 | 2,973 | 1,663 | |
-| Taps, early | 0.5, 0.21, 0.34 | 62% | 172 | 3,926 | 1,448 | +6.0% |
-| Taps, with a newer governor | 0.5, 0.19, 0.35 | 100% | 176 | 3,456 | 1,426 | +6.0% |
-| Taps, at `9084a83` | 0.6, 0.19, 0.32 | 100% | 162 | 3,608 | 1,532 | +6.0% |
+| 1 | 145 | 4,451 | 3,421 | 2,804 | 1,802 | 1,159 |
+| 2 | 119 | 4,121 | 3,086 | 2,722 | 921 | 1,230 |
+| 3 | 119 | 4,066 | 3,258 | 2,561 | 857 | 1,153 |
 
-| | Aim | The two good runs | The first version |
+| | Aim | Runs 1, 2 and 3 | The first version |
 |---|---|---|---|
-| Good capacity, times Flink's | 25 | 23.0, 24.9 | 13 to 14 |
-| With added producer CPU charged, and the broker's saving not credited | 10 | 6.1, 5.1 | 2.4 to 2.6 |
-| Producer CPU, making the events included | +10% | +16%, +21% | +46% |
-| Bytes in the log | +10% | +6.0% | +5.8% |
-| Nodes' CPU in a 5x burst | 2x | 1.8x, 1.7x | 1.2 to 1.4x |
+| Good capacity, times Flink's | 25 | 30.6, 34.8, 34.0 | 13 to 14 |
+| With added producer and broker CPU charged | 10 | **3.2, 8.5, 5.0** | 2.4 to 2.6 |
+| The same, if a saving in the broker is credited | | 3.2, 23.7, 7.8 | |
+| Producer CPU, making the events included | +10% | **+22%, +13%, +27%** | +46% |
+| Bytes in the log | +10% | +6.0% in each | +5.8% |
+| Nodes' CPU in a 5x burst | 2x | 1.5, 1.4, 1.4 | 1.2 to 1.4 |
 
-The first version's figures are from a quarter of the scale. The governor and the room for digests
-changed after `9084a83`, and these runs were not repeated.
+Why the broker was twice as dear in run 1 is not known. The first version's figures are from a quarter
+of the scale. Runs that take turns differ by more than the aim allows, so two generators were also run
+at once on one broker, swapping cores twice a second, at 300,000 events/s each. There the tap added
+22%, 18% and 21%. **A fifth is the figure to believe.**
 
-**A 20x burst is still missed.** From 100,000 to 2M events/s on 0.3 CPUs (`--scale 0.0125
---burst-factor 20`), every window was on time and `verify` passed, but 67%, 33% and 33% of groups
-were good, on three successive commits. In the first two the governor shed blocks at a window's
-start, which is mended below. In the last two, producers seem to have backed up. The first cost 105 ns an event.
+**A 20x burst**, from 100,000 to 2M events/s on 0.3 CPUs (`--scale 0.0125 --burst-factor 20`), was 100%
+good in three runs of three. The node used 0.13 to 0.15 CPUs, and the latest result took 274 ms.
 
-**The worst layout** now works. With `--scale 0.0125 --partitions 20
---producers 16 --linger-ms 20 --scenario spread-keys` a node took 319 ns an event, all answers were good,
-and the log grew by 8.6%. Producers took 4,824 ns. That is one run, with no untapped run beside it.
+**The worst layout** is `--scale 0.0125 --partitions 20 --producers 16 --linger-ms 20 --scenario
+spread-keys`. The log grew by 8.6%, 8.6% and 8.5%. On 0.4 CPUs of a shared machine, 100%, 100% and **67%**
+of groups were good, all on time; why one window missed was not found. Side by side, with four such
+producers in each generator, the tap added **24%, 24% and 25%** to their CPU.
 
-**Faults.** `./weir faults --profile taps --scale 0.002 --cpus 0.08` kept every promise through 12
-faults, though 8 of 21 windows were late, and marked, on six cores that builds shared. With `--only
-ALL_TAPS_DOWN` and the cores to itself, all 14 windows that five outages touched were on time, at
-worst 1.01 s, and all 1,613 bounds held. With the digests topic deleted at 2M events/s, a node on 0.6
-CPUs began to shed blocks within two seconds, and its latest result took 692 ms.
+**Faults.** `./weir faults --profile taps --scale 0.002 --cpus 0.08` kept every promise through 31
+faults. Three of 36 windows were late, and marked; brokers and nodes were failing too. With `--only
+ALL_TAPS_DOWN --duration 150`, all 17 windows that six outages touched were on time, at worst 0.80 s,
+and all 1,842 bounds held. Those nodes had no quota, and used 0.16 and 0.12 CPUs. On an earlier commit,
+with a quarter to a half of the machine's time stolen, the promises held and 6 and 2 windows were late.
 
 ## In the producer
 
+Profiles of running producers showed that the cost is mostly cache misses. The figures below are from
+the side-by-side runs, on a busy machine where a stock producer took 4,400 to 5,500 ns an event. The
+design before this one, which had a callback for each event, added 30% and 39% there, beside 22% and 20%.
+
 | Option | Result |
 |---|---|
-| Copies in reused pages, and one 64-byte object an event | Kept. The collector took 68 ns an event against 36 without a tap; it had added about 400. |
-| Tell keys apart by a hash taken at the send | Kept. An acknowledgement then reads no page unless the event is given whole. |
-| Digest acknowledgements a run of offsets at a time, with no lock between | Kept, though not timed by itself. The network thread takes 850 ns an event against 710. |
-| Publish every 200 ms, not 100 | Kept. The tap's own threads take 97 ns an event, half of it compressing the events given whole. |
-| Small digests of eight partitions in one record batch | Kept, for the worst layout. Not timed by itself. |
-| Draw ranks from the tap's own sequence, so as to copy only what is kept | Not built: see below. |
-| Touch the page ahead of the copy | Dropped: 398 ns at the send, against 305. |
+| Copy into reused pages | Kept. |
+| Keep the application's array instead, with a checksum to notice its reuse | Dropped. The collector took 371 ns against 202, and the checksum 48. |
+| Peek in a copy that is in the cache, not in the page | Kept. The probes took 340 ns waiting for the copy to land, and now 60 to 100. |
+| Bring 8 KB of a page into the cache at once | Kept. The sending thread took 4,141 ns against 4,365, in one run. |
+| A callback object for each event | Dropped. It added 400 to 700 ns to the network thread, the digests' own sending included. |
+| No callback: look at each send's future later | No better. The tap's thread took 440 to 540 ns, about 150 of it in missing each future. |
+| Look at a few futures of each batch, from one table of all events | No better: 500 ns. Each row was missed twice, the second time out of order. |
+| The same, with a sheet for each partition, written at the send | Kept: 260 to 310 ns. |
+| Give digests an empty key, not a null one | Kept. Both producers run the same compiled code, and a null key made it allocate 330 more bytes for each of the application's events. |
+| Look for plans only when one is likely | Kept. It saves about 5 ns. |
+| A bit for each of the peek's slots, in 2 KB | Dropped. About 20 ns, within the noise. |
+| Draw ranks from the tap's own sequence, so as to copy only what is kept | Not built. It would save the page, and replay would need every tap's ranks. |
+| Send digests uncompressed | Not built. They would be about a tenth of the log, and more in the worst layout. |
 
-A rank of the tap's own looked like the big gain. To price it, one thread took turns between a stock
-producer and a tapped one with parts switched off. Added to a send of 1,794 ns, as the median of 24
-turns, each of which varied by about 100 ns either way:
+What is left, in one profile of the benchmark, where tapped producers took 4,490 ns in all:
 
 | | ns |
 |---|---|
-| The wrapper alone: a callback, and listening to the serializers | 86 |
-| And a hash of the key, and a copy that stays in the cache, which the peek needs anyway | 166 |
-| And the peek | 249 |
-| And keeping the copy until it is acknowledged | 305 |
+| The peek | 215 |
+| The wrapper, the key's hash and the sheet | 180 |
+| The page | 90 |
+| Digesting | 155 |
+| Compressing and sending digests | 100 |
 
-So it would save about 55 ns, and replay would then need every tap's ranks. What is left is spread
-thin, and the first three lines alone are over a tenth of that send. **Ten percent is out of reach
-for a tap that looks inside every event.**
+The first two lines alone are a tenth of that producer. **Ten percent is out of reach for a tap that
+looks inside every event.** It would take an application that hands over the size itself, and then
+[summing in the producer](tap.md) is usually the better choice.
 
 ## In the node
 
@@ -78,25 +86,53 @@ for a tap that looks inside every event.**
 | Each lane fetches its digests itself, once a round, just after taps publish | Kept. A thread with a `KafkaConsumer` had taken a quarter of a small node, and a throttled lane took that thread's delay for the taps'. |
 | Two questions to the log in a round, not three every 100 ms | Kept. |
 | Outlines of fixed width, read where they lie | Kept. They grew from about four bytes to five, so `TapTest` now allows 4 bytes for its own outlines where it allowed 2. |
-| Look a key up once for a run, at the sieve's gate | Kept. With the gates themselves, an outline costs 21 ns, from 52. |
+| Look a key up once for a run, at the sieve's gate | Kept. With the gates themselves, an outline cost 21 ns, from 52. |
+| Shed outlines in a loop with no call in it, and try the gate before peeking at a whole event | Kept. An outline costs about 12 ns. |
 | Leave digests in their topic when there is no room, not drop them after 3 s | Kept. With one room for all partitions, those stuck at a gap crowded out the rest, so each has a share. |
 
-Late in a window an event costs a node 45 to 90 ns. The average is set by each window's first two
-seconds, when reservoirs fill: most events of small groups are drawn, their digests are not worth
-sending, and the log is read. Of 166 ns in one profile, 28 were decodes, 21 outlines, 17 LZ4, and
-20 a single young collection.
+Late in a window an event costs a node about 55 ns, everything included. The average is set by each
+window's first two seconds, when reservoirs fill: most events of small groups are drawn, their digests
+are not worth sending, and the log is read.
+
+## The 20x burst
+
+It had been 67%, 33% and 33% good, and too little memory in the taps was suspected. Four other things
+were found and mended. They were not tried one at a time.
+
+- **The benchmark's producers were cold.** They were 15 s old at the burst, spent its start compiling,
+  and fell behind. Stock producers now send the warm-up too, with taps or without.
+- **The node's code was thrown away at the burst's start.** Only a large digest had labels past the
+  sieve's fixed table, so that branch was new, and a small node spent its CPU compiling again.
+- **A young collection took 0.9 s**, touching new memory. See [cold start](cold-start.md).
+- **The governor judged the burst by what an event had cost before it**, which with digests is ten
+  times more. It now sheds no blocks in the first second of a sudden rise, unless the close is near.
+
+With the first two mended, two runs were 100% and 67% good. On 0.22 CPUs at `--scale 0.0075`, before
+the last three, 33% and 0% were; that size was not tried again.
+
+## Going back to exact
+
+A tapped node guessed the cost of being exact as 2.5 scans of the log. But it scans the log only while
+reservoirs are empty, which is nearly an exact read already, and so seldom that cold code's cost stayed
+in the figure. The guess now allows for the share decoded, and fades. In one run on 0.45 CPUs at 100,000
+events/s, a tapped node was exact within three seconds of a burst's end, as an untapped one was. After
+its start it still sampled for about 45 s, where the untapped one was exact within 30.
 
 ## What went wrong
 
+- **A copy taken after `send` returned broke two promises.** An application may reuse its array in the
+  callback, which can run first. The audit's application did: replay differed in 5 of 10 windows, and 6
+  of 33 bounds missed. The copy is now taken in the serializer, and a test holds it there.
+- **The first side-by-side runs flattered the tap.** Its sending threads were saturated, so they sent
+  about a sixth fewer events than the CPU was divided by. LZ4 seeming faster with a tap gave it away.
 - **The benchmark was measuring its own heap.** Twelve stock producers shared a young generation of
-  128 MB, and the collector took 1,180 of their 3,450 ns with no tap at all. With taps they fell
-  behind. Each now has 256 MB, which lowers the baseline that the tap is held to.
-- **A window's start was taken for lasting overload.** The governor judged a burst by what an event had
-  cost at normal load, which with digests is several times more, and shed blocks eight seconds before
-  the close. It now keeps the two usual costs apart, and goes back to the log's when digests stop.
+  128 MB, and the collector took 1,180 of their 3,450 ns with no tap at all. Each now has 256 MB, which
+  lowers the baseline that the tap is held to.
+- **The earlier design was reported at +16% and +21%**, from runs on different machines. Side by side it
+  was 30% or more, so the gain since is real although the published figure has not moved.
+- **A window's start was taken for lasting overload.** The governor now keeps the usual costs with and
+  without digests apart, and goes back to the log's when digests stop.
 - **A node told to use 0.02 CPUs never read at all**, since waiting alone kept it in debt.
-- **A producer that backs up loses its copies.** Pages hold about a quarter of a second at 250,000
-  events/s. In two trials the broker was slow, and a tenth of the events were then read from the log,
-  most likely for that reason.
-- Several trials ended with the generator behind its schedule, and gave no figures. Only one was
-  after the heap was mended, with the log on a disk and the host short of CPU.
+- Before the final runs, on `75da847`, a node took 205 ns with a profiler attached and 134 without,
+  producers took 4,490 and 3,404 against 3,068, and Flink was late on a crowded host. Several trials
+  on a busy machine ended with the generator behind its schedule, and gave no figures.

@@ -3,7 +3,7 @@
 A sampling reader still fetches and decompresses every event. That is the floor under good capacity,
 and only the producer can remove it. The aims were 25 times Flink's capacity, 10 times with the
 producer's and broker's added CPU charged, and at most 10% more producer CPU and log bytes. **The
-bytes aim was met and the first nearly. The two that count the producer were not.**
+first and the last were met. The two that count the producer's CPU were not.**
 
 ## What a digest should be
 
@@ -39,6 +39,9 @@ producers charged, and 46 to 47% more producer CPU. It could not be driven at 2M
 | Sum, decoding each event | 894 | 0.09 |
 | Sum, from fields that the application already has | 136 | 0.09 |
 
+With the present tap, on a busier machine, the three took 781, 1,063 and 156 ns. The tap's figure now
+includes making each event's answer, which Kafka does in a real producer.
+
 **If you own the producers and your queries rarely change, sum in the producer.** It is exact, cheaper
 than the tap if the fields are at hand, and leaves nodes next to nothing to do. The figures leave out
 what it takes to count each event once across crashes, which needs offsets, as the tap does. The tap
@@ -51,7 +54,7 @@ changed beyond one line.
   supposed, drew outlines, went to the log, and shed more: it took 0.1-0.5% of events from digests.
   Now such a window asks for less, and plans allow for shed blocks.
 - **Peeking at the acknowledgement** read cold memory, and was 16% of the producer's Java samples.
-  At the send it is 7%.
+  At the send it was 7%.
 - **The producer's cost was guessed at about 280 ns, and was 1,600** in the first version. The rank
   needs the offset, so every event is copied and kept until it is acknowledged.
 - Four tapped trials were lost to pauses of the whole test machine, and are not counted above.

@@ -9,7 +9,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
  * Some events that were sent to one partition: for each, all that an outline needs, and the future
  * that will tell its offset. One thread at a time adds them, and one other settles them.
  *
- * <p>By then a future has left the cache, and to look at each cost more than all the rest of
+ * <p>By then a future has left the cache, and to look at each cost as much as all the rest of
  * digesting. So only a few are looked at. An idempotent producer keeps a thread's order, so if that
  * thread's first and nth events are n - 1 offsets apart and were stamped in the same millisecond,
  * the rest lie between them. None of those can have failed: the producer would have had to start
