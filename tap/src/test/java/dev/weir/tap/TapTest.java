@@ -126,12 +126,19 @@ class TapTest {
     var noCourier = new Settings(Map.of("bootstrap.servers", "localhost:1", "acks", "1"));
     try (var producer = new TappedProducer<>(noCourier, bytes, bytes, Hasty::new)) {
       producer.tap.begin(TERMS);
+      AtomicInteger heard = new AtomicInteger();
       for (int event = 0; event < 1000; event++) {
         byte[] value = value(7);
         var record = new ProducerRecord<>("in", 3, KEY, value);
-        producer.send(record, (saved, error) -> Arrays.fill(value, (byte) ' '));
+        producer.send(
+            record,
+            (saved, error) -> {
+              heard.incrementAndGet();
+              Arrays.fill(value, (byte) ' ');
+            });
       }
 
+      assertThat(heard).hasValue(1000);
       Digest digest = digests(producer.tap).get(0);
       assertThat(ranges(digest)).containsExactly("0-1000");
       for (Digest.Events at = digest.runs().get(0).events(0, 1000); at.next(); ) {
@@ -248,6 +255,26 @@ class TapTest {
     tap.endTransaction(true);
 
     assertThat(digests(tap).stream().map(TapTest::ranges)).containsExactly(List.of("502-1000"));
+  }
+
+  @Test
+  void aPageIsNotReusedWhileOneOfItsEventsAwaitsItsAnswer() {
+    Tap tap = tap(false);
+    send(tap, 0, 500, 5);
+    tap.take();
+    byte[] noKey = {}; // So that it is given whole.
+    var slow = send(tap, noKey, value(1000));
+    var failed = CompletableFuture.<RecordMetadata>failedFuture(new TimeoutException());
+    for (long bytes = 0; bytes < MEMORY; bytes += 1000) {
+      tap.keep(new Copy().of(KEY, new byte[1000]), 3, tap.transaction(), failed);
+      tap.settle();
+    }
+    slow.complete(saved(500, 5, noKey, value(1000)));
+    send(tap, 501, 1000, 5);
+
+    Digest.Events at = digests(tap).get(0).runs().get(0).events(500, 501);
+    assertThat(at.next()).isTrue();
+    assertThat(slice(at, at.valueStart(), at.valueLength())).isEqualTo(value(1000));
   }
 
   @Test
