@@ -102,4 +102,4 @@ Each cell is the CPUs given, the share of good answers and the worst delay.
 At `141c39f` the traces showed windows being lost in their first three seconds. A window's start is
 dear, as its reservoirs fill and the last window is merged, and the governor took that cost for the
 whole window's and shed blocks. It now waits longer. With 820 campaigns and too little CPU, the worst
-delay has since been over 2 s, where it was 1.6 s, so the waiting may have a price.
+delay then rose from 1.6 s to over 2 s; [the governor's entry](governor.md#late-with-no-fault) has why.
