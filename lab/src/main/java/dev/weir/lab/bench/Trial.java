@@ -8,6 +8,7 @@ import dev.weir.cli.local.Child;
 import dev.weir.cli.local.LastWill;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.lab.generate.InputTopic;
 import java.io.IOException;
@@ -17,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 
 /**
  * One burst on a fresh broker. Every contender reads the same live input on cores of its own, and
@@ -38,6 +41,7 @@ final class Trial {
   static final String INPUT = "impressions";
 
   private static final long BOOT_MS = 8000;
+  private static final long LONGEST_START_MS = 120_000;
   private static final long READ_CPU_EVERY_MS = 25;
   private static final String KEEP_COMPILERS = "-XX:-UseDynamicNumberOfCompilerThreads";
 
@@ -71,6 +75,7 @@ final class Trial {
       Schedule schedule;
       try {
         enter(contenders, cores, kafka.settings());
+        awaitStart(kafka.settings());
         schedule = play(kafka, forLoad);
       } finally {
         generators.forEach(Child::kill);
@@ -96,6 +101,23 @@ final class Trial {
       Path home = folder.resolve(topics.namespace());
       var processes = new Launcher(options).start(contender, kafka.bootstrap(), topics, home);
       entrants.add(new Entrant(contender, own, processes, kafka, topics));
+    }
+  }
+
+  /**
+   * Waits until each has made its results topic. A JVM that touches its heap first can take half a
+   * minute to get that far, and would lose that much of its warm-up.
+   */
+  private void awaitStart(KafkaSettings kafka) throws InterruptedException {
+    long untilMs = System.currentTimeMillis() + LONGEST_START_MS;
+    try (Admin admin = kafka.admin()) {
+      while (System.currentTimeMillis() < untilMs) {
+        Set<String> made = Replies.await(admin.listTopics().names());
+        if (entrants.stream().allMatch(e -> !e.isAlive() || made.contains(e.topics().results()))) {
+          return;
+        }
+        Thread.sleep(200);
+      }
     }
   }
 
