@@ -35,7 +35,8 @@ import picocli.CommandLine.Spec;
       MergersCommand.class,
       StreamsMergerCommand.class,
       InProducerBench.class,
-      TapBench.class
+      TapBench.class,
+      ProducerBench.class
     })
 public final class BenchCommand {
 

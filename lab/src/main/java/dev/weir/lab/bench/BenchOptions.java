@@ -16,7 +16,8 @@ final class BenchOptions {
 
   @Option(
       names = "--scale",
-      description = "The share of the reference load. Default: 0.05; in a sweep, 0.02.")
+      description =
+          "The share of the reference load. Default: 0.05; 0.02 in a sweep, and 0.0125 for producers.")
   private Double scale;
 
   @Mixin private LoadOptions load = new LoadOptions();
@@ -31,7 +32,10 @@ final class BenchOptions {
   @Option(names = "--seed", description = "Of the first run. Default: a fresh one.")
   private long seed = ThreadLocalRandom.current().nextInt(1_000_000_000);
 
-  @Option(names = "--warm-up", paramLabel = "SECONDS", description = "At least this. Default: 40.")
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "At least this. Default: ${DEFAULT-VALUE}.")
   int warmUpSeconds = 40;
 
   @Option(
@@ -40,7 +44,10 @@ final class BenchOptions {
       description = "A burst during the warm-up, for the compilers. Default: 3.")
   int rehearsalSeconds = 3;
 
-  @Option(names = "--burst", paramLabel = "SECONDS", description = "Its length. Default: 25.")
+  @Option(
+      names = "--burst",
+      paramLabel = "SECONDS",
+      description = "Its length. Default: ${DEFAULT-VALUE}.")
   int burstSeconds = 25;
 
   @Option(

@@ -14,6 +14,9 @@ import java.util.List;
  */
 record CpuTime(double seconds, double compilerSeconds) {
 
+  /** For any JVM that is metered, or the time of a compiler thread that ended would be lost. */
+  static final String KEEP_COMPILERS = "-XX:-UseDynamicNumberOfCompilerThreads";
+
   static final CpuTime ZERO = new CpuTime(0, 0);
   static final CpuTime UNKNOWN = new CpuTime(Double.NaN, Double.NaN);
 
@@ -33,7 +36,7 @@ record CpuTime(double seconds, double compilerSeconds) {
     private final Path process;
     private final List<Path> compilers = new ArrayList<>();
 
-    /** The JVM must be up, and must have been told to keep its compiler threads. */
+    /** The JVM must be up, and must have been given {@link #KEEP_COMPILERS}. */
     Meter(long pid) {
       process = Path.of("/proc", Long.toString(pid));
       try (DirectoryStream<Path> threads = Files.newDirectoryStream(process.resolve("task"))) {

@@ -2,7 +2,6 @@ package dev.weir.lab.bench;
 
 import static dev.weir.lab.bench.Schedule.DEADLINE_MS;
 import static dev.weir.lab.bench.Schedule.WINDOW_MS;
-import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.KafkaSettings;
@@ -15,13 +14,10 @@ import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
 
 /** Verifies a finished trial, reading its input once for all contenders, and scores each. */
 final class Judge {
@@ -42,7 +38,10 @@ final class Judge {
       throws InterruptedException {
     int threads = Runtime.getRuntime().availableProcessors();
     Census census = verifier(entrants.get(0)).census(Part.WHOLE, List.of(), threads);
-    long burstEvents = eventsBefore(schedule.burstEndMs()) - eventsBefore(schedule.burstStartMs());
+    long burstEvents =
+        workload
+            .topic(Trial.INPUT)
+            .eventsBetween(kafka, schedule.burstStartMs(), schedule.burstEndMs());
     List<Measurement> measurements = new ArrayList<>();
     for (Entrant entrant : entrants) {
       Report report = verifier(entrant).audit(List.of(census));
@@ -104,20 +103,6 @@ final class Judge {
   private long delayMs(Entrant entrant, Report.Window window) {
     long arrivedMs = entrant.arrivals().of(window.windowStart()).orElse(schedule.giveUpMs());
     return arrivedMs - window.windowStart() - WINDOW_MS;
-  }
-
-  /** By the log's offsets and clock, and not by what the generator meant to send. */
-  private long eventsBefore(long timeMs) {
-    Map<TopicPartition, Long> times =
-        IntStream.range(0, workload.load().partitions())
-            .mapToObj(partition -> new TopicPartition(Trial.INPUT, partition))
-            .collect(toMap(partition -> partition, partition -> timeMs));
-    try (var consumer = kafka.consumer(Map.of("request.timeout.ms", 15_000))) {
-      var ends = consumer.endOffsets(times.keySet());
-      return consumer.offsetsForTimes(times).entrySet().stream()
-          .mapToLong(at -> at.getValue() == null ? ends.get(at.getKey()) : at.getValue().offset())
-          .sum();
-    }
   }
 
   private static double sum(List<Report.Window> windows, ToDoubleFunction<Report.Window> value) {

@@ -45,8 +45,7 @@ final class Launcher {
     Path job = Files.createDirectories(folder).resolve("job.yaml");
     Files.writeString(job, JobFile.defaultText() + "\nnamespace: " + topics.namespace() + "\n");
     // It warms up on the whole machine, but must size itself for the cores that it will be held to.
-    String jvm =
-        "-XX:-UseDynamicNumberOfCompilerThreads -XX:ActiveProcessorCount=" + contender.cores();
+    String jvm = CpuTime.KEEP_COMPILERS + " -XX:ActiveProcessorCount=" + contender.cores();
     String heap = options.heap == null ? "" : " -Xmx" + options.heap;
     Map<String, String> environment =
         Map.of(

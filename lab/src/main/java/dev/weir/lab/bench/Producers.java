@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The options that say what the generator sends through. */
@@ -33,11 +34,13 @@ final class Producers {
    * Stock producers share one JVM here, so it gets the heap that as many small applications would
    * have. With 128 MB for them all, half of their CPU went on collecting, with taps or without.
    */
-  String javaOptions(Workload workload) {
+  Map<String, String> environment(Workload workload) {
     int producers = count != null ? count : workload.threads();
-    return areStock()
-        ? " -Xmn%dm -Xms%dm -XX:+AlwaysPreTouch".formatted(256 * producers, 384 * producers)
-        : "";
+    String heap =
+        areStock()
+            ? " -Xmn%dm -Xms%dm -XX:+AlwaysPreTouch".formatted(256 * producers, 384 * producers)
+            : "";
+    return Map.of("WEIR_JAVA_OPTS", CpuTime.KEEP_COMPILERS + heap);
   }
 
   /** A command for the generator, with these options. */

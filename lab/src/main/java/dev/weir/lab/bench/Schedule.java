@@ -16,6 +16,9 @@ record Schedule(long startMs, long warmMs, long burstStartMs, long burstEndMs) {
   static final long WINDOW_MS = 10_000;
   static final long DEADLINE_MS = 2_000;
 
+  /** What a generator is given to start in. */
+  static final long BOOT_MS = 8000;
+
   /** At least this much normal load comes between the warm-up and the burst. */
   private static final long NORMAL_MS = 15_000;
 

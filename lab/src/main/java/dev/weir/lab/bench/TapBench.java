@@ -114,13 +114,7 @@ final class TapBench implements Callable<Integer> {
         "growth in producer CPU, %",
         run -> 100 * (run.with().producerNs() / run.without().producerNs() - 1));
     line(
-        out,
-        all,
-        "growth in the log's bytes, %",
-        run ->
-            100.0
-                * (double) run.with().upstream().digestBytes()
-                / (double) run.with().upstream().inputBytes());
+        out, all, "growth in the log's bytes, %", run -> 100 * run.with().upstream().digestShare());
     line(
         out,
         all,

@@ -5,22 +5,16 @@ import static dev.weir.lab.bench.Schedule.WINDOW_MS;
 
 import dev.weir.cli.local.Broker;
 import dev.weir.cli.local.Child;
-import dev.weir.cli.local.LastWill;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.lab.generate.InputTopic;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -40,10 +34,8 @@ final class Trial {
 
   static final String INPUT = "impressions";
 
-  private static final long BOOT_MS = 8000;
   private static final long LONGEST_START_MS = 120_000;
   private static final long READ_CPU_EVERY_MS = 25;
-  private static final String KEEP_COMPILERS = "-XX:-UseDynamicNumberOfCompilerThreads";
 
   private final BenchOptions options;
   private final Workload workload;
@@ -63,15 +55,9 @@ final class Trial {
     Cores spare = cores.skip(contenders.stream().mapToInt(Contender::cores).sum());
     // A machine that is too small still gives a figure, but contenders then share with the load.
     Cores forLoad = spare.count() < workload.loadCores() ? cores : spare;
-    Path log = Files.createDirectories(folder.resolve("kafka"));
-    LastWill cleanUp = LastWill.of("sleep 1; rm -rf \"$1\"", log.toString());
-    try (LocalKafka kafka =
-        LocalKafka.in(log)
-            .prefix(id -> forLoad.pin(List.of()))
-            .jvmFlag(KEEP_COMPILERS)
-            .set("log.retention.bytes", -1)
-            .start()) {
-      new InputTopic(INPUT, workload.load().partitions(), 0, 0).ensure(kafka.settings());
+    try (FreshBroker broker = new FreshBroker(folder, forLoad)) {
+      LocalKafka kafka = broker.kafka();
+      workload.topic(INPUT).ensure(kafka.settings());
       Schedule schedule;
       try {
         enter(contenders, cores, kafka.settings());
@@ -83,11 +69,6 @@ final class Trial {
       }
       return new Judge(kafka.settings(), workload, schedule)
           .measure(entrants, entrant -> rerun(entrant, kafka.settings()));
-    } finally {
-      try (Stream<Path> files = Files.walk(log)) {
-        files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
-      }
-      cleanUp.revoke();
     }
   }
 
@@ -125,7 +106,7 @@ final class Trial {
       throws IOException, InterruptedException, Spoiled {
     Schedule schedule =
         Schedule.startingAfter(
-            System.currentTimeMillis() + BOOT_MS,
+            System.currentTimeMillis() + Schedule.BOOT_MS,
             options.warmUpSeconds * 1000L,
             options.burstSeconds * 1000L);
     Child generator = startLoad(kafka.bootstrap(), schedule, cores);
@@ -137,9 +118,9 @@ final class Trial {
     }
     Broker broker = kafka.broker(0);
     watch(schedule.burstStartMs(), () -> false);
-    Upstream before = Upstream.read(generator.pid(), broker.pid(), broker.dataDir());
+    Upstream before = Upstream.read(generator.pid(), broker);
     watch(schedule.burstEndMs(), () -> false);
-    upstream = Upstream.read(generator.pid(), broker.pid(), broker.dataDir()).minus(before);
+    upstream = Upstream.read(generator.pid(), broker).minus(before);
     watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;
@@ -169,7 +150,7 @@ final class Trial {
     Child generator =
         Child.start(
             options.producers.applyTo(command, namespace, folder),
-            Map.of("WEIR_JAVA_OPTS", KEEP_COMPILERS + options.producers.javaOptions(workload)),
+            options.producers.environment(workload),
             folder.resolve(log));
     generators.add(generator);
     return generator;

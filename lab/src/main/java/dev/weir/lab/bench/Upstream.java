@@ -1,5 +1,6 @@
 package dev.weir.lab.bench;
 
+import dev.weir.cli.local.Broker;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,9 +12,13 @@ import java.util.stream.Stream;
 record Upstream(double producerSeconds, double brokerSeconds, long inputBytes, long digestBytes) {
 
   /** The totals so far. The JIT is left out, as the measured generator is only a minute old. */
-  static Upstream read(long generatorPid, long brokerPid, Path log) throws IOException {
+  static Upstream read(long generatorPid, Broker broker) throws IOException {
+    Path log = broker.dataDir();
     return new Upstream(
-        seconds(generatorPid), seconds(brokerPid), bytes(log, Trial.INPUT), bytes(log, ".digests"));
+        seconds(generatorPid),
+        seconds(broker.pid()),
+        bytes(log, Trial.INPUT),
+        bytes(log, ".digests"));
   }
 
   Upstream minus(Upstream earlier) {
@@ -24,13 +29,18 @@ record Upstream(double producerSeconds, double brokerSeconds, long inputBytes, l
         digestBytes - earlier.digestBytes);
   }
 
+  /** What digests added to the bytes of the input. */
+  double digestShare() {
+    return (double) digestBytes / (double) inputBytes;
+  }
+
   String describe(long events) {
     return String.format(
         Locale.ROOT,
         "Producers took %.0f ns an event and the broker %.0f. Digests added %.1f%% to the log.",
         1e9 * producerSeconds / (double) events,
         1e9 * brokerSeconds / (double) events,
-        100.0 * (double) digestBytes / (double) inputBytes);
+        100 * digestShare());
   }
 
   private static double seconds(long pid) {

@@ -1,12 +1,14 @@
 package dev.weir.lab.generate;
 
 import static dev.weir.engine.kafka.Replies.await;
+import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -43,6 +45,24 @@ public record InputTopic(String name, int partitions, long retentionMs, long ret
       return awaitLeaders(admin);
     } catch (ApiException e) {
       throw new SetupException("Cannot set up topic %s: %s".formatted(name, e.getMessage()), e);
+    }
+  }
+
+  /** By the log's offsets and clock, and not by what the generator meant to send. */
+  public long eventsBetween(KafkaSettings kafka, long fromMs, long toMs) {
+    return eventsBefore(kafka, toMs) - eventsBefore(kafka, fromMs);
+  }
+
+  private long eventsBefore(KafkaSettings kafka, long timeMs) {
+    Map<TopicPartition, Long> times =
+        IntStream.range(0, partitions)
+            .mapToObj(partition -> new TopicPartition(name, partition))
+            .collect(toMap(partition -> partition, partition -> timeMs));
+    try (var consumer = kafka.consumer(Map.of("request.timeout.ms", 15_000))) {
+      var ends = consumer.endOffsets(times.keySet());
+      return consumer.offsetsForTimes(times).entrySet().stream()
+          .mapToLong(at -> at.getValue() == null ? ends.get(at.getKey()) : at.getValue().offset())
+          .sum();
     }
   }
 

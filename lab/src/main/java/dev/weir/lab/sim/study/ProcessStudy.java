@@ -4,20 +4,16 @@ import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.local.Ports;
+import dev.weir.lab.Metrics;
 import dev.weir.lab.bench.CpuQuota;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
 import dev.weir.lab.plot.Series;
 import dev.weir.lab.plot.Series.Point;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +35,6 @@ public final class ProcessStudy extends Study {
   private static final Duration FREE_TO_WARM_UP = Duration.ofSeconds(25);
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final Pattern METRIC = Pattern.compile("(?m)^weir_(\\w+)(?:\\{.*})? (\\S+)$");
   private static final Pattern STEP = Pattern.compile("burst_start.*?\"time\":(\\d+)");
 
   private record Scrape(double timeS, Map<String, Double> metrics) {
@@ -112,7 +107,7 @@ public final class ProcessStudy extends Study {
       }
       List<Scrape> scrapes = new ArrayList<>();
       while (generator.isAlive() && node.isAlive()) {
-        scrapes.add(new Scrape(System.currentTimeMillis() / 1e3, scrape(port)));
+        scrapes.add(new Scrape(System.currentTimeMillis() / 1e3, Metrics.scrape(port)));
         LockSupport.parkNanos(POLL.toNanos());
       }
       Matcher step = STEP.matcher(generator.output());
@@ -145,22 +140,6 @@ public final class ProcessStudy extends Study {
     List<String> line = new ArrayList<>(Home.weir(command, "--bootstrap=" + kafka.bootstrap()));
     line.addAll(List.of(options));
     return Child.start(line, folder.resolve(log + ".log"));
-  }
-
-  /** Empty while the node is starting. */
-  private static Map<String, Double> scrape(int port) {
-    Map<String, Double> metrics = new HashMap<>();
-    try (InputStream in =
-        URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
-      METRIC
-          .matcher(new String(in.readAllBytes(), StandardCharsets.UTF_8))
-          .results()
-          .filter(line -> !line.group(2).endsWith("Inf"))
-          .forEach(line -> metrics.put(line.group(1), Double.parseDouble(line.group(2))));
-      return metrics;
-    } catch (IOException e) {
-      return Map.of();
-    }
   }
 
   private void judge(List<Scrape> scrapes) {
