@@ -210,11 +210,12 @@ public final class Cursor {
   }
 
   /**
-   * Closes an idle window. The host must know that the leader's clock had passed {@code clockMs}
-   * before it said that its log ended at {@code logEnd}, and that it was the leader all along.
+   * Closes windows without a block, on the leader's word that nothing from {@code offset} on is
+   * stamped before {@code clockMs}. For an idle log that is its end, if the leader's clock had
+   * passed that time before it said so, and it was the leader all along.
    */
-  public void provenEnd(long logEnd, long clockMs) {
-    while (position == logEnd && windowEndMs() <= clockMs && !isDone()) {
+  public void provenEnd(long offset, long clockMs) {
+    while (position == offset && windowEndMs() <= clockMs && !isDone()) {
       close(true);
     }
   }

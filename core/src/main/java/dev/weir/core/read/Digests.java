@@ -13,8 +13,8 @@ import java.util.Set;
  * live cursors that are sampling use digests: an exact answer needs every event whole.
  *
  * <p>A digest is never believed about windows. Its offsets are taken only once the log has shown
- * that they are visible and inside the cursor's window, and the blocks that open and close a window
- * are always read from the log.
+ * that they are visible and inside the cursor's window. It is the log that says where the window
+ * ends, and the block that opens a window is always read from it.
  */
 public final class Digests {
 
@@ -22,11 +22,13 @@ public final class Digests {
   private static final double WAIT_SHARE = 0.7;
 
   /** What the log last said: offsets before {@code until} are not in any later window. */
-  private record Vouched(long windowMs, long until, boolean closed) {}
+  private record Vouched(long windowMs, long until, boolean closed) {
+    static final Vouched NOTHING = new Vouched(-1, 0, false);
+  }
 
   private static final class Tapped {
     final Shelf shelf = new Shelf();
-    Vouched vouched = new Vouched(-1, 0, false);
+    Vouched vouched = Vouched.NOTHING;
     boolean moreWaits;
     long trustedFromMs;
     long missedOffset = -1;
@@ -121,6 +123,7 @@ public final class Digests {
     Tapped tapped = partitions.get(partition);
     if (tapped != null) {
       tapped.trustedFromMs = nowMs;
+      tapped.vouched = Vouched.NOTHING;
     }
   }
 
@@ -135,13 +138,8 @@ public final class Digests {
   /** Whether a cursor that expects digests, and has taken all that it can, must fetch. */
   public boolean needsLog(Cursor cursor, long nowMs) {
     Tapped tapped = partitions.get(cursor.partition());
-    Vouched vouched = tapped.vouched;
-    boolean atClose =
-        vouched.closed()
-            && vouched.windowMs() == cursor.windowMs()
-            && cursor.position() >= vouched.until();
     boolean unheard = nowMs - cursor.heardMs() > 2 * rounds.lengthMs();
-    return atClose || unheard || cursor.isAtStart() || !mayWait(tapped, cursor);
+    return unheard || cursor.isAtStart() || !mayWait(tapped, cursor);
   }
 
   private boolean mayWait(Tapped tapped, Cursor cursor) {
@@ -157,13 +155,19 @@ public final class Digests {
   boolean canAdvance(Cursor cursor) {
     Vouched vouched = partitions.get(cursor.partition()).vouched;
     boolean inside = vouched.windowMs() == cursor.windowMs() && !cursor.isAtStart();
-    return inside && cursor.position() < vouched.until();
+    return inside && (cursor.position() < vouched.until() || vouched.closed());
   }
 
-  /** Moves such a cursor on, without the log's blocks. */
+  /**
+   * Moves such a cursor on without the log's blocks, and through the close. Fetching just to see a
+   * later stamp would bring all that has come since, so a late close would get later still.
+   */
   void advance(Cursor cursor, Budget budget, long nowMs) {
     Tapped tapped = partitions.get(cursor.partition());
     advance(tapped, cursor, tapped.vouched.until(), budget, nowMs);
+    if (tapped.vouched.closed()) {
+      cursor.provenEnd(tapped.vouched.until(), cursor.windowEndMs());
+    }
     clear(tapped, cursor, nowMs);
   }
 

@@ -243,8 +243,11 @@ public final class Reader {
 
   private void take(
       Cursor cursor, List<? extends Block> blocks, Budget budget, boolean tapped, long nowMs) {
+    long windowMs = cursor.windowMs();
     for (Block block : blocks) {
-      if (tapped && !digests.forestall(cursor, block, budget, nowMs)) {
+      // A window's start is its dearest part, and other partitions may have yet to close the last.
+      boolean closed = cursor.windowMs() > windowMs;
+      if (tapped && (closed || !digests.forestall(cursor, block, budget, nowMs))) {
         break;
       }
       Block rest = Slice.of(block, cursor.position(), block.nextOffset());
@@ -269,16 +272,21 @@ public final class Reader {
     return digests;
   }
 
-  /**
-   * Moves a live cursor on through digests. False if it is to read the log as if there were none.
-   */
-  public boolean followDigests(Cursor cursor, long nowMs) {
-    Budget budget = controller.ruling().budgetFor(cursor.windowMs());
-    boolean expected = !budget.decodesAll() && digests.areExpected(cursor);
-    if (expected && digests.canAdvance(cursor)) {
-      work.read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
+  /** Moves live cursors on through digests, and gives those that are then to be read for. */
+  public List<Cursor> followDigests(long nowMs) {
+    for (Cursor cursor : liveToRead(nowMs)) {
+      if (expectsDigests(cursor) && digests.canAdvance(cursor)) {
+        Budget budget = controller.ruling().budgetFor(cursor.windowMs());
+        work.read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
+      }
     }
-    return expected;
+    return liveToRead(nowMs); // Those that have closed their window now wait for the rest.
+  }
+
+  /** False if a live cursor is to read the log as if there were no digests. */
+  public boolean expectsDigests(Cursor cursor) {
+    return !controller.ruling().budgetFor(cursor.windowMs()).decodesAll()
+        && digests.areExpected(cursor);
   }
 
   /**

@@ -46,16 +46,18 @@ final class DigestFeed {
   /** Does whatever is due for these live cursors, and says when something next will be. */
   long serve(List<Cursor> cursors, Feed feed, long nowMs) {
     follower.tell(nowMs);
-    long nextMs = digests.isEmpty() ? feed.ask(cursors, nowMs) : follow(cursors, feed, nowMs);
+    long nextMs = digests.isEmpty() ? feed.ask(cursors, nowMs) : follow(feed, nowMs);
     return Math.min(nextMs, follower.ask(nowMs)); // Now that cursors have made room.
   }
 
-  private long follow(List<Cursor> cursors, Feed feed, long nowMs) {
+  private long follow(Feed feed, long nowMs) {
+    for (Cursor cursor : reader.liveCursors()) {
+      brokers.leaderOf(cursor.partition()).ifPresent(leader -> notice(cursor, leader, nowMs));
+    }
     List<Cursor> needLog = new ArrayList<>();
     List<Cursor> following = new ArrayList<>();
-    for (Cursor cursor : cursors) {
-      brokers.leaderOf(cursor.partition()).ifPresent(leader -> notice(cursor, leader, nowMs));
-      boolean follows = reader.followDigests(cursor, nowMs);
+    for (Cursor cursor : reader.followDigests(nowMs)) {
+      boolean follows = reader.expectsDigests(cursor);
       if (follows) {
         following.add(cursor);
       }
@@ -114,7 +116,10 @@ final class DigestFeed {
   /** An answer that does not fit is left for the feed, which gets any cursor that hears nothing. */
   private void hear(Asked asked, Offsets.Reach reach) {
     Cursor cursor = asked.cursor();
-    if (reach != null && reader.owns(cursor) && cursor.position() <= reach.visibleEnd()) {
+    boolean current =
+        reader.owns(cursor)
+            && leaderEpochs.getOrDefault(cursor.partition(), -1) == asked.leaderEpoch();
+    if (reach != null && current && cursor.position() <= reach.visibleEnd()) {
       cursor.sawEnd(reach.visibleEnd(), clock.nowMs());
       digests.vouch(cursor.partition(), asked.windowMs(), reach.offset(), reach.visibleEnd());
     }

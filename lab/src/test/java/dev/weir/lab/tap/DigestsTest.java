@@ -123,6 +123,34 @@ class DigestsTest {
   }
 
   @Test
+  void aReaderThatIsBehindClosesEveryPartitionBeforeItFetchesAgain() {
+    TappedRun run = behindAtTheClose(2 * WINDOW_MS + 100);
+
+    assertThat(run.fetchedBeforeCloseMs).isLessThan(2 * WINDOW_MS);
+    assertSameAsTheLog(run);
+  }
+
+  @Test
+  void oneThatNeedsTheLogToCloseLeavesTheNextWindowUntilItHas() {
+    TappedRun run = behindAtTheClose(2 * WINDOW_MS - 100);
+
+    long published = run.results.stream().mapToLong(Result::events).sum();
+    // One block in each partition, which is 20 ms of one producer's events.
+    assertThat(run.stats().events() - published).isBetween(1L, 750L);
+    assertSameAsTheLog(run);
+  }
+
+  /** The next window's start has no digests, as is usual while reservoirs are empty. */
+  private static TappedRun behindAtTheClose(long digestsUntilMs) {
+    Post post =
+        (producer, nowMs, digest) ->
+            nowMs < digestsUntilMs ? List.of(new Letter(digest, 0)) : List.of();
+    return new TappedRun(PACING, traffic("SPREAD_KEYS", 8), 2, 8, DigestsTest::onTarget)
+        .stalling(2 * WINDOW_MS - 200, 2 * WINDOW_MS + 700)
+        .play(2, post);
+  }
+
+  @Test
   void aReaderWithCapacityToSpareIgnoresDigests() {
     TappedRun run =
         new TappedRun(PACING, traffic("REFERENCE", 3), 2, 3, timeMs -> Budget.EXACT)

@@ -36,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +68,9 @@ final class TappedRun {
   long inputBytes;
   long digestBytes;
 
+  /** When the log was last read before the last partition closed its window. */
+  long fetchedBeforeCloseMs;
+
   private final Layout layout;
   private final Job job;
   private final Traffic traffic;
@@ -81,6 +85,8 @@ final class TappedRun {
   private final TreeMap<Long, List<byte[]>> inTransit = new TreeMap<>();
   private final SplittableRandom random;
   private long nowMs = START_MS;
+  private long fetchedMs;
+  private LongPredicate isStalled = timeMs -> false;
 
   TappedRun(Job job, Traffic traffic, int producers, long seed, LongFunction<Budget> budgetAt) {
     this.job = job;
@@ -91,7 +97,7 @@ final class TappedRun {
     terms = Terms.parse(Terms.of(job, seed).toBytes()).orElseThrow();
     scanning = new Scanner.Setup(layout, new JsonDecoder(job), seed, 1, (p, o, why) -> {});
     Controller controller = new Scripted(() -> budgetAt.apply(nowMs - START_MS));
-    Reader.Outbox outbox = (output, checkpoint) -> outputs.add(output);
+    Reader.Outbox outbox = (output, checkpoint) -> receive(output);
     reader =
         new Reader(
             new Reader.Setup(scanning, controller, false, outbox, random::nextLong, () -> 0));
@@ -103,6 +109,12 @@ final class TappedRun {
             .limit(traffic.load().partitions())
             .toList();
     partitions().forEach(p -> reader.assign(p, new Checkpoint(START_MS, 0, true, START_MS)));
+  }
+
+  /** Has the reader hear of events between two times, and read none. */
+  TappedRun stalling(long fromMs, long toMs) {
+    isStalled = timeMs -> timeMs >= fromMs && timeMs < toMs;
+    return this;
   }
 
   /** Runs until so many windows have results. */
@@ -125,8 +137,11 @@ final class TappedRun {
       }
       if (terms.rounds().isFetchDue(nowMs - STEP_MS, nowMs)) {
         reader.digests().heard(nowMs, Set.of());
+        reader.liveToRead(nowMs).forEach(this::vouch);
       }
-      reader.liveToRead(nowMs).forEach(this::read);
+      if (!isStalled.test(nowMs - START_MS)) {
+        reader.followDigests(nowMs).forEach(this::read);
+      }
       merge();
     }
     return this;
@@ -183,24 +198,33 @@ final class TappedRun {
     }
   }
 
-  /** What the engine's two feeds do. */
-  private void read(Cursor cursor) {
+  private void vouch(Cursor cursor) {
     long end = end(cursor.partition());
-    List<MemoryBatch> unread = batches(cursor.partition(), cursor.position(), end);
     long until =
-        unread.stream()
+        batches(cursor.partition(), cursor.position(), end).stream()
             .filter(batch -> batch.timestampMs() >= cursor.windowEndMs())
             .mapToLong(MemoryBatch::baseOffset)
             .findFirst()
             .orElse(end);
-    if (terms.rounds().isFetchDue(nowMs - STEP_MS, nowMs)) {
-      cursor.sawEnd(end, nowMs);
-      reader.digests().vouch(cursor.partition(), cursor.windowMs(), until, end);
-    }
-    if (!reader.followDigests(cursor, nowMs) || reader.digests().needsLog(cursor, nowMs)) {
+    cursor.sawEnd(end, nowMs);
+    reader.digests().vouch(cursor.partition(), cursor.windowMs(), until, end);
+  }
+
+  /** What the engine's two feeds do. */
+  private void read(Cursor cursor) {
+    long end = end(cursor.partition());
+    if (!reader.expectsDigests(cursor) || reader.digests().needsLog(cursor, nowMs)) {
+      fetchedMs = nowMs;
       reader.deliver(cursor, batches(cursor.partition(), cursor.position(), end), nowMs);
     }
     cursor.provenEnd(end, nowMs);
+  }
+
+  private void receive(Scanner.Output output) {
+    outputs.add(output);
+    if (output.trail().span().closes()) {
+      fetchedBeforeCloseMs = fetchedMs - START_MS;
+    }
   }
 
   private void merge() {
