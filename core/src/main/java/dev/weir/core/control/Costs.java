@@ -43,6 +43,11 @@ final class Costs {
     return fetch.value();
   }
 
+  /** Fetching, opening and decoding it. */
+  double wholeExactNs() {
+    return fetchNs() + exactNs();
+  }
+
   /**
    * Opening and decoding it. While sampling this cannot be measured, only remembered or guessed.
    */

@@ -34,7 +34,7 @@ final class Exactness {
     fittedMs = 0;
     sampledMs = 0;
     exactBusyS += Math.min(1, forecast.utilisation(costs.exactNs())) * elapsedMs / 1e3;
-    double exactNs = costs.fetchNs() + costs.exactNs();
+    double exactNs = costs.wholeExactNs();
     overloadedMs = forecast.utilisation(exactNs) > 1 ? overloadedMs + elapsedMs : 0;
     if (overloadedMs >= LEAVE_AFTER_MS) {
       return false;
@@ -47,7 +47,7 @@ final class Exactness {
   private boolean returns(Forecast forecast, Costs costs, long elapsedMs) {
     overloadedMs = 0;
     sampledMs += elapsedMs;
-    double exactNs = costs.fetchNs() + costs.exactNs();
+    double exactNs = costs.wholeExactNs();
     boolean fits = MARGIN * exactNs <= forecast.affordableNs(Forecast.SOON_S, 0);
     fittedMs = fits ? fittedMs + elapsedMs : 0;
     return fittedMs >= RETURN_AFTER_MS;

@@ -131,7 +131,7 @@ public final class Governor implements Controller {
         backlogBudget(),
         forecast.debtCpuS() < mostDebtS * forecast.cores(),
         lagIsUnder(budget.blockKeep() < 1 ? LAG_WITH_BLOCKS_SHED : SPARE_LAG),
-        costs.fetchNs() + costs.exactNs(),
+        costs.wholeExactNs(),
         costs.sampledNs());
   }
 
@@ -213,7 +213,7 @@ public final class Governor implements Controller {
   }
 
   private Budget backlogBudget() {
-    double exactNs = costs.fetchNs() + costs.exactNs();
+    double exactNs = costs.wholeExactNs();
     double spareCores = forecast.cores() * (1 - forecast.utilisation(exactNs));
     boolean soonDone = load.late().backlogEvents() * exactNs / 1e9 <= EXACT_BACKLOG_S * spareCores;
     if (neverSheds || (budget.decodesAll() && soonDone)) {
