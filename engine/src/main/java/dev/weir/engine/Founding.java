@@ -48,7 +48,7 @@ final class Founding {
   private final KafkaSettings kafka;
   private final Admin admin;
   private final Job job;
-  private final Patience patience;
+  private final Retrier retrier;
   private final Topics topics;
   private final List<Integer> brokers;
   private final int partitions;
@@ -56,15 +56,15 @@ final class Founding {
   private boolean waitedForInput;
 
   /** Returns once Kafka answers, and the input topic exists and is fit to read. */
-  Founding(KafkaSettings kafka, Admin admin, Job job, Patience patience) {
+  Founding(KafkaSettings kafka, Admin admin, Job job, Retrier retrier) {
     this.kafka = kafka;
     this.admin = admin;
     this.job = job;
-    this.patience = patience;
+    this.retrier = retrier;
     topics = new Topics(job.namespace());
     awaitBrokers();
     List<TopicPartitionInfo> input =
-        patience.waitFor("the input topic " + job.topic(), this::inputPartitions);
+        retrier.waitFor("the input topic " + job.topic(), this::inputPartitions);
     partitions = input.size();
     checkInput();
     brokers = awaitBrokers();
@@ -73,8 +73,7 @@ final class Founding {
   }
 
   private List<Integer> awaitBrokers() {
-    return patience.waitFor(
-        "a Kafka broker to answer", () -> kafka.liveBrokers(admin, ANSWER_TIME));
+    return retrier.waitFor("a Kafka broker to answer", () -> kafka.liveBrokers(admin, ANSWER_TIME));
   }
 
   private List<TopicPartitionInfo> inputPartitions() {
@@ -279,6 +278,6 @@ final class Founding {
   }
 
   private <T> T persist(Supplier<T> call) {
-    return patience.waitFor("Kafka to serve the job's topics", call);
+    return retrier.waitFor("Kafka to serve the job's topics", call);
   }
 }

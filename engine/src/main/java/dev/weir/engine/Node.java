@@ -73,7 +73,7 @@ public final class Node implements AutoCloseable {
   public static Node start(Options options, MeterRegistry meters, Consumer<String> excuses) {
     Node node = new Node(JobFile.parse(options.jobFile()));
     try {
-      node.open(options, meters, new Patience(excuses));
+      node.open(options, meters, new Retrier(excuses));
     } catch (RuntimeException e) {
       node.close();
       throw e;
@@ -81,13 +81,13 @@ public final class Node implements AutoCloseable {
     return node;
   }
 
-  private void open(Options options, MeterRegistry meters, Patience patience) {
+  private void open(Options options, MeterRegistry meters, Retrier retrier) {
     Layout layout = new Layout(job);
     KafkaSettings kafka = options.kafka();
     Topics topics = new Topics(job.namespace());
     Admin admin = kafka.admin();
     closers.push(() -> admin.close(Duration.ZERO));
-    Founding founding = new Founding(kafka, admin, job, patience);
+    Founding founding = new Founding(kafka, admin, job, retrier);
     founding.createFirstTopics();
     LogClock clock = new LogClock(kafka, admin, topics, job.topic(), job.windowMs());
     closers.push(new Worker("clock", clock, failure)::close);

@@ -33,16 +33,19 @@ public final class Usage {
     exact.add(events, cpuNs);
   }
 
-  public void sampled(long events, long cpuNs, boolean withDigests) {
+  /**
+   * Notes a scan for a live sample, and the decodes that it made at the effort that it was given.
+   */
+  public void sampled(long events, long cpuNs, long decoded, double effort, boolean withDigests) {
     (withDigests ? digestScans : logScans).add(events, cpuNs);
+    sampledEvents += events;
+    decodes += decoded;
+    logDecodes += withDigests ? 0 : decoded;
+    decodesAtFullEffort += (double) decoded / effort;
   }
 
-  /** Notes what a live sample took, at the effort that it was given. */
-  public void decoded(long events, long moreDecodes, double effort, boolean withDigests) {
-    sampledEvents += events;
-    decodes += moreDecodes;
-    logDecodes += withDigests ? 0 : moreDecodes;
-    decodesAtFullEffort += (double) moreDecodes / effort;
+  public void rehearsed(long events, long cpuNs) {
+    logScans.add(events, cpuNs);
   }
 
   /** The CPU time that has been put down to anything but fetching. */

@@ -5,6 +5,7 @@ import dev.weir.core.control.Plans;
 import dev.weir.core.control.Ruling;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Rounds;
+import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Block;
@@ -84,6 +85,7 @@ public final class Reader {
   private final Setup setup;
   private final Controller controller;
   private final Schedule schedule;
+  private final double sparseEvents;
   private final Flushes flushes;
   private final Work work;
   private final Rehearsal rehearsal;
@@ -106,10 +108,12 @@ public final class Reader {
   public Reader(Setup setup) {
     this.setup = setup;
     controller = setup.controller();
-    schedule = new Schedule(setup.scanning().layout().job());
-    allocation = new Plans(setup.scanning().layout(), setup.scanning().shards());
+    Layout layout = setup.scanning().layout();
+    schedule = new Schedule(layout.job());
+    sparseEvents = SPARSE_RESERVOIRS * Plans.unplannedCapacity(layout);
+    allocation = new Plans(layout, setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
-    digests = new Digests(Rounds.of(setup.scanning().layout().job()));
+    digests = new Digests(Rounds.of(layout.job()));
     flushes = new Flushes(schedule.windowMs());
     work = new Work(setup.cpuNs());
   }
@@ -337,8 +341,7 @@ public final class Reader {
    */
   private boolean isSparse(double eventsPerSecond) {
     int strata = live.values().stream().mapToInt(Cursor::strataOfLastWindow).sum();
-    double capacity = Plans.unplannedCapacity(setup.scanning().layout());
-    return eventsPerSecond * schedule.windowMs() / 1e3 < SPARSE_RESERVOIRS * capacity * strata;
+    return eventsPerSecond * schedule.windowMs() / 1e3 < sparseEvents * strata;
   }
 
   /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */

@@ -46,8 +46,7 @@ final class Work {
     if (budget.decodesAll()) {
       usage.decodedAll(newlyOpened, spentNs);
     } else {
-      usage.sampled(newlyOpened, spentNs, newlyDigested > 0);
-      usage.decoded(newlyOpened, newlyDecoded, budget.effort(), newlyDigested > 0);
+      usage.sampled(newlyOpened, spentNs, newlyDecoded, budget.effort(), newlyDigested > 0);
     }
     return newlyOpened;
   }
@@ -56,7 +55,7 @@ final class Work {
   void rehearse(IntSupplier rehearsing) {
     long startNs = cpuNs.getAsLong();
     int scanned = rehearsing.getAsInt();
-    usage.sampled(scanned, cpuNs.getAsLong() - startNs, false);
+    usage.rehearsed(scanned, cpuNs.getAsLong() - startNs);
   }
 
   /** Ends a tick, and puts whatever CPU time was not spent scanning down to fetching. */

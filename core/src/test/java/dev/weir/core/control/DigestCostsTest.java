@@ -25,15 +25,14 @@ class DigestCostsTest {
   void scansOfEmptyReservoirsAndOfColdCodeDoNotMakeAnExactReadLookDear() {
     Usage cold = new Usage();
     cold.decodedAll(100_000, 100_000 * 9000L);
-    cold.sampled(100_000, 100_000 * 5000L, false);
+    cold.rehearsed(100_000, 100_000 * 5000L);
     costs.learn(cold);
     costs.doubtExact(true);
 
     for (int window = 0; window < 3; window++) {
       read(9900, 50, true);
       Usage start = new Usage();
-      start.sampled(50_000, 50_000 * 900, false);
-      start.decoded(50_000, 40_000, 1, false);
+      start.sampled(50_000, 50_000 * 900, 40_000, 1, false);
       costs.learn(start);
     }
 
@@ -43,7 +42,7 @@ class DigestCostsTest {
   private void read(long forMs, long eventNs, boolean withDigests) {
     for (long timeMs = 0; timeMs < forMs; timeMs += 100) {
       Usage usage = new Usage();
-      usage.sampled(200_000, 200_000 * eventNs, withDigests);
+      usage.sampled(200_000, 200_000 * eventNs, 0, 1, withDigests);
       costs.learn(usage);
       costs.pass(100, false);
     }

@@ -71,11 +71,12 @@ final class Plant {
     long opened = (long) (events * budget.blockKeep());
     backlog -= (double) events;
     usage.fetched(events, (long) (events * FETCH_NS));
+    long cpuNs = (long) (opened * openedNs(budget));
     if (budget.decodesAll()) {
-      usage.decodedAll(opened, (long) (opened * openedNs(budget)));
+      usage.decodedAll(opened, cpuNs);
     } else {
-      usage.sampled(opened, (long) (opened * openedNs(budget)), hasDigests);
-      usage.decoded(opened, (long) (opened * decoded(budget)), budget.effort(), hasDigests);
+      long decodes = (long) (opened * decoded(budget));
+      usage.sampled(opened, cpuNs, decodes, budget.effort(), hasDigests);
     }
     return events * eventNs(budget) / 1e6 / TICK_MS;
   }

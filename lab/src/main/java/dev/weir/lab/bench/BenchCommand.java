@@ -79,9 +79,10 @@ public final class BenchCommand {
       Collections.reverse(order); // So that nobody keeps the same cores and neighbours.
     }
     Tables.summary(all, out);
-    Engine first = systems.get(0).engine();
+    boolean hasWeir = systems.stream().anyMatch(system -> system.engine() == Engine.WEIR);
+    Engine judged = hasWeir ? Engine.WEIR : systems.get(0).engine();
     double capacity =
-        Tables.goodCapacity(all.stream().filter(m -> m.engine() == first).toList()).median();
+        Tables.goodCapacity(all.stream().filter(m -> m.engine() == judged).toList()).median();
     out.printf(Locale.ROOT, "%ngood capacity: %.0f events/cpu-s%n", capacity);
     return capacity > 0 ? 0 : 1;
   }

@@ -11,9 +11,9 @@ import org.slf4j.LoggerFactory;
  * How a starting node sits out whatever Kafka says may pass, however long that takes. After a power
  * cut nodes are up long before brokers are, and one that gave up would need somebody to start it.
  */
-final class Patience {
+final class Retrier {
 
-  private static final Logger LOG = LoggerFactory.getLogger(Patience.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Retrier.class);
 
   private static final long FIRST_RETRY_MS = 30;
   private static final long LAST_RETRY_MS = 200;
@@ -26,7 +26,7 @@ final class Patience {
   private final Consumer<String> excuses;
 
   /** {@code excuses} hears, as a sentence, what the node is waiting for. */
-  Patience(Consumer<String> excuses) {
+  Retrier(Consumer<String> excuses) {
     this.excuses = excuses;
   }
 
