@@ -19,58 +19,70 @@ final class Copier {
 
   private static final int LONGEST_SHEET = 256;
 
-  private final Pages pages;
+  private final Holdings holdings;
   private final Consumer<Sheet> begun;
+  private final int rowBytes;
   private final long openRows;
+  private final long creditAtOnce;
   private final Hasher64 hasher;
   private final JsonDecoder decoder;
   private final Event event;
   private final int[] summedFields;
-  private Page page;
+
+  /** Room that it has taken in advance, so that threads seldom meet at the holdings. */
+  private long credit;
 
   /** By partition, after one for the events whose partition is not known. */
   private Sheet[] sheets = {};
 
   /**
-   * Starts with no page.
+   * Starts with no sheet.
    *
    * @param roomBytes for the sheets that it is filling
    * @param begun is given each new sheet
    */
-  Copier(Terms terms, Pages pages, long roomBytes, Consumer<Sheet> begun) {
-    this.pages = pages;
+  Copier(Terms terms, Holdings holdings, long roomBytes, Consumer<Sheet> begun) {
+    this.holdings = holdings;
     this.begun = begun;
     hasher = Hashing.komihash5_0(terms.seed());
     decoder = new JsonDecoder(terms);
     event = new Event(terms.fields().size());
     summedFields = terms.summed().stream().mapToInt(Integer::intValue).toArray();
-    openRows = roomBytes / Sheet.rowBytes(summedFields.length);
+    rowBytes = Sheet.rowBytes(summedFields.length);
+    openRows = roomBytes / rowBytes;
+    creditAtOnce = roomBytes / 8;
   }
 
   /** Does nothing if there is no room for the event. */
   void keep(Copy copy, int partition, int transaction, Future<RecordMetadata> answer) {
-    if ((page == null || !page.hasRoom(copy.length())) && !turnPage(copy.length())) {
+    if (copy.isTooLong() || !pay(copy.length() + rowBytes)) {
       return;
     }
+    int keyLength = copy.key.length;
+    int length = copy.length();
     Sheet sheet = sheet(answer.isDone() ? Partitioning.UNKNOWN : partition, transaction);
-    sheet.describe(
-        page, page.add(copy), copy, hasher.hashBytesToLong(copy.bytes, 0, copy.keyLength));
-    decoder.peekSizes(copy.bytes, copy.keyLength, copy.valueLength, event);
+    sheet.describe(copy.keyHash(hasher), copy.checksum(), length);
+    decoder.peekSizes(copy.bytes, keyLength, length - keyLength, event);
     for (int summed = 0; summed < summedFields.length; summed++) {
       sheet.size(summed, event.number(summedFields[summed]));
     }
-    sheet.await(answer);
+    if (holdings.arraysAreReused()) {
+      byte[] key = Arrays.copyOf(copy.bytes, keyLength);
+      sheet.await(key, Arrays.copyOfRange(copy.bytes, keyLength, length), answer);
+    } else {
+      sheet.await(copy.key, copy.value, answer);
+    }
   }
 
-  private boolean turnPage(long eventBytes) {
-    if (eventBytes > pages.pageBytes()) {
-      return false;
+  private boolean pay(long bytes) {
+    if (credit < bytes) {
+      if (!holdings.hold(bytes + creditAtOnce)) {
+        return false;
+      }
+      credit += bytes + creditAtOnce;
     }
-    if (page != null) {
-      page.close();
-    }
-    page = pages.open();
-    return page != null;
+    credit -= bytes;
+    return true;
   }
 
   private Sheet sheet(int partition, int transaction) {
@@ -86,7 +98,7 @@ final class Copier {
       last.close();
     }
     int length = (int) Math.min(LONGEST_SHEET, 1 + openRows / sheets.length);
-    sheets[place] = new Sheet(pages, length, summedFields.length, transaction, place > 0);
+    sheets[place] = new Sheet(holdings, length, summedFields.length, transaction, place > 0);
     begun.accept(sheets[place]);
     return sheets[place];
   }

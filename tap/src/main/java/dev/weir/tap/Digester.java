@@ -1,10 +1,11 @@
 package dev.weir.tap;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.control.Outlook;
 import dev.weir.core.control.Plan;
 import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
-import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Stage;
@@ -24,12 +25,6 @@ import org.apache.kafka.clients.producer.RecordMetadata;
  */
 final class Digester {
 
-  /**
-   * A digest that is more than this share of its events' bytes is not sent. It would save the
-   * reader little, and this is what bounds a tap's output, whatever the traffic or the plan.
-   */
-  private static final double MOST_SHARE = 1 / 3.0;
-
   private static final class Partition {
     final int number;
     final long ranks;
@@ -37,10 +32,9 @@ final class Digester {
     long windowMs = Long.MIN_VALUE;
     long firstOffset;
     long events;
-    Draft draft;
+    Sketch sketch;
     long drafts;
-    long coveredBytes;
-    int lastDraftBytes;
+    int lastDraftEvents;
 
     Partition(int number, long seed) {
       this.number = number;
@@ -50,6 +44,9 @@ final class Digester {
 
   private final Terms terms;
   private final long roomBytes;
+  private final Holdings holdings;
+  private final Hasher64 hasher;
+  private final Event fields;
   private final JsonDecoder decoder;
   private final int[] stratumFields;
   private final byte[] name = new byte[Stratum.MAX_BYTES];
@@ -67,9 +64,12 @@ final class Digester {
    *
    * @param roomBytes for its tables, and as much again for drafts that have not been taken
    */
-  Digester(Terms terms, long roomBytes) {
+  Digester(Terms terms, Holdings holdings, long roomBytes) {
     this.terms = terms;
     this.roomBytes = roomBytes;
+    this.holdings = holdings;
+    hasher = Hashing.komihash5_0(terms.seed());
+    fields = new Event(terms.fields().size());
     decoder = new JsonDecoder(terms);
     stratumFields = terms.strata().stream().mapToInt(Integer::intValue).toArray();
     sizes = new double[1 + terms.summed().size()];
@@ -92,34 +92,50 @@ final class Digester {
     if (timeMs >= in.windowMs + terms.windowMs()) {
       beginWindow(in, first.offset(), timeMs);
     }
-    for (int row = from; row < to && timeMs >= in.windowMs && draftBytes <= roomBytes; row++) {
-      add(in, first.offset() + row - from, timeMs, sheet, row);
+    for (int row = from; row < to && timeMs >= in.windowMs && draftBytes <= roomBytes; ) {
+      if (in.sketch == null) {
+        in.sketch = new Sketch(new Draft(terms, in.number, in.lastDraftEvents * 5 / 4));
+      }
+      long offset = first.offset() + row - from;
+      draftBytes -= in.sketch.bytes();
+      in.sketch.draft.moveTo(offset, timeMs);
+      row = sketch(in, sheet, row, to, offset);
+      draftBytes += in.sketch.bytes();
+      if (in.sketch.isFull()) {
+        finish(in);
+      }
     }
   }
 
-  private void add(Partition in, long offset, long timeMs, Sheet sheet, int row) {
-    in.events++;
-    sheet.sizesTo(row, sizes);
-    Slot known = in.slots.get(sheet.keyHash(row));
-    Slot slot = known != null ? known : admit(in, sheet, row);
-    if (in.draft == null) {
-      in.draft = new Draft(terms, in.number, in.lastDraftBytes);
+  /** Stops early if the sketch becomes full, and gives the next row. */
+  private int sketch(Partition in, Sheet sheet, int from, int to, long firstOffset) {
+    Sketch sketch = in.sketch;
+    int row = from;
+    do {
+      in.events++;
+      sheet.sizesTo(row, sizes);
+      Slot known = in.slots.get(sheet.keyHash(row));
+      Slot slot = known != null && known.draft == in.drafts ? known : enter(in, known, sheet, row);
+      if (slot == null) {
+        sketch.add(sheet, row, Sketch.NO_LABEL, sizes, true);
+      } else {
+        sketch.add(sheet, row, slot.label, sizes, mightBeDrawn(in, slot, firstOffset + row - from));
+      }
+    } while (++row < to && !sketch.isFull());
+    return row;
+  }
+
+  /** Lists a key in the draft, and brings its slot up to date. Null if it can have no slot. */
+  private Slot enter(Partition in, Slot known, Sheet sheet, int row) {
+    Slot slot = known != null ? known : admit(in, sheet.key(row), sheet.keyHash(row));
+    if (slot != null) {
+      slot.draft = in.drafts;
+      slot.label = in.sketch.draft.key(slot.key);
+      if (slot.windowMs != in.windowMs || slot.plans != plans) {
+        brief(in, slot);
+      }
     }
-    int before = in.draft.bytes();
-    int label =
-        slot == null || mightBeDrawn(in, slot, offset)
-            ? in.draft.whole(
-                sheet.page(row).bytes,
-                sheet.start(row),
-                sheet.keyLength(row),
-                sheet.valueLength(row))
-            : label(in, slot);
-    in.draft.add(offset, timeMs, label, sizes);
-    in.coveredBytes += sheet.keyLength(row) + sheet.valueLength(row);
-    draftBytes += in.draft.bytes() - before;
-    if (in.draft.isFull()) {
-      finish(in);
-    }
+    return slot;
   }
 
   private Partition partition(int number) {
@@ -142,16 +158,17 @@ final class Digester {
     in.events = 0;
   }
 
-  /** Null unless the key is well formed and short enough to name a stratum, and there is room. */
-  private Slot admit(Partition in, Sheet sheet, int row) {
-    int keyLength = sheet.keyLength(row);
-    if (keyLength == 0 || slotBytes > roomBytes) {
+  /** Null unless the key is as it was sent and names a stratum, and there is room. */
+  private Slot admit(Partition in, byte[] key, long hash) {
+    if (slotBytes > roomBytes || key.length == 0) {
       return null;
     }
-    byte[] key =
-        Arrays.copyOfRange(sheet.page(row).bytes, sheet.start(row), sheet.start(row) + keyLength);
-    Event fields = new Event(terms.fields().size());
-    if (!decoder.readKey(Arrays.copyOf(key, keyLength + Decoder.PADDING), 0, keyLength, fields)) {
+    Copy copy = new Copy().of(key, null);
+    if (copy.keyHash(hasher) != hash) {
+      holdings.noteReuse();
+      return null;
+    }
+    if (!decoder.readKey(copy.bytes, 0, key.length, fields)) {
       return null;
     }
     int length = Stratum.spell(stratumFields, fields, name);
@@ -159,16 +176,13 @@ final class Digester {
       return null;
     }
     Stratum stratum = new Stratum(Arrays.copyOf(name, length));
-    Slot slot = new Slot(sheet.keyHash(row), key, stratum, sizes.length);
+    Slot slot = new Slot(hash, Arrays.copyOf(copy.bytes, key.length), stratum, sizes.length);
     in.slots.add(slot);
     slotBytes += slot.bytes();
     return slot;
   }
 
   private boolean mightBeDrawn(Partition in, Slot slot, long offset) {
-    if (slot.windowMs != in.windowMs || slot.plans != plans) {
-      brief(in, slot);
-    }
     double rank = Stage.rank(in.ranks, offset);
     return slot.foresight.mightDraw(sizes, rank, in.events, offset + 1 - in.firstOffset);
   }
@@ -182,25 +196,23 @@ final class Digester {
     slot.plans = plans;
   }
 
-  private static int label(Partition in, Slot slot) {
-    if (slot.draft != in.drafts) {
-      slot.draft = in.drafts;
-      slot.label = in.draft.key(slot.key);
-    }
-    return slot.label;
-  }
-
   private void finish(Partition in) {
-    if (in.draft != null) {
-      if (in.draft.bytes() <= MOST_SHARE * (double) in.coveredBytes) {
-        finished.add(in.draft);
-      } else {
-        draftBytes -= in.draft.bytes();
-      }
-      in.lastDraftBytes = in.draft.bytes();
-      in.draft = null;
-      in.drafts++;
-      in.coveredBytes = 0;
+    Sketch sketch = in.sketch;
+    if (sketch == null) {
+      return;
+    }
+    in.sketch = null;
+    in.drafts++;
+    in.lastDraftEvents = sketch.draft.events();
+    draftBytes -= sketch.bytes();
+    if (!sketch.isWorthSending()) {
+      return;
+    }
+    if (sketch.complete(decoder, fields)) {
+      finished.add(sketch.draft);
+      draftBytes += sketch.draft.bytes();
+    } else {
+      holdings.noteReuse();
     }
   }
 

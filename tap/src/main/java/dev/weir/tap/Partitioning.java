@@ -47,8 +47,8 @@ final class Partitioning {
       return asAddressed ? addressed : UNKNOWN;
     }
     int count = partitions;
-    boolean hashed = count > 0 && copy.keyLength > 0 && copy.length() <= copy.bytes.length;
-    return hashed ? (murmur2(copy.bytes, copy.keyLength) & Integer.MAX_VALUE) % count : UNKNOWN;
+    boolean hashed = count > 0 && copy.key.length > 0 && !copy.isTooLong();
+    return hashed ? (murmur2(copy.bytes, copy.key.length) & Integer.MAX_VALUE) % count : UNKNOWN;
   }
 
   /** With Kafka's seed. Its own copy is not in its public API. */

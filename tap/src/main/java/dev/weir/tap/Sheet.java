@@ -1,13 +1,14 @@
 package dev.weir.tap;
 
+import java.util.Arrays;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.apache.kafka.clients.producer.RecordMetadata;
 
 /**
- * Some events that were sent to one partition: for each, all that an outline needs, and the future
- * that will tell its offset. One thread at a time adds them, and one other settles them.
+ * Some events that were sent to one partition: for each, all that an outline needs, its arrays, and
+ * the future that will tell its offset. One thread at a time adds them, and one other settles them.
  *
  * <p>By then a future has left the cache, and to look at each cost as much as all the rest of
  * digesting. So only a few are looked at. An idempotent producer keeps a thread's order, so if that
@@ -23,31 +24,37 @@ final class Sheet {
     void accept(Sheet sheet, int from, int to, RecordMetadata first);
   }
 
+  // The objects that are held for an event.
+  private static final int KEY = 0;
+  private static final int VALUE = 1;
+  private static final int ANSWER = 2;
+  private static final int HELD = 3;
+
   // A row. The key's hash and each size take two ints. The turn changes with the sending thread.
-  private static final int PAGE = 0;
-  private static final int START = 1;
-  private static final int KEY_LENGTH = 2;
-  private static final int VALUE_LENGTH = 3;
-  private static final int TURN = 4;
-  private static final int KEY_HASH = 5;
-  private static final int SIZES = 7;
+  private static final int LENGTH = 0;
+  private static final int CHECKSUM = 1;
+  private static final int TURN = 2;
+  private static final int KEY_HASH = 3;
+  private static final int SIZES = 5;
 
   /** An AtomicInteger would be one more cache line for a send to wait for. */
   private static final AtomicIntegerFieldUpdater<Sheet> ROWS =
       AtomicIntegerFieldUpdater.newUpdater(Sheet.class, "rows");
 
-  /** About what the producer's future takes. */
-  private static final int ANSWER_BYTES = 52;
+  /** About what the held objects take, besides an event's bytes. */
+  private static final int HELD_BYTES = 100;
 
   final int transaction;
 
-  private final Pages pages;
+  private final Holdings holdings;
   private final boolean onePartition;
+  private final int length;
+  private final int summed;
   private final int width;
   private final int[] table;
 
   /** Null once settled. */
-  private final Future<?>[] answers;
+  private final Object[] held;
 
   private volatile int rows;
   private volatile boolean closed;
@@ -56,38 +63,38 @@ final class Sheet {
   private int firstUnsettled;
 
   /** Without {@code onePartition} its events may have gone anywhere, and each is looked at. */
-  Sheet(Pages pages, int length, int summed, int transaction, boolean onePartition) {
-    this.pages = pages;
+  Sheet(Holdings holdings, int length, int summed, int transaction, boolean onePartition) {
+    this.holdings = holdings;
+    this.length = length;
+    this.summed = summed;
     this.transaction = transaction;
     this.onePartition = onePartition;
     width = SIZES + 2 * summed;
     table = new int[length * width];
-    answers = new Future<?>[length];
+    held = new Object[length * HELD];
   }
 
   static int rowBytes(int summed) {
-    return Integer.BYTES * (SIZES + 2 * summed) + ANSWER_BYTES;
+    return Integer.BYTES * (SIZES + 2 * summed) + HELD_BYTES;
   }
 
   boolean isFull() {
-    return rows == answers.length;
+    return rows == length;
   }
 
   /** Starts the next row. It counts only once it has its sizes and is {@link #await}ed. */
-  void describe(Page page, int start, Copy copy, long keyHash) {
+  void describe(long keyHash, int checksum, int eventBytes) {
     int at = rows * width;
-    table[at + PAGE] = page.number;
-    table[at + START] = start;
-    table[at + KEY_LENGTH] = copy.keyLength;
-    table[at + VALUE_LENGTH] = copy.valueLength;
+    table[at + LENGTH] = eventBytes;
+    table[at + CHECKSUM] = checksum;
     setLong(at + KEY_HASH, keyHash);
   }
 
-  void size(int summed, long size) {
-    setLong(rows * width + SIZES + 2 * summed, size);
+  void size(int which, long size) {
+    setLong(rows * width + SIZES + 2 * which, size);
   }
 
-  void await(Future<RecordMetadata> answer) {
+  void await(byte[] key, byte[] value, Future<RecordMetadata> answer) {
     long threadId = Thread.currentThread().getId();
     int row = rows;
     if (threadId != sender || !onePartition) {
@@ -95,7 +102,9 @@ final class Sheet {
       turn++;
     }
     table[row * width + TURN] = turn;
-    answers[row] = answer;
+    held[row * HELD + KEY] = key;
+    held[row * HELD + VALUE] = value;
+    held[row * HELD + ANSWER] = answer;
     ROWS.lazySet(this, row + 1);
   }
 
@@ -105,37 +114,38 @@ final class Sheet {
   }
 
   /**
-   * Hands over the events that are saved, and forgets those that failed or are overdue.
+   * Hands over the events that are saved, and forgets those that failed. If holdings are crowded it
+   * waits for none, so settle the oldest sheets first.
    *
    * @return whether that was the last of them
    */
   boolean settle(Saved saved) {
     boolean wasClosed = closed;
     int end = rows;
+    boolean waits = !holdings.areCrowded();
     for (int row = firstUnsettled; row < end; ) {
-      row = answers[row] == null ? row + 1 : settleFrom(row, end, saved);
+      row = isSettled(row) ? row + 1 : settleFrom(row, end, waits, saved);
     }
-    while (firstUnsettled < end && answers[firstUnsettled] == null) {
+    while (firstUnsettled < end && isSettled(firstUnsettled)) {
       firstUnsettled++;
     }
     return wasClosed && firstUnsettled == end;
   }
 
   /** Gives the next row to look at. */
-  private int settleFrom(int row, int end, Saved saved) {
+  private int settleFrom(int row, int end, boolean waits, Saved saved) {
     int turnEnd = endOfTurn(row, end);
-    if (!answers[row].isDone() && !page(row).overdue) {
+    if (waits && !answer(row).isDone()) {
       return turnEnd;
     }
     RecordMetadata first = savedAt(row);
     int to = first == null ? row + 1 : endOfRun(first, row, turnEnd);
+    holdings.release(heldBytes(row, to));
     if (first != null) {
       saved.accept(this, row, to, first);
     }
-    for (int settled = row; settled < to; settled++) {
-      answers[settled] = null;
-      page(settled).settleOne();
-    }
+    Arrays.fill(held, row * HELD, to * HELD, null);
+    firstUnsettled = firstUnsettled == row ? to : firstUnsettled;
     return to;
   }
 
@@ -176,12 +186,12 @@ final class Sheet {
   /** Null if the log has not said where the event is. It may confirm a retry without saying. */
   private RecordMetadata savedAt(int row) {
     try {
-      return answers[row].isDone()
-              && answers[row].get() instanceof RecordMetadata where
+      return answer(row).isDone()
+              && answer(row).get() instanceof RecordMetadata where
               && where.hasOffset()
               && where.hasTimestamp()
-              && Math.max(0, where.serializedKeySize()) == keyLength(row)
-              && Math.max(0, where.serializedValueSize()) == valueLength(row)
+              && Math.max(0, where.serializedKeySize()) + Math.max(0, where.serializedValueSize())
+                  == eventBytes(row)
           ? where
           : null;
     } catch (ExecutionException notSaved) {
@@ -196,21 +206,38 @@ final class Sheet {
     return table[row * width + TURN];
   }
 
-  Page page(int row) {
-    return pages.get(table[row * width + PAGE]);
+  private boolean isSettled(int row) {
+    return held[row * HELD + ANSWER] == null;
   }
 
-  /** Where in its page the key is, which the value follows. */
-  int start(int row) {
-    return table[row * width + START];
+  private Future<?> answer(int row) {
+    return (Future<?>) held[row * HELD + ANSWER];
   }
 
-  int keyLength(int row) {
-    return table[row * width + KEY_LENGTH];
+  /** The application may have changed it, and its {@link #value}, since the send. */
+  byte[] key(int row) {
+    return (byte[]) held[row * HELD + KEY];
   }
 
-  int valueLength(int row) {
-    return table[row * width + VALUE_LENGTH];
+  byte[] value(int row) {
+    return (byte[]) held[row * HELD + VALUE];
+  }
+
+  int checksum(int row) {
+    return table[row * width + CHECKSUM];
+  }
+
+  /** Those of the key and the value. */
+  int eventBytes(int row) {
+    return table[row * width + LENGTH];
+  }
+
+  private long heldBytes(int from, int to) {
+    long bytes = (long) (to - from) * rowBytes(summed);
+    for (int row = from; row < to; row++) {
+      bytes += eventBytes(row);
+    }
+    return bytes;
   }
 
   long keyHash(int row) {

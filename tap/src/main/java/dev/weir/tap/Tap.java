@@ -33,6 +33,7 @@ public final class Tap {
 
   private final boolean transactional;
   private final long memoryBytes;
+  private final Holdings holdings;
   private final AtomicReferenceArray<Copier> copiers =
       new AtomicReferenceArray<>(COPIERS * SPACING);
   private final Queue<Sheet> begun = new ConcurrentLinkedQueue<>();
@@ -41,24 +42,24 @@ public final class Tap {
 
   // Guarded by this, which no send takes.
   private Terms terms;
-  private Pages pages;
   private Digester digester;
   private final List<Sheet> sheets = new ArrayList<>();
   private final List<Draft> committed = new ArrayList<>();
 
-  /** Half of the memory is for copies; tables and three stages of drafts share the rest. */
+  /** Half of the memory is for events; tables and three stages of drafts share the rest. */
   public Tap(boolean transactional, long memoryBytes) {
     this.transactional = transactional;
     this.memoryBytes = memoryBytes;
+    holdings = new Holdings(memoryBytes / 2);
   }
 
-  /** A tap serves one job for life, since copies in flight were sized on its terms. */
+  /** A tap serves one job for life, since events in flight were sized on its terms. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
   public synchronized void begin(Terms given) {
     if (terms == null) {
-      pages = new Pages(memoryBytes / 2, given.summed().size());
       for (int i = 0; i < COPIERS; i++) {
-        copiers.set(i * SPACING, new Copier(given, pages, memoryBytes / 16 / COPIERS, begun::add));
+        copiers.set(
+            i * SPACING, new Copier(given, holdings, memoryBytes / 16 / COPIERS, begun::add));
       }
     } else if (!terms.equals(given)) {
       throw new IllegalStateException(
@@ -66,7 +67,7 @@ public final class Tap {
     }
     terms = given;
     transaction++; // Whatever was sent before is forgotten.
-    digester = new Digester(given, memoryBytes / 8);
+    digester = new Digester(given, holdings, memoryBytes / 8);
     topic = given.topic();
   }
 
@@ -103,7 +104,7 @@ public final class Tap {
     }
   }
 
-  /** Digests what the log has acknowledged, which makes room for more copies. Never throws. */
+  /** Digests what the log has acknowledged, which makes room for more events. Never throws. */
   public synchronized void settle() {
     if (digester == null) {
       return;
@@ -113,7 +114,6 @@ public final class Tap {
         sheets.add(sheet);
       }
       sheets.removeIf(sheet -> sheet.settle(this::digest));
-      pages.reclaim();
     } catch (RuntimeException e) {
       LOG.error("The tap has failed, and is off. Events are sent as before.", e);
       end();

@@ -7,6 +7,7 @@ import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Rounds;
 import dev.weir.core.digest.Terms;
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -29,6 +30,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs without Jackson, the SQL parser or commons-math, as a tap in an application would. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -39,7 +42,11 @@ class TapTest {
   private static final byte[] KEY = "c1".getBytes(UTF_8);
 
   private static Terms terms(long seed) {
-    List<Field> fields = List.of(Field.text("campaign"), Field.integer("cost", 0, 1000));
+    List<Field> fields =
+        List.of(
+            Field.text("campaign"),
+            Field.integer("cost", 0, 1000),
+            Field.text("site").asOptional());
     return new Terms(
         seed,
         "in",
@@ -94,30 +101,84 @@ class TapTest {
     return digest.runs().stream().map(run -> run.from() + "-" + run.to()).toList();
   }
 
+  private static Event fields(Digest.Events at) {
+    Event event = new Event(TERMS.fields().size());
+    at.fieldsTo(event);
+    return event;
+  }
+
   @Test
-  void aDigestHasTheKeyAndSizeOfEveryEventAsItWasWhenSent() {
+  void aDigestHasTheKeyAndSizeOfEveryEventAndTheFieldsOfAFew() {
     Tap tap = tap(false);
     for (int offset = 0; offset < 1000; offset++) {
-      byte[] value = value(offset);
-      var answer = send(tap, KEY, value);
-      Arrays.fill(value, (byte) '9');
-      answer.complete(saved(offset, 5, KEY, value));
+      String site = offset % 2 == 0 ? "null" : "\"caf\\u00e9 " + offset + "\"";
+      byte[] value =
+          "{\"cost\":%d,\"site\":%s,\"campaign\":\"c1\"}".formatted(offset, site).getBytes(UTF_8);
+      send(tap, KEY, value).complete(saved(offset, 5, KEY, value));
     }
 
     Digest.Events at = digests(tap).get(0).runs().get(0).events(0, Long.MAX_VALUE);
-    int wholes = 0;
+    int decoded = 0;
     for (int offset = 0; offset < 1000; offset++) {
       assertThat(at.next()).isTrue();
       assertThat(slice(at, at.keyStart(), at.keyLength())).isEqualTo(KEY);
-      if (at.isWhole()) {
-        assertThat(slice(at, at.valueStart(), at.valueLength())).isEqualTo(value(offset));
-        wholes++;
-      } else {
-        assertThat(at.size(1)).isEqualTo(offset);
+      assertThat(at.size(1)).isEqualTo(offset);
+      assertThat(at.isWhole()).isFalse();
+      if (at.isDecoded()) {
+        assertThat(fields(at).number(1)).isEqualTo(offset);
+        assertThat(fields(at).text(2)).isEqualTo(offset % 2 == 0 ? null : "caf\u00e9 " + offset);
+        decoded++;
       }
     }
     assertThat(at.next()).isFalse();
+    assertThat(decoded).isBetween(5, 60);
+  }
+
+  @Test
+  void anInvalidEventThatMightBeDrawnIsGivenWhole() {
+    Tap tap = tap(false);
+    byte[] cutShort = Arrays.copyOf(value(7), value(7).length - 1);
+    for (int offset = 0; offset < 1000; offset++) {
+      send(tap, KEY, cutShort).complete(saved(offset, 5, KEY, cutShort));
+    }
+
+    int wholes = 0;
+    for (Digest.Events at = digests(tap).get(0).runs().get(0).events(0, 1000); at.next(); ) {
+      assertThat(at.isDecoded()).isFalse();
+      if (at.isWhole()) {
+        assertThat(slice(at, at.valueStart(), at.valueLength())).isEqualTo(cutShort);
+        wholes++;
+      }
+    }
     assertThat(wholes).isBetween(5, 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anArrayThatIsReusedCostsOneDigestAndIsCopiedFromThenOn(boolean isTheKey) {
+    Tap tap = tap(false);
+    for (int offset = 0; offset < 2000; offset++) {
+      byte[] key = KEY.clone();
+      byte[] value = value(7);
+      var answer = send(tap, key, value);
+      if (isTheKey) {
+        key[1] = '2';
+      } else {
+        System.arraycopy(value(8), 0, value, 0, value.length);
+      }
+      answer.complete(saved(offset, offset / 1000 * TERMS.windowMs(), key, value));
+      if (offset == 999) {
+        assertThat(tap.take()).isEmpty();
+      }
+    }
+
+    int decoded = 0;
+    for (Digest.Events at = digests(tap).get(0).runs().get(0).events(1000, 2000); at.next(); ) {
+      assertThat(slice(at, at.keyStart(), at.keyLength())).isEqualTo(KEY);
+      assertThat(at.isDecoded() ? fields(at).number(1) : at.size(1)).isEqualTo(7);
+      decoded += at.isDecoded() ? 1 : 0;
+    }
+    assertThat(decoded).isPositive();
   }
 
   @Test
@@ -127,7 +188,10 @@ class TapTest {
     try (var producer = new TappedProducer<>(noCourier, bytes, bytes, Hasty::new)) {
       producer.tap.begin(TERMS);
       AtomicInteger heard = new AtomicInteger();
-      for (int event = 0; event < 1000; event++) {
+      for (int event = 0; event < 2000; event++) {
+        if (event == 1000) {
+          assertThat(producer.tap.take()).isEmpty();
+        }
         byte[] value = value(7);
         var record = new ProducerRecord<>("in", 3, KEY, value);
         producer.send(
@@ -138,11 +202,12 @@ class TapTest {
             });
       }
 
-      assertThat(heard).hasValue(1000);
+      assertThat(heard).hasValue(2000);
       Digest digest = digests(producer.tap).get(0);
-      assertThat(ranges(digest)).containsExactly("0-1000");
-      for (Digest.Events at = digest.runs().get(0).events(0, 1000); at.next(); ) {
+      assertThat(ranges(digest)).containsExactly("1000-2000");
+      for (Digest.Events at = digest.runs().get(0).events(1000, 2000); at.next(); ) {
         assertThat(at.size(1)).isEqualTo(7);
+        assertThat(at.isWhole()).isFalse();
       }
     }
   }
@@ -258,23 +323,16 @@ class TapTest {
   }
 
   @Test
-  void aPageIsNotReusedWhileOneOfItsEventsAwaitsItsAnswer() {
+  void eventsThatFailGiveBackTheirRoom() {
     Tap tap = tap(false);
-    send(tap, 0, 500, 5);
-    tap.take();
-    byte[] noKey = {}; // So that it is given whole.
-    var slow = send(tap, noKey, value(1000));
     var failed = CompletableFuture.<RecordMetadata>failedFuture(new TimeoutException());
     for (long bytes = 0; bytes < MEMORY; bytes += 1000) {
       tap.keep(new Copy().of(KEY, new byte[1000]), 3, tap.transaction(), failed);
       tap.settle();
     }
-    slow.complete(saved(500, 5, noKey, value(1000)));
-    send(tap, 501, 1000, 5);
+    send(tap, 0, 500, 5);
 
-    Digest.Events at = digests(tap).get(0).runs().get(0).events(500, 501);
-    assertThat(at.next()).isTrue();
-    assertThat(slice(at, at.valueStart(), at.valueLength())).isEqualTo(value(1000));
+    assertThat(ranges(digests(tap).get(0))).containsExactly("0-500");
   }
 
   @Test
@@ -296,7 +354,8 @@ class TapTest {
       send(tap, KEY, value(7)).complete(saved(offset, 5, KEY, value(7)));
     }
 
-    assertThat(digests(tap).get(0).events()).isBetween(500, (int) (MEMORY / 2 / 300));
+    assertThat(digests(tap).get(0).events())
+        .isBetween(500, (int) (MEMORY / 2 / (value(7).length + Sheet.rowBytes(1))));
   }
 
   @Test
@@ -321,9 +380,8 @@ class TapTest {
     for (Digest.Run run : digests(tap).stream().flatMap(one -> one.runs().stream()).toList()) {
       for (Digest.Events at = run.events(run.from(), run.to()); at.next(); events++) {
         assertThat(at.size(1)).isEqualTo(at.offset() % 1000);
-        if (at.isWhole()) {
-          assertThat(slice(at, at.valueStart(), at.valueLength()))
-              .isEqualTo(value((int) at.offset() % 1000));
+        if (at.isDecoded()) {
+          assertThat(fields(at).number(1)).isEqualTo(at.offset() % 1000);
         }
       }
     }
@@ -408,12 +466,19 @@ class TapTest {
       if (end + 32 > at.buffer().length || at.size(1) < 0 || at.size(1) > 1000) {
         throw new AssertionError("Out of bounds at offset " + at.offset());
       }
+      if (at.isDecoded()) {
+        assertThat(fields(at).number(1)).isBetween(0L, 1000L);
+      }
     }
   }
 
   private static byte[] sealed() {
     Tap tap = tap(false);
     send(tap, 0, 100, 5);
+    byte[] noKey = {}; // So that some are given whole.
+    for (int offset = 100; offset < 110; offset++) {
+      send(tap, noKey, value(7)).complete(saved(offset, 5, noKey, value(7)));
+    }
     send(tap, 200, 300, 6);
     return tap.take().get(0).seal();
   }

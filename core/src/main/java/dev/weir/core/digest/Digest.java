@@ -1,6 +1,7 @@
 package dev.weir.core.digest;
 
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
 import dev.weir.core.sample.Block;
 import dev.weir.core.wire.In;
 import java.nio.BufferUnderflowException;
@@ -9,9 +10,10 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A tap's abridged copy of some offsets of one partition. An event that a reader might draw is
- * given <i>whole</i>; of the rest there is an <i>outline</i>, its key and its sizes, which is all
- * that a reader looks at in an event that it sheds. That takes about five bytes.
+ * A tap's abridged copy of some offsets of one partition. Of most events there is an
+ * <i>outline</i>, the key and the sizes, which is all that a reader looks at in an event that it
+ * sheds. That takes about five bytes. An event that a reader might draw is given <i>decoded</i>, or
+ * <i>whole</i> if it is invalid or has no stratum.
  *
  * <p>So a digest is a cache and not a sample. The reader makes its own draw, exactly as it would on
  * the log, and goes to the log if it draws an outline. Partials come out the same bit for bit, and
@@ -19,12 +21,18 @@ import java.util.Optional;
  */
 public final class Digest {
 
-  // What the table of slices holds for each label. One that is only a key has no value start.
-  private static final int KEY_START = 0;
-  private static final int KEY_LENGTH = 1;
-  private static final int VALUE_START = 2;
-  private static final int VALUE_LENGTH = 3;
-  private static final int SLICE = 4;
+  // What a label can stand for.
+  static final int KEY = 0;
+  static final int WHOLE = 1;
+  static final int DECODED = 2;
+
+  // What the table of slices holds for each label.
+  private static final int KIND = 0;
+  private static final int KEY_START = 1;
+  private static final int KEY_LENGTH = 2;
+  private static final int VALUE_START = 3;
+  private static final int VALUE_LENGTH = 4;
+  private static final int SLICE = 5;
 
   /**
    * Consecutive offsets [from, to) that the log stamped with one time. Each is of use by itself.
@@ -42,6 +50,7 @@ public final class Digest {
   private final byte[] bytes;
   private final int partition;
   private final Outlines outlines;
+  private final Values values;
   private final int[] slices;
   private final int tableStart;
   private final int events;
@@ -61,10 +70,14 @@ public final class Digest {
   private Digest(byte[] bytes, In in, Terms terms) {
     this.bytes = bytes;
     outlines = new Outlines(terms);
+    values = new Values(terms);
     partition = upTo(Integer.MAX_VALUE, in);
     int labels = upTo(Math.min(Outlines.LABELS, in.remaining()), in);
     slices = new int[labels * SLICE];
-    readSlices(in);
+    Event tried = new Event(terms.fields().size());
+    for (int label = 0; label < labels; label++) {
+      readSlice(in, label, tried);
+    }
     int tableBytes = upTo(in.remaining(), in);
     tableStart = in.skip(tableBytes);
     events = tableBytes / outlines.stride();
@@ -73,15 +86,23 @@ public final class Digest {
     require(outlines.areSound(bytes, tableStart, events, labels));
   }
 
-  private void readSlices(In in) {
-    for (int slice = 0; slice < slices.length; slice += SLICE) {
-      boolean whole = in.flag();
-      slices[slice + KEY_LENGTH] = upTo(in.remaining(), in);
-      slices[slice + KEY_START] = in.skip(slices[slice + KEY_LENGTH]);
-      if (whole) {
-        slices[slice + VALUE_LENGTH] = upTo(in.remaining(), in);
-        slices[slice + VALUE_START] = in.skip(slices[slice + VALUE_LENGTH]);
-      }
+  private void readSlice(In in, int label, Event tried) {
+    int slice = label * SLICE;
+    int kind = upTo(DECODED, in);
+    slices[slice + KIND] = kind;
+    if (kind == DECODED) {
+      int key = upTo(label - 1, in) * SLICE;
+      slices[slice + KEY_START] = slices[key + KEY_START];
+      slices[slice + KEY_LENGTH] = slices[key + KEY_LENGTH];
+      slices[slice + VALUE_START] = in.skip(0);
+      require(values.read(in, bytes, tried));
+      return;
+    }
+    slices[slice + KEY_LENGTH] = upTo(in.remaining(), in);
+    slices[slice + KEY_START] = in.skip(slices[slice + KEY_LENGTH]);
+    if (kind == WHOLE) {
+      slices[slice + VALUE_LENGTH] = upTo(in.remaining(), in);
+      slices[slice + VALUE_START] = in.skip(slices[slice + VALUE_LENGTH]);
     }
   }
 
@@ -131,7 +152,7 @@ public final class Digest {
     return bytes.length + 4L * slices.length + 128L * (runs.size() + 2);
   }
 
-  /** Moves over part of a run. An outline has no value. */
+  /** Moves over part of a run. Only a whole event has a value. */
   public final class Events implements Block.Events {
     private final long until;
     private long offset;
@@ -187,7 +208,18 @@ public final class Digest {
     }
 
     public boolean isWhole() {
-      return slices[slice + VALUE_START] != 0;
+      return slices[slice + KIND] == WHOLE;
+    }
+
+    public boolean isDecoded() {
+      return slices[slice + KIND] == DECODED;
+    }
+
+    /** Sets the fields of a decoded event, but for those in its key. */
+    public void fieldsTo(Event event) {
+      In in = new In(bytes);
+      in.skip(valueStart());
+      values.read(in, bytes, event);
     }
 
     /** Its size in a channel other than the count. */

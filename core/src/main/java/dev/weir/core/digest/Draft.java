@@ -1,12 +1,13 @@
 package dev.weir.core.digest;
 
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
 import dev.weir.core.wire.Out;
 import java.util.Arrays;
 
 /**
- * Writes a {@link Digest}, one event at a time and in any order: threads that share a producer
- * interleave their offsets. One thread at a time may use an instance.
+ * Writes a {@link Digest}, a stretch of events at a time and in any order: threads that share a
+ * producer interleave their offsets. One thread at a time may use an instance.
  */
 public final class Draft {
 
@@ -25,52 +26,68 @@ public final class Draft {
   private final long seed;
   private final int partition;
   private final Outlines outlines;
+  private final Values values;
   private final Out entries;
   private int entryCount;
-  private byte[] table = new byte[512];
+  private byte[] table;
   private int events;
 
   /** The events as they came, in stretches of consecutive offsets with one time. */
   private long[] stretches = new long[8 * STRETCH];
 
   private int stretchCount;
-  private long nextOffset = -1;
+
+  /** Were the last stretch to reach back so far. */
+  private long offsetOfIndexZero;
+
   private long lastTimeMs;
 
-  /** Starts empty, with room for about so many bytes. */
-  public Draft(Terms terms, int partition, int expectedBytes) {
+  /** Starts empty, with room for about so many events. */
+  public Draft(Terms terms, int partition, int expectedEvents) {
     seed = terms.seed();
     this.partition = partition;
     outlines = new Outlines(terms);
-    entries = new Out(expectedBytes);
+    values = new Values(terms);
+    entries = new Out();
+    table = new byte[expectedEvents * outlines.stride()];
   }
 
   /** Lists a key, and gives the label by which outlines refer to it. */
   public int key(byte[] key) {
-    entries.flag(false).bytes(key);
+    entries.number(Digest.KEY).bytes(key);
     return entryCount++;
   }
 
-  /** Lists a whole event, whose value follows its key, and gives its label. */
-  public int whole(byte[] buffer, int start, int keyLength, int valueLength) {
-    entries
-        .flag(true)
-        .bytes(buffer, start, keyLength)
-        .bytes(buffer, start + keyLength, valueLength);
-    return entryCount++;
+  /** Gives more than an outline of a valid event whose key has a label: its fields. */
+  public void decoded(int index, int keyLabel, Event fields) {
+    values.write(entries.number(Digest.DECODED).number(keyLabel), fields);
+    outlines.relabel(table, index * outlines.stride(), entryCount++);
   }
 
-  /** Adds an event as a label and its size in each channel but the count. */
-  public void add(long offset, long timeMs, int label, double[] sizeByChannel) {
-    if (offset != nextOffset || timeMs != lastTimeMs) {
+  /** Gives all of an event, from a buffer that starts with its key and then its value. */
+  public void whole(int index, byte[] buffer, int keyLength, int valueLength) {
+    entries.number(Digest.WHOLE).bytes(buffer, 0, keyLength).bytes(buffer, keyLength, valueLength);
+    outlines.relabel(table, index * outlines.stride(), entryCount++);
+  }
+
+  /** Says where the next events are: at consecutive offsets from this one, with one time. */
+  public void moveTo(long offset, long timeMs) {
+    if (offset != offsetOfIndexZero + events || timeMs != lastTimeMs || stretchCount == 0) {
       beginStretch(offset, timeMs);
     }
-    nextOffset = offset + 1;
-    int at = events++ * outlines.stride();
+  }
+
+  /**
+   * Outlines an event by its key's label and its size in each channel but the count, and gives its
+   * index. Any label will do for one that is to be given {@link #whole}.
+   */
+  public int add(int label, double[] sizeByChannel) {
+    int at = events * outlines.stride();
     if (at + outlines.stride() + Long.BYTES > table.length) {
       table = Arrays.copyOf(table, 2 * (at + outlines.stride() + Long.BYTES));
     }
     outlines.write(table, at, label, sizeByChannel);
+    return events++;
   }
 
   private void beginStretch(long offset, long timeMs) {
@@ -81,6 +98,7 @@ public final class Draft {
     stretches[at + OFFSET] = offset;
     stretches[at + TIME_MS] = lastTimeMs = timeMs;
     stretches[at + FIRST] = events;
+    offsetOfIndexZero = offset - events;
   }
 
   public int partition() {
@@ -92,9 +110,13 @@ public final class Draft {
     return entries.size() + events * outlines.stride() + STRETCH * stretchCount;
   }
 
-  /** Whether no more should be added. */
-  public boolean isFull() {
-    return bytes() > MOST_BYTES || entryCount == Outlines.LABELS;
+  public int events() {
+    return events;
+  }
+
+  /** Whether no more should be added, if so many bytes may yet come. An event takes two labels. */
+  public boolean isFull(long moreBytes) {
+    return bytes() + moreBytes > MOST_BYTES || events == Outlines.LABELS / 2;
   }
 
   public byte[] seal() {
@@ -117,7 +139,8 @@ public final class Draft {
   /** Each stretch's index, in the low bits of a number that sorts as its offset does. */
   private long[] inLogOrder() {
     long[] order = new long[stretchCount];
-    Arrays.setAll(order, i -> (stretches[i * STRETCH + OFFSET] - nextOffset) << INDEX_BITS | i);
+    Arrays.setAll(
+        order, i -> (stretches[i * STRETCH + OFFSET] - stretches[OFFSET]) << INDEX_BITS | i);
     Arrays.sort(order);
     return order;
   }

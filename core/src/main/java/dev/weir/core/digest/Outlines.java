@@ -52,6 +52,10 @@ final class Outlines {
     }
   }
 
+  void relabel(byte[] table, int at, int label) {
+    WORD.set(table, at, ((long) WORD.get(table, at) & -LABELS) | label);
+  }
+
   int label(byte[] table, int at) {
     return (int) (long) WORD.get(table, at) & (LABELS - 1);
   }

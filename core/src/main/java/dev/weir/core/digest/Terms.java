@@ -35,8 +35,11 @@ public record Terms(
   /** The header of a job's charter that carries them. */
   public static final String HEADER = "terms";
 
-  /** Must change with the digest's format, and with anything that a peek would find differently. */
-  static final int VERSION = 3;
+  /**
+   * Must change with the digest's format, and with anything that a peek or decode would find
+   * differently.
+   */
+  static final int VERSION = 4;
 
   public static Terms of(Job job, long seed) {
     Layout layout = new Layout(job);

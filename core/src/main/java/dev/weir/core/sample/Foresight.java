@@ -64,7 +64,8 @@ public final class Foresight {
    * @param allEvents those of all producers, as offsets show
    */
   public boolean mightDraw(double[] sizes, double rank, long ownEvents, long allEvents) {
-    for (int channel = 0; channel < sizes.length; channel++) {
+    gate[PASSED]++;
+    for (int channel = 1; channel < sizes.length; channel++) {
       gate[channel * PER_CHANNEL + PASSED] += sizes[channel];
     }
     if (isShed(sizes, rank)) {
@@ -75,8 +76,8 @@ public final class Foresight {
   }
 
   private boolean isShed(double[] sizes, double rank) {
-    boolean shed = true;
-    for (int channel = 0; channel < sizes.length; channel++) {
+    boolean shed = Reservoir.sheds(1, rank, gate[THRESHOLD]);
+    for (int channel = 1; channel < sizes.length; channel++) {
       shed &= Reservoir.sheds(sizes[channel], rank, gate[channel * PER_CHANNEL + THRESHOLD]);
     }
     return shed;

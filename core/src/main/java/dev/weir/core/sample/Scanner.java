@@ -185,21 +185,27 @@ public final class Scanner {
       sampleOne(at, effort, false);
       return true;
     }
-    return shedAtCell(at, rank, effort);
+    return takeAtCell(at, rank, effort);
   }
 
-  private boolean shedAtCell(Digest.Events at, double rank, double effort) {
+  private boolean takeAtCell(Digest.Events at, double rank, double effort) {
     int entered = strata();
     Cell cell = cellOfKey(at);
     if (cell != null && cell.sheds(sizes, rank, effort)) {
       cell.shed(sizes, true, effort);
-      strata.open(cell);
-      return true;
+    } else if (cell != null && at.isDecoded() && !(testsFields && strata.isOverflow(cell))) {
+      decoded++; // The overflow is excepted because it tests the stratum fields of the value.
+      at.fieldsTo(event);
+      cell.fill(sizes);
+      add(cell, true, true, cell.keep(sizes, effort), at.offset());
+    } else {
+      if (strata() > entered) {
+        strata.withdrawLast();
+      }
+      return false;
     }
-    if (strata() > entered) {
-      strata.withdrawLast();
-    }
-    return false;
+    strata.open(cell);
+    return true;
   }
 
   private void record(long from, Budget allowed) {

@@ -35,13 +35,14 @@ class OutlinesTest {
   private Digest digestOfEverMoreKeys() {
     Terms terms = Terms.of(layout.job(), SEED);
     Draft draft = new Draft(terms, 0, 0);
+    draft.moveTo(0, 0);
     Random random = new Random(SEED);
     int keys = 0;
     for (int offset = 0; offset < EVENTS; offset++) {
       if (offset % EVENTS_FOR_EACH_NEW_KEY == 0) {
         draft.key(("c" + keys++ + "|eu|impression").getBytes(UTF_8));
       }
-      draft.add(offset, 0, random.nextInt(keys), new double[] {1, random.nextInt(1000)});
+      draft.add(random.nextInt(keys), new double[] {1, random.nextInt(1000)});
     }
     return Digest.parse(draft.seal(), terms).orElseThrow();
   }
