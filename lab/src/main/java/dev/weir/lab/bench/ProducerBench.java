@@ -32,6 +32,13 @@ final class ProducerBench implements Callable<Integer> {
   @Option(names = "--runs", paramLabel = "N", description = "Default: 1.")
   private int runs = 1;
 
+  @Option(
+      names = "--least",
+      description = "In place of taps, do only the work that no tap could do without.")
+  void least(boolean least) {
+    options.producers.least = least;
+  }
+
   ProducerBench() {
     options.warmUpSeconds = 25;
     options.burstSeconds = 20;

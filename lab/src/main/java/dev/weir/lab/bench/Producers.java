@@ -26,6 +26,9 @@ final class Producers {
   @Option(names = "--linger-ms", paramLabel = "MS", description = "Theirs. Default: 50.")
   private Integer lingerMs;
 
+  /** Whether taps are only a floor under their cost. */
+  boolean least;
+
   boolean areStock() {
     return tapped || stock;
   }
@@ -48,6 +51,9 @@ final class Producers {
     List<String> command = new ArrayList<>(generate);
     if (areStock()) {
       command.add(tapped ? "--tap=" + namespace : "--stock-producer");
+    }
+    if (least) {
+      command.add("--least-tap");
     }
     if (count != null) {
       command.replaceAll(word -> word.startsWith("--threads=") ? "--threads=" + count : word);

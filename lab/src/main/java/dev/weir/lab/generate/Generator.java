@@ -6,7 +6,6 @@ import dev.weir.lab.Part;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
-import dev.weir.tap.TappedProducer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.clients.producer.Producer;
 
 /**
  * Plays traffic into a topic in real time. The calling thread supervises the sending ones, so a
@@ -63,8 +62,13 @@ public final class Generator implements AutoCloseable {
   public record Summary(
       String kind, long start, long end, long events, int threads, long maxLagMs) {}
 
+  /** Makes what is used in place of each stock producer. It may add to the settings. */
+  interface Tapping {
+    Producer<byte[], byte[]> producer(Map<String, Object> settings);
+  }
+
   private final Options options;
-  private final Optional<String> tapFor;
+  private final Optional<Tapping> tapping;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
@@ -73,10 +77,9 @@ public final class Generator implements AutoCloseable {
     this(kafka, options, Optional.empty());
   }
 
-  /** Gives every producer a tap, if there is a job's namespace for it to serve. */
-  public Generator(KafkaSettings kafka, Options options, Optional<String> tapFor) {
+  Generator(KafkaSettings kafka, Options options, Optional<Tapping> tapping) {
     this.options = options;
-    this.tapFor = tapFor;
+    this.tapping = tapping;
     Optional<AckFile> ackFile = options.acks().map(AckFile::new);
     for (int i = 0; i < options.threads(); i++) {
       sinks.add(sink(kafka));
@@ -153,10 +156,8 @@ public final class Generator implements AutoCloseable {
     if (transactional) {
       settings.put("transactional.id", "weir-generate-" + UUID.randomUUID());
     }
-    if (tapFor.isPresent()) {
-      settings.put("weir.namespace", tapFor.get());
-      var tapped =
-          new TappedProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    if (tapping.isPresent()) {
+      var tapped = tapping.get().producer(settings);
       return new ProducerSink(tapped, options.topic(), transactional, keepsReceipts);
     }
     if (transactional || options.stock()) {
