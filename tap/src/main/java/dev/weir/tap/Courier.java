@@ -23,7 +23,7 @@ final class Courier implements AutoCloseable {
   private static final long RETRY_MS = 5000;
   private static final long CLOSE_PATIENCE_MS = 300;
 
-  /** The longer copies and futures wait, the more memory and the more collecting they cost. */
+  /** The longer events and futures wait, the more memory and the more collecting they cost. */
   private static final long SETTLE_EVERY_MS = 50;
 
   private final Settings settings;

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A tap without its clients, and where its threads meet. The application's threads each borrow a
- * {@link Copier}, and wait for nobody. The {@link Courier} learns offsets from the futures that
+ * {@link Scribe}, and wait for nobody. The {@link Courier} learns offsets from the futures that
  * their sends gave, so there is no callback, and nothing runs on the producer's network thread.
  *
  * <p>It does nothing until it is given a job's terms, and nothing more after a failure of its own.
@@ -26,16 +26,16 @@ public final class Tap {
   private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
 
   /** A power of two. A thread that finds them all in use sends its event untapped. */
-  private static final int COPIERS = 16;
+  private static final int SCRIBES = 16;
 
-  /** Copiers stand a cache line apart, so that threads do not slow each other. */
+  /** Scribes stand a cache line apart, so that threads do not slow each other. */
   private static final int SPACING = 16;
 
   private final boolean transactional;
   private final long memoryBytes;
   private final Holdings holdings;
-  private final AtomicReferenceArray<Copier> copiers =
-      new AtomicReferenceArray<>(COPIERS * SPACING);
+  private final AtomicReferenceArray<Scribe> scribes =
+      new AtomicReferenceArray<>(SCRIBES * SPACING);
   private final Queue<Sheet> begun = new ConcurrentLinkedQueue<>();
   private volatile String topic;
   private volatile int transaction;
@@ -57,9 +57,9 @@ public final class Tap {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
   public synchronized void begin(Terms given) {
     if (terms == null) {
-      for (int i = 0; i < COPIERS; i++) {
-        copiers.set(
-            i * SPACING, new Copier(given, holdings, memoryBytes / 16 / COPIERS, begun::add));
+      for (int i = 0; i < SCRIBES; i++) {
+        scribes.set(
+            i * SPACING, new Scribe(given, holdings, memoryBytes / 16 / SCRIBES, begun::add));
       }
     } else if (!terms.equals(given)) {
       throw new IllegalStateException(
@@ -93,12 +93,12 @@ public final class Tap {
    */
   public void keep(Copy copy, int partition, int sentIn, Future<RecordMetadata> answer) {
     int favourite = (int) Thread.currentThread().getId();
-    for (int tried = 0; tried < COPIERS; tried++) {
-      int place = ((favourite + tried) & (COPIERS - 1)) * SPACING;
-      Copier borrowed = copiers.getAndSet(place, null);
+    for (int tried = 0; tried < SCRIBES; tried++) {
+      int place = ((favourite + tried) & (SCRIBES - 1)) * SPACING;
+      Scribe borrowed = scribes.getAndSet(place, null);
       if (borrowed != null) {
         borrowed.keep(copy, partition, sentIn, answer);
-        copiers.setRelease(place, borrowed);
+        scribes.setRelease(place, borrowed);
         return;
       }
     }

@@ -372,7 +372,7 @@ class TapTest {
           }
         };
     Stream.generate(() -> CompletableFuture.runAsync(sending, task -> new Thread(task).start()))
-        .limit(24) // More than there are copiers.
+        .limit(24) // More than there are scribes.
         .toList()
         .forEach(thread -> await(thread, tap));
 

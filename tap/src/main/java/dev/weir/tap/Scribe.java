@@ -15,7 +15,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
  * own decoder, so it finds just what the reader would, in any bytes at all. It makes no object for
  * an event. One thread at a time may use an instance.
  */
-final class Copier {
+final class Scribe {
 
   private static final int LONGEST_SHEET = 256;
 
@@ -41,7 +41,7 @@ final class Copier {
    * @param roomBytes for the sheets that it is filling
    * @param begun is given each new sheet
    */
-  Copier(Terms terms, Holdings holdings, long roomBytes, Consumer<Sheet> begun) {
+  Scribe(Terms terms, Holdings holdings, long roomBytes, Consumer<Sheet> begun) {
     this.holdings = holdings;
     this.begun = begun;
     hasher = Hashing.komihash5_0(terms.seed());
