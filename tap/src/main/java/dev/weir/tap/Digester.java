@@ -8,6 +8,7 @@ import dev.weir.core.digest.Draft;
 import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.Foresight.Progress;
 import dev.weir.core.sample.Stage;
 import dev.weir.query.JsonDecoder;
 import dev.weir.tap.Slots.Slot;
@@ -28,12 +29,10 @@ final class Digester {
   private static final class Partition {
     final int number;
     final long ranks;
-    final Slots slots = new Slots();
+    final Progress progress = new Progress();
     long windowMs = Long.MIN_VALUE;
     long firstOffset;
-    long events;
     Sketch sketch;
-    long drafts;
     int lastDraftEvents;
 
     Partition(int number, long seed) {
@@ -51,12 +50,15 @@ final class Digester {
   private final int[] stratumFields;
   private final byte[] name = new byte[Stratum.MAX_BYTES];
   private final double[] sizes;
+  private final Slots slots = new Slots();
   private final List<Draft> finished = new ArrayList<>();
 
   private Outlook outlook;
   private long plans;
   private Partition[] partitions = {};
-  private long slotBytes;
+  private long latestWindowMs = Long.MIN_VALUE;
+  private long eventsInLatestWindow;
+  private long sketches;
   private long draftBytes;
 
   /**
@@ -94,7 +96,8 @@ final class Digester {
     }
     for (int row = from; row < to && timeMs >= in.windowMs && draftBytes <= roomBytes; ) {
       if (in.sketch == null) {
-        in.sketch = new Sketch(new Draft(terms, in.number, in.lastDraftEvents * 5 / 4));
+        in.sketch = new Sketch(sketches++, new Draft(terms, in.number, in.lastDraftEvents * 5 / 4));
+        in.progress.plannedEvents = outlook.eventsIn(in.number);
       }
       long offset = first.offset() + row - from;
       draftBytes -= in.sketch.bytes();
@@ -112,28 +115,42 @@ final class Digester {
     Sketch sketch = in.sketch;
     int row = from;
     do {
-      in.events++;
+      long offset = firstOffset + row - from;
+      in.progress.events = offset + 1 - in.firstOffset;
+      in.progress.ownEvents++;
+      in.progress.ownEventsAnywhere = ++eventsInLatestWindow;
       sheet.sizesTo(row, sizes);
-      Slot known = in.slots.get(sheet.keyHash(row));
-      Slot slot = known != null && known.draft == in.drafts ? known : enter(in, known, sheet, row);
+      Slot slot = slot(in, sheet, row);
       if (slot == null) {
         sketch.add(sheet, row, Sketch.NO_LABEL, sizes, true);
       } else {
-        sketch.add(sheet, row, slot.label, sizes, mightBeDrawn(in, slot, firstOffset + row - from));
+        boolean drawn = slot.foresight.mightDraw(sizes, Stage.rank(in.ranks, offset), in.progress);
+        sketch.add(sheet, row, slot.label, sizes, drawn);
       }
     } while (++row < to && !sketch.isFull());
     return row;
   }
 
-  /** Lists a key in the draft, and brings its slot up to date. Null if it can have no slot. */
-  private Slot enter(Partition in, Slot known, Sheet sheet, int row) {
+  /** A row's slot, brought up to date and with its label in this partition. Null if it has none. */
+  private Slot slot(Partition in, Sheet sheet, int row) {
+    Slot known = slots.get(sheet.keyHash(row));
     Slot slot = known != null ? known : admit(in, sheet.key(row), sheet.keyHash(row));
-    if (slot != null) {
-      slot.draft = in.drafts;
-      slot.label = in.sketch.draft.key(slot.key);
-      if (slot.windowMs != in.windowMs || slot.plans != plans) {
-        brief(in, slot);
-      }
+    if (slot == null || slot.sketch == in.sketch.number) {
+      return slot;
+    }
+    slot.sketch = in.sketch.number;
+    slot.label = in.sketch.labelOf(slot);
+    if (slot.firstPartition != in.number) {
+      slot.foresight.spread();
+    }
+    if (slot.windowMs < in.windowMs) {
+      slot.windowMs = in.windowMs;
+      slot.foresight.empty();
+      slot.plans = -1;
+    }
+    if (slot.plans != plans) {
+      slot.plans = plans;
+      outlook.brief(slot.foresight, slot.stratum);
     }
     return slot;
   }
@@ -150,17 +167,19 @@ final class Digester {
 
   private void beginWindow(Partition in, long offset, long timeMs) {
     finish(in);
-    slotBytes -= in.slots.bytes();
-    in.slots.retain(slot -> slot.windowMs == in.windowMs);
-    slotBytes += in.slots.bytes();
     in.windowMs = Math.floorDiv(timeMs, terms.windowMs()) * terms.windowMs();
     in.firstOffset = offset;
-    in.events = 0;
+    in.progress.ownEvents = 0;
+    if (in.windowMs > latestWindowMs) {
+      slots.retain(slot -> slot.windowMs == latestWindowMs);
+      latestWindowMs = in.windowMs;
+      eventsInLatestWindow = 0;
+    }
   }
 
   /** Null unless the key is as it was sent and names a stratum, and there is room. */
   private Slot admit(Partition in, byte[] key, long hash) {
-    if (slotBytes > roomBytes || key.length == 0) {
+    if (slots.bytes() > roomBytes || key.length == 0) {
       return null;
     }
     Copy copy = new Copy().of(key, null);
@@ -176,24 +195,10 @@ final class Digester {
       return null;
     }
     Stratum stratum = new Stratum(Arrays.copyOf(name, length));
-    Slot slot = new Slot(hash, Arrays.copyOf(copy.bytes, key.length), stratum, sizes.length);
-    in.slots.add(slot);
-    slotBytes += slot.bytes();
+    Slot slot =
+        new Slot(hash, Arrays.copyOf(copy.bytes, key.length), stratum, sizes.length, in.number);
+    slots.add(slot);
     return slot;
-  }
-
-  private boolean mightBeDrawn(Partition in, Slot slot, long offset) {
-    double rank = Stage.rank(in.ranks, offset);
-    return slot.foresight.mightDraw(sizes, rank, in.events, offset + 1 - in.firstOffset);
-  }
-
-  private void brief(Partition in, Slot slot) {
-    if (slot.windowMs != in.windowMs) {
-      slot.foresight.empty();
-    }
-    outlook.brief(slot.foresight, slot.stratum, in.number);
-    slot.windowMs = in.windowMs;
-    slot.plans = plans;
   }
 
   private void finish(Partition in) {
@@ -202,7 +207,6 @@ final class Digester {
       return;
     }
     in.sketch = null;
-    in.drafts++;
     in.lastDraftEvents = sketch.draft.events();
     draftBytes -= sketch.bytes();
     if (!sketch.isWorthSending()) {

@@ -3,7 +3,9 @@ package dev.weir.tap;
 import dev.weir.core.digest.Draft;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.tap.Slots.Slot;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /**
@@ -29,9 +31,11 @@ final class Sketch {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Drawn(int index, int label, byte[] key, byte[] value, int checksum) {}
 
+  final long number;
   final Draft draft;
 
   private final List<Drawn> drawn = new ArrayList<>();
+  private final IdentityHashMap<Slot, Integer> labels = new IdentityHashMap<>();
   private long drawnBytes;
   private long coveredBytes;
 
@@ -39,8 +43,14 @@ final class Sketch {
   @SuppressWarnings("unused")
   private int touched;
 
-  Sketch(Draft draft) {
+  Sketch(long number, Draft draft) {
+    this.number = number;
     this.draft = draft;
+  }
+
+  /** Lists the key in the draft, unless it is there already. */
+  int labelOf(Slot slot) {
+    return labels.computeIfAbsent(slot, unlisted -> draft.key(unlisted.key));
   }
 
   /** Adds a row, by the label of its key. One with {@link #NO_LABEL} must be drawn. */

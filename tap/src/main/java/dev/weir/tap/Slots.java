@@ -5,10 +5,10 @@ import dev.weir.core.sample.Foresight;
 import java.util.function.Predicate;
 
 /**
- * What is known of each key in one partition. It is looked up for every event, so it is an open
- * table, and a key is known by its seeded 64-bit hash alone: its bytes have left the cache by now.
- * Among 10,000 keys, two are alike less than once in 10^11, which is far less often than a damaged
- * digest would pass its checksum.
+ * What is known of each key. It is looked up for every event, so it is an open table, and a key is
+ * known by its seeded 64-bit hash alone: its bytes have left the cache by now. Among 10,000 keys,
+ * two are alike less than once in 10^11, which is far less often than a damaged digest would pass
+ * its checksum.
  */
 final class Slots {
 
@@ -19,16 +19,20 @@ final class Slots {
     final long hash;
     final byte[] key;
     final Stratum stratum;
+    final int firstPartition;
     final Foresight foresight;
     long windowMs = -1;
     long plans = -1;
-    long draft = -1;
+
+    // The last sketch that it was in, and its label there.
+    long sketch = -1;
     int label;
 
-    Slot(long hash, byte[] key, Stratum stratum, int channels) {
+    Slot(long hash, byte[] key, Stratum stratum, int channels, int partition) {
       this.hash = hash;
       this.key = key;
       this.stratum = stratum;
+      firstPartition = partition;
       foresight = new Foresight(channels);
     }
 

@@ -28,8 +28,8 @@ public final class Outlook {
     return new Outlook(terms, updated);
   }
 
-  /** Tells a tap what the reader of a partition has been told about a stratum. */
-  public void brief(Foresight foresight, Stratum stratum, int partition) {
+  /** Tells a tap what readers have been told about a stratum. */
+  public void brief(Foresight foresight, Stratum stratum) {
     Plan plan = byShard.values().stream().filter(p -> p.has(stratum)).findAny().orElse(null);
     Reservoir planned = new Reservoir();
     for (int channel = 0; channel <= terms.summed().size(); channel++) {
@@ -39,6 +39,11 @@ public final class Outlook {
       }
       foresight.follow(channel, planned);
     }
-    foresight.density(plan == null ? 0 : plan.density(stratum, partition));
+    foresight.expect(plan == null ? 0 : plan.mostEvents(stratum));
+  }
+
+  /** The most events that any plan found in a partition. */
+  public long eventsIn(int partition) {
+    return byShard.values().stream().mapToLong(plan -> plan.eventsIn(partition)).max().orElse(0);
   }
 }

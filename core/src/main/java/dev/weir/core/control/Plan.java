@@ -94,11 +94,13 @@ public final class Plan {
     return Arrays.binarySearch(hashes, stratum.hash()) >= 0;
   }
 
-  /** A planned stratum's share of a partition's events, if that is where it is fullest. */
-  double density(Stratum stratum, int partition) {
-    long events = partition < partitionEvents.length ? partitionEvents[partition] : 0;
-    int next = Arrays.binarySearch(hashes, stratum.hash()) + 1;
-    return events == 0 ? 0 : values[next * stride(channels) - 1] / (double) events;
+  /** A planned stratum's events in its fullest partition. */
+  double mostEvents(Stratum stratum) {
+    return values[(Arrays.binarySearch(hashes, stratum.hash()) + 1) * stride(channels) - 1];
+  }
+
+  long eventsIn(int partition) {
+    return partition < partitionEvents.length ? partitionEvents[partition] : 0;
   }
 
   public byte[] toBytes() {

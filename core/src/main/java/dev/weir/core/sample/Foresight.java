@@ -3,12 +3,30 @@ package dev.weir.core.sample;
 import java.util.Arrays;
 
 /**
- * A tap's guess at whether the reader will draw an event of one stratum, partition and window. It
- * has the reader's ranks and the reader's plan, and lacks only how full the reader's reservoirs
- * are, since other producers fill them too. Guessing too empty costs bytes in a digest, and too
- * full costs the reader a fetch. Neither can change an answer.
+ * A tap's guess at whether the reader will draw an event of one stratum and window. It has the
+ * reader's ranks and the reader's plan, and lacks only how full the reader's reservoirs are, since
+ * other producers fill them too. Guessing too empty costs bytes in a digest, and too full costs the
+ * reader a fetch. Neither can change an answer.
+ *
+ * <p>One serves all partitions, or a tap's memory would grow with strata times partitions. So the
+ * tap's own events count for certain only while they have all gone to one.
  */
 public final class Foresight {
+
+  /** How far a partition is into the window, in events. */
+  public static final class Progress {
+    /** Those of all producers, as offsets show. */
+    public long events;
+
+    /** Those of this tap. */
+    public long ownEvents;
+
+    /** Those of this tap in all partitions. */
+    public long ownEventsAnywhere;
+
+    /** Those of a whole window, as the plan found it; 0 if unknown. */
+    public long plannedEvents;
+  }
 
   /** For plans that differ a little from one window to the next, and for aborted events. */
   private static final double HEADROOM = 1.12;
@@ -26,7 +44,8 @@ public final class Foresight {
 
   private final Reservoir[] reservoirs;
   private double events;
-  private double density;
+  private double mostEvents;
+  private boolean isSpread;
 
   public Foresight(int channels) {
     gate = new double[channels * PER_CHANNEL];
@@ -52,26 +71,29 @@ public final class Foresight {
     gate[channel * PER_CHANNEL + THRESHOLD] = 0;
   }
 
-  /** Sets the stratum's share of the partition's events, as the plan found it; 0 if unknown. */
-  public void density(double share) {
-    density = share;
+  /** Takes the stratum's events in its fullest partition, as the plan found them; 0 if unknown. */
+  public void expect(double planned) {
+    mostEvents = planned;
   }
 
-  /**
-   * Takes the next event, and says whether the reader might draw it.
-   *
-   * @param ownEvents the tap's events so far in this partition and window, of all strata
-   * @param allEvents those of all producers, as offsets show
-   */
-  public boolean mightDraw(double[] sizes, double rank, long ownEvents, long allEvents) {
+  /** Says that its events go to more than one partition, from now on. */
+  public void spread() {
+    if (!isSpread) {
+      isSpread = true;
+      Arrays.stream(reservoirs).forEach(Reservoir::empty);
+    }
+  }
+
+  /** Takes the next event, and says whether the reader might draw it. */
+  public boolean mightDraw(double[] sizes, double rank, Progress in) {
     gate[PASSED]++;
     for (int channel = 1; channel < sizes.length; channel++) {
       gate[channel * PER_CHANNEL + PASSED] += sizes[channel];
     }
-    if (isShed(sizes, rank)) {
+    if (!isSpread && isShed(sizes, rank)) { // Else the gate may be of a fuller partition.
       return false;
     }
-    raiseGate(ownEvents, allEvents);
+    setGate(in);
     return !isShed(sizes, rank);
   }
 
@@ -83,13 +105,15 @@ public final class Foresight {
     return shed;
   }
 
-  private void raiseGate(long ownEvents, long allEvents) {
+  private void setGate(Progress in) {
     double passed = gate[PASSED];
     events += passed;
-    double others = fewestOthers(ownEvents, allEvents);
+    double others = fewestOthers(in);
     for (int channel = 0; channel < reservoirs.length; channel++) {
       int at = channel * PER_CHANNEL;
-      reservoirs[channel].fill(gate[at + PASSED], passed);
+      if (!isSpread) {
+        reservoirs[channel].fill(gate[at + PASSED], passed);
+      }
       gate[at + PASSED] = 0;
       gate[at + THRESHOLD] = reservoirs[channel].thresholdAmong(others) / HEADROOM;
     }
@@ -99,9 +123,13 @@ public final class Foresight {
    * The plan misleads when the mix of strata has changed, and the tap's own mix misleads when it
    * sends more than its share of this one, so the lower of the two is believed.
    */
-  private double fewestOthers(long ownEvents, long allEvents) {
-    double byOwnMix = (events + 2 * Math.sqrt(events)) * (double) allEvents / (double) ownEvents;
-    double likely = Math.min(density * (double) allEvents, byOwnMix);
-    return Math.max(0, TRUSTED_SHARE * likely - DEVIATIONS * Math.sqrt(likely) - events);
+  private double fewestOthers(Progress in) {
+    double ownShare =
+        (events + 2 * Math.sqrt(events))
+            / (double) (isSpread ? in.ownEventsAnywhere : in.ownEvents);
+    double plannedShare = in.plannedEvents == 0 ? 0 : mostEvents / (double) in.plannedEvents;
+    double likely = Math.min(plannedShare, ownShare) * (double) in.events;
+    double fewest = TRUSTED_SHARE * likely - DEVIATIONS * Math.sqrt(likely);
+    return Math.max(0, isSpread ? fewest : fewest - events);
   }
 }

@@ -109,6 +109,20 @@ class DigestsTest {
   }
 
   @Test
+  void aTapNeedsMemoryForEachKeyAndNotForEachKeyInEachPartition() {
+    Traffic spread =
+        new Traffic(new Load(50_000, 1, 2, 16), Bursts.NONE, Set.of(Scenario.SPREAD_KEYS), 8);
+    long fewerThanAllPairs = 1 << 20; // Room for 280 of the 768.
+    TappedRun run =
+        new TappedRun(PACING, spread, 4, 8, DigestsTest::onTarget, fewerThanAllPairs)
+            .play(WINDOWS, Post.SOUND);
+
+    assertThat(digestedShare(run)).isGreaterThan(0.5);
+    assertThat((double) run.digestBytes / (double) run.inputBytes).isLessThan(0.03);
+    assertSameAsTheLog(run);
+  }
+
+  @Test
   void aReaderThatHasShedBlocksStillTakesDigests() {
     Budget desperate = new Budget(0.01, 0.05);
     Post notAtFirst =

@@ -89,6 +89,16 @@ final class TappedRun {
   private LongPredicate isStalled = timeMs -> false;
 
   TappedRun(Job job, Traffic traffic, int producers, long seed, LongFunction<Budget> budgetAt) {
+    this(job, traffic, producers, seed, budgetAt, 64 << 20);
+  }
+
+  TappedRun(
+      Job job,
+      Traffic traffic,
+      int producers,
+      long seed,
+      LongFunction<Budget> budgetAt,
+      long tapBytes) {
     this.job = job;
     this.traffic = traffic;
     layout = new Layout(job);
@@ -102,7 +112,7 @@ final class TappedRun {
         new Reader(
             new Reader.Setup(scanning, controller, false, outbox, random::nextLong, () -> 0));
     planner = new Planner(layout);
-    taps = Stream.generate(() -> new Tap(false, 64 << 20)).limit(producers).toList();
+    taps = Stream.generate(() -> new Tap(false, tapBytes)).limit(producers).toList();
     taps.forEach(tap -> tap.begin(terms));
     log =
         Stream.<List<MemoryBatch>>generate(ArrayList::new)
