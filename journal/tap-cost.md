@@ -34,7 +34,7 @@ good in three runs of three. The node used 0.13 to 0.15 CPUs, and the latest res
 
 **The worst layout** is `--scale 0.0125 --partitions 20 --producers 16 --linger-ms 20 --scenario
 spread-keys`. The log grew by 8.6%, 8.6% and 8.5%. On 0.4 CPUs of a shared machine, 100%, 100% and **67%**
-of groups were good, all on time; why one window missed was not found. Side by side, with four such
+of groups were good, all on time; the cause was [a dear close](tapped-close.md), now mended. Side by side, with four such
 producers in each generator, the tap added **24%, 24% and 25%** to their CPU.
 
 **Faults.** `./weir faults --profile taps --scale 0.002 --cpus 0.08` kept every promise through 31
