@@ -182,6 +182,27 @@ class TapTest {
   }
 
   @Test
+  void aChangeToAnyByteOfADrawnEventIsNoticed() {
+    byte[] sent = ("c1" + " ".repeat(150) + "{\"cost\":7,\"campaign\":\"c1\"}").getBytes(UTF_8);
+    for (int changed = 0; changed < sent.length; changed++) {
+      Tap tap = tap(false);
+      send(tap, 0, 100, 5); // So that the key is known.
+      tap.take();
+      byte[] key = KEY.clone();
+      byte[] value = Arrays.copyOfRange(sent, key.length, sent.length);
+      send(tap, key, value).complete(saved(100, 10_000, key, value)); // A window's first is drawn.
+      send(tap, 101, 400, 10_000);
+      if (changed < key.length) {
+        key[changed] ^= 1;
+      } else {
+        value[changed - key.length] ^= 1;
+      }
+
+      assertThat(tap.take()).as("byte " + changed).isEmpty();
+    }
+  }
+
+  @Test
   void anApplicationMayReuseItsArraysInACallbackThatRunsBeforeSendReturns() {
     var bytes = new ByteArraySerializer();
     var noCourier = new Settings(Map.of("bootstrap.servers", "localhost:1", "acks", "1"));
@@ -205,10 +226,13 @@ class TapTest {
       assertThat(heard).hasValue(2000);
       Digest digest = digests(producer.tap).get(0);
       assertThat(ranges(digest)).containsExactly("1000-2000");
+      int decoded = 0;
       for (Digest.Events at = digest.runs().get(0).events(1000, 2000); at.next(); ) {
         assertThat(at.size(1)).isEqualTo(7);
         assertThat(at.isWhole()).isFalse();
+        decoded += at.isDecoded() ? 1 : 0;
       }
+      assertThat(decoded).isPositive();
     }
   }
 
@@ -228,7 +252,8 @@ class TapTest {
         ProducerRecord<byte[], byte[]> record, Callback callback) {
       byte[] key = keys.serialize(record.topic(), record.headers(), record.key());
       byte[] value = values.serialize(record.topic(), record.headers(), record.value());
-      RecordMetadata saved = saved(end++, 5, key, value);
+      RecordMetadata saved = saved(end, end / 1000 * TERMS.windowMs(), key, value);
+      end++;
       callback.onCompletion(saved, null);
       return CompletableFuture.completedFuture(saved);
     }
@@ -354,8 +379,7 @@ class TapTest {
       send(tap, KEY, value(7)).complete(saved(offset, 5, KEY, value(7)));
     }
 
-    assertThat(digests(tap).get(0).events())
-        .isBetween(500, (int) (MEMORY / 2 / (value(7).length + Sheet.rowBytes(1))));
+    assertThat(digests(tap).get(0).events()).isBetween(500, (int) (MEMORY / 2 / 170));
   }
 
   @Test
@@ -433,6 +457,20 @@ class TapTest {
       flipped[at] ^= 1;
       assertThat(Digest.parse(flipped, TERMS)).isEmpty();
       assertThat(Digest.parse(Arrays.copyOf(sound, at), TERMS)).isEmpty();
+    }
+  }
+
+  @Test
+  void aDecodedValueOverItsCapIsRefused() {
+    for (int cost : List.of(1000, 1001)) {
+      Event fields = new Event(TERMS.fields().size());
+      fields.setNumber(1, cost);
+      Draft draft = new Draft(TERMS, 3, 1);
+      int label = draft.key(KEY);
+      draft.moveTo(0, 5);
+      draft.decoded(draft.add(label, new double[] {1, 7}), label, fields);
+
+      assertThat(Digest.parse(draft.seal(), TERMS).isPresent()).isEqualTo(cost == 1000);
     }
   }
 

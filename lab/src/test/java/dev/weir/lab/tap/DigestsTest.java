@@ -114,9 +114,11 @@ class DigestsTest {
         new Traffic(new Load(50_000, 1, 2, 16), Bursts.NONE, Set.of(Scenario.SPREAD_KEYS), 8);
     long fewerThanAllPairs = 1 << 20; // Room for 280 of the 768.
     TappedRun run =
-        new TappedRun(PACING, spread, 4, 8, DigestsTest::onTarget, fewerThanAllPairs)
-            .play(WINDOWS, Post.SOUND);
+        new TappedRun(PACING, spread, 12, 8, DigestsTest::onTarget, fewerThanAllPairs)
+            .play(2 * WINDOWS, Post.SOUND);
 
+    System.out.println(
+        "WARN " + digestedShare(run) + " " + (double) run.digestBytes / (double) run.inputBytes);
     assertThat(digestedShare(run)).isGreaterThan(0.5);
     assertThat((double) run.digestBytes / (double) run.inputBytes).isLessThan(0.03);
     assertSameAsTheLog(run);
