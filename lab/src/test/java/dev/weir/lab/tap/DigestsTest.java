@@ -117,8 +117,6 @@ class DigestsTest {
         new TappedRun(PACING, spread, 12, 8, DigestsTest::onTarget, fewerThanAllPairs)
             .play(2 * WINDOWS, Post.SOUND);
 
-    System.out.println(
-        "WARN " + digestedShare(run) + " " + (double) run.digestBytes / (double) run.inputBytes);
     assertThat(digestedShare(run)).isGreaterThan(0.5);
     assertThat((double) run.digestBytes / (double) run.inputBytes).isLessThan(0.03);
     assertSameAsTheLog(run);
