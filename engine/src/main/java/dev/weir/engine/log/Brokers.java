@@ -32,6 +32,7 @@ import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -198,6 +199,28 @@ public final class Brokers implements AutoCloseable {
       }
     }
     refresh();
+  }
+
+  /** Asks one broker who leads, and forgets any leader that it knows to have been replaced. */
+  public void consult(Node broker, Runnable onAnswer) {
+    send(
+        broker,
+        new MetadataRequest.Builder(List.of(topic), false),
+        MetadataResponse.class,
+        response ->
+            response.ifPresent(
+                answer -> {
+                  answer
+                      .topicMetadata()
+                      .forEach(its -> its.partitionMetadata().forEach(this::heed));
+                  leaders.clear();
+                  onAnswer.run();
+                }));
+  }
+
+  private void heed(MetadataResponse.PartitionMetadata told) {
+    told.leaderEpoch.ifPresent(
+        epoch -> metadata.updateLastSeenEpochIfNewer(told.topicPartition, epoch));
   }
 
   /**

@@ -33,6 +33,9 @@ final class Tail implements AutoCloseable {
   /** A deposed leader may be frozen, or go on answering and show no new records. */
   private static final long DOUBT_LEADERS_MS = 1000;
 
+  /** How long a first read waits for a second replica's word on who leads. */
+  private static final long SECONDING_MS = 3000;
+
   private static final long ORIGIN_NS = System.nanoTime();
 
   private final Brokers brokers;
@@ -41,6 +44,9 @@ final class Tail implements AutoCloseable {
   private final long[] positions;
   private final long[] atEndMs;
   private final Set<Node> asking = new HashSet<>();
+  private final Set<Node> consulted = new HashSet<>();
+  private final Set<Node> heard = new HashSet<>();
+  private long firstLeaderMs;
   private long retryMs;
   private long doubtedMs;
 
@@ -68,7 +74,7 @@ final class Tail implements AutoCloseable {
     Map<Node, List<Fetcher.Want>> wants = new HashMap<>();
     for (int partition = 0; partition < positions.length; partition++) {
       Optional<Brokers.Leader> leader = brokers.leaderOf(partition);
-      if (leader.isPresent() && wanted.test(partition)) {
+      if (leader.isPresent() && wanted.test(partition) && isSeconded(leader.get(), nowMs)) {
         wants
             .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
             .add(
@@ -82,6 +88,21 @@ final class Tail implements AutoCloseable {
       brokers.refreshFromReplicas();
     }
     brokers.poll(timeoutMs);
+  }
+
+  /** A new tail may have learnt all that it knows from a deposed leader, whose end is old. */
+  private boolean isSeconded(Brokers.Leader leader, long nowMs) {
+    firstLeaderMs = firstLeaderMs == 0 ? nowMs : firstLeaderMs;
+    if (nowMs - firstLeaderMs > SECONDING_MS) {
+      return true;
+    }
+    List<Node> others = leader.inSync().stream().filter(n -> !n.equals(leader.node())).toList();
+    for (Node other : others) {
+      if (consulted.add(other)) {
+        brokers.consult(other, () -> heard.add(other));
+      }
+    }
+    return others.isEmpty() || others.stream().anyMatch(heard::contains);
   }
 
   private void ask(Node broker, List<Fetcher.Want> wants, long nowMs) {
