@@ -1,9 +1,10 @@
 # Making the tap cheaper
 
 **Problem.** The first tap missed all three of its CPU aims, and did not keep ±1% through a 20x burst.
-The node's aims are now met. **The producer's are not:** it grows by a fifth, against an aim of a tenth.
+This is the second tap, which met the node's aims. **It missed the producer's,** and so does
+[the third](tap-decoding.md), which has the present figures.
 
-## Where it stands
+## Where it stood
 
 At `b4e5615`, on a 32-core virtual machine with nothing else on it, at `--scale 0.05` with eight stock
 producers. `./weir bench capacity --tap --systems weir:0.6` took turns with `--stock-producer --systems
@@ -51,8 +52,8 @@ design before this one, which had a callback for each event, added 30% and 39% t
 
 | Option | Result |
 |---|---|
-| Copy into reused pages | Kept. |
-| Keep the application's array instead, with a checksum to notice its reuse | Dropped. The collector took 371 ns against 202, and the checksum 48. |
+| Copy into reused pages | Kept, until the third tap. |
+| Keep the application's array instead, with a checksum to notice its reuse | Dropped. The collector took 371 ns against 202, and the checksum 48. Later taken up after all. |
 | Peek in a copy that is in the cache, not in the page | Kept. The probes took 340 ns waiting for the copy to land, and now 60 to 100. |
 | Bring 8 KB of a page into the cache at once | Kept. The sending thread took 4,141 ns against 4,365, in one run. |
 | A callback object for each event | Dropped. It added 400 to 700 ns to the network thread, the digests' own sending included. |
@@ -75,9 +76,7 @@ What is left, in one profile of the benchmark, where tapped producers took 4,490
 | Digesting | 155 |
 | Compressing and sending digests | 100 |
 
-The first two lines alone are a tenth of that producer. **Ten percent is out of reach for a tap that
-looks inside every event.** It would take an application that hands over the size itself, and then
-[summing in the producer](tap.md) is usually the better choice.
+The first two lines alone are a tenth of that producer. [A floor was measured later](tap-decoding.md#how-low-could-it-go).
 
 ## In the node
 

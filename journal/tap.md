@@ -25,7 +25,7 @@ share of them. Two taps on each partition spared the reader 97% of a burst's eve
 
 ## Measured
 
-[Making it cheaper](tap-cost.md) has the present figures. The first version, at `--scale 0.0125` on
+[The third tap](tap-decoding.md) has the present figures. The first version, at `--scale 0.0125` on
 eight busy cores, gave 13.1, 14.0 and 13.6 times Flink's good capacity, 2.4 to 2.6 times with the
 producers charged, and 46 to 47% more producer CPU. It could not be driven at 2M events/s.
 
@@ -39,8 +39,9 @@ producers charged, and 46 to 47% more producer CPU. It could not be driven at 2M
 | Sum, decoding each event | 894 | 0.09 |
 | Sum, from fields that the application already has | 136 | 0.09 |
 
-With the present tap, on a busier machine, the three took 781, 1,063 and 156 ns. The tap's figure now
-includes making each event's answer, which Kafka does in a real producer.
+With the second tap, on a busier machine, the three took 781, 1,063 and 156 ns. The third took about
+400 beside 80 for the last row, and sends 5.2 bytes. These figures for the tap
+include making each event's answer, which Kafka does in a real producer.
 
 **If you own the producers and your queries rarely change, sum in the producer.** It is exact, cheaper
 than the tap if the fields are at hand, and leaves nodes next to nothing to do. The figures leave out
