@@ -34,9 +34,10 @@ at once on one broker, swapping cores twice a second, at 300,000 events/s each. 
 good in three runs of three. The node used 0.13 to 0.15 CPUs, and the latest result took 274 ms.
 
 **The worst layout** is `--scale 0.0125 --partitions 20 --producers 16 --linger-ms 20 --scenario
-spread-keys`. The log grew by 8.6%, 8.6% and 8.5%. On 0.4 CPUs of a shared machine, 100%, 100% and **67%**
-of groups were good, all on time; the cause was [a dear close](tapped-close.md), now mended. Side by side, with four such
-producers in each generator, the tap added **24%, 24% and 25%** to their CPU.
+spread-keys`. The log grew by 8.6%, 8.6% and 8.5%. On 0.4 CPUs of a shared machine, 100%, 100% and
+**67%** of groups were good, all on time; the cause was [a dear close](tapped-close.md), now mended.
+Side by side, with four such producers in each generator, the tap added **24%, 24% and 25%** to their
+CPU.
 
 **Faults.** `./weir faults --profile taps --scale 0.002 --cpus 0.08` kept every promise through 31
 faults. Three of 36 windows were late, and marked; brokers and nodes were failing too. With `--only
@@ -76,7 +77,8 @@ What is left, in one profile of the benchmark, where tapped producers took 4,490
 | Digesting | 155 |
 | Compressing and sending digests | 100 |
 
-The first two lines alone are a tenth of that producer. [A floor was measured later](tap-decoding.md#how-low-could-it-go).
+The first two lines alone are a tenth of that producer. [A floor was measured
+later](tap-decoding.md#how-low-could-it-go).
 
 ## In the node
 
