@@ -4,70 +4,80 @@ Someone who had written none of Weir listed what the README and `docs/` promise,
 changes for ways to get a wrong answer, a repeat, a gap or a crash, and then tried to get one: with
 [`./weir faults`](fault-harness.md), and from outside with a producer and a checker of their own.
 
-The audited commit is `b4e5615`. On it every promise below held. Before it, the audit found one way
-to get wrong answers (finding 16).
+This is the fourth audit. It followed [the tap that decodes](tap-decoding.md) and
+[closing on the leader's word](tapped-close.md). The audited commit is `7691fde`, and then `2556d6a`,
+which adds only the fix for finding 18. The README's four promises held in every run, and nothing was
+found wrong with the tap. Three runs missed another goal; one of those misses is open (finding 19).
 
 ## Runs
 
-Each run on `b4e5615` had eight cores to itself, and lost no CPU time to the host. *CPUs* is what a
-node was told, and what it used on average by the kernel's count. Nothing enforced it.
+Each run had eight cores and `--scale 0.005`, and at most 2% of the CPU time was stolen. All but the
+last had taps. *CPUs* is what a node was told, and what it used on average by the kernel's count.
+Nothing enforced it.
 
-| Engine | Profile, seed | `--scale` | CPUs | Faults | Windows | Late | Shed | Verdict |
-|---|---|--:|---|--:|--:|--:|--:|---|
-| `b4e5615` | nodes 511 | 0.005 | 0.14, 0.18 | 33 | 56 | 0 | 94% | Held |
-| `b4e5615` | mixed 512, two shards | 0.005 | 0.13, 0.23 | 85 | 56 | 23 | 96% | Held |
-| `b4e5615` | taps 513 | 0.005 | 0.1, 0.16 | 21 | 30 | 2 | 96% | Held |
-| `b4e5615` | brokers 514 | 0.005 | 0.4, 0.17 | 13 | 29 | 7 | | Held |
-| `b4e5615` | clocks 515 | 0.002 | 0.12, 0.15 | 15 | 28 | 5 | | Held |
-| `322de09` | mixed 501, two shards | 0.001 | 0.06, 0.18 | 50 | 38 | 17 | 97% | Held; 3 late ones were unmarked |
-| `322de09` | nodes 502 | 0.002 | 0.09, 0.16 | 15 | 38 | 7 | 96% | **Failed**: 29 of 33 windows on time |
+| Engine | Profile, seed | CPUs | Faults | Windows | Late | Shed | Verdict |
+|---|---|---|--:|--:|--:|--:|---|
+| `7691fde` | taps 601 | 0.1, 0.16 | 29 | 39 | 6 | 96% | Held |
+| `7691fde` | taps 602, `--only ALL_TAPS_DOWN` | 0.1, 0.13 | 7 | 23 | 0 | 99% | Held; at worst 1.01 s |
+| `7691fde` | taps 607, spread keys and a breakdown | 0.12, 0.18 | 17 | 25 | 4 | 94% | Held |
+| `7691fde` | nodes 603 | 0.14, 0.14 | 19 | 45 | 0 | 94% | Held |
+| `7691fde` | mixed 604, two shards | 0.13, 0.25 | 83 | 56 | 16 | 96% | **Failed**: finding 18 |
+| `7691fde` | brokers 605 | 0.12, 0.14 | 17 | 35 | 11 | | **Failed**: 7 of 17 faults cost at most one window |
+| `7691fde` | brokers 608 | 0.4, 0.19 | 15 | 34 | 8 | | **Failed**: 14 of 15, finding 19 |
+| `7691fde` | clocks 606 | 0.12, 0.13 | 15 | 27 | 6 | | Held |
+| `2556d6a` | mixed 604, two shards | 0.13, 0.23 | 89 | 56 | 23 | 95% | Held |
+| `2556d6a` | nodes 610 | 0.14, 0.15 | 20 | 38 | 0 | 93% | Held |
+| `2556d6a` | taps 611 | 0.1, 0.15 | 21 | 29 | 1 | 96% | Held |
+| `2556d6a` | brokers 612 | 0.4, 0.17 | 15 | 35 | 6 | | Held |
 
-The last two ran side by side, on four and five cores, with 11 to 12% stolen. In nodes 502 the four
-promises held, but four windows were late in the minute after its first kill, one of them unmarked.
-Both clusters were cold, and the restarted node took 35 s to log a line. Starved cores are the likely
-cause, and that is not proved.
+Brokers 605 was given too little CPU, so that readers would use digests. That profile's goal counts
+degraded windows and asks for `--cpus 0.4`; at 0.12, 29 of 35 were flagged, only one for missing input.
 
 ## Promises
 
-Figures are for the five runs on `b4e5615`: 167 faults over 199 windows.
+Figures are for all twelve runs: 347 faults over 442 windows.
 
 | Promise | Checked by | Result |
 |---|---|---|
-| The exact value is inside the bound at the stated rate, and so is every unlisted group's; exact is never wrong | `verify`'s audit, against a census by a stock consumer | 17,252 of 17,252 finite bounds held. No exact answer was wrong |
-| An acknowledged event is saved | Offset and checksum of all that the generator saw acknowledged | 297 million found, none lost |
-| Replay reproduces a result digit for digit | Bytes compared with what a live client got | 199 of 199 |
-| Each window, even an empty one, has one final result, visible all at once | The live client, and a second read at the end | 199 of 199 |
-| By the deadline, or marked late | The log's stamps, and the client's clock | Of 37 late windows, **3 had a shard that was delayed unmarked** inside the commit, as the docs allow. They came 2.0 to 3.4 s after the close, each during a broker's fault, and the other shard was marked |
-| Lost input or a missed target widens the bound and flags it; `events` is the log's count | Flags against widths and counts | Held; 34 windows missed input |
-| When one node dies or freezes, 99% of windows are on time | The client's clock, in nodes 511 | 53 of 53, which is too few to show 99% |
-| It leaves at most one window missing input, and none that closes 3 s later | The same | 33 of 33 |
-| One broker's fault costs at most one window | Brokers 514 | 13 of 13 |
-| A node that returns, with any disk, catches up before it answers | Its gateway polled from the moment that it starts | 37 of 37 first answers were current |
-| A stream resumes on any gateway with no gap or repeat, has the topic's rows, and serves a late commit as late | One stream, compared with the topic | 199 of 199 windows, over 197 connections |
-| A gateway five seconds behind refuses | `latest`, against what the topic's client had | None of 1,581 answers was stale |
-| Totals hold the exact sum, and gateways agree | The last minute's totals, against the census | 2,982 exact, and 6,786 of 6,786 bounds. Ratios were not checked |
-| A tap that fails changes no answer | Taps 513, by all of the above | Held |
-| Nodes' clocks do not matter | Clocks 515: jumps of 3 to 8 s | No value was wrong, and no late result unmarked. Brokers' clocks moved too, and 7 windows missed input |
+| The exact value is inside the bound at the stated rate, and so is every unlisted group's; exact is never wrong | `verify`'s audit, against a census by a stock consumer | 120,931 of 121,057 finite bounds held. No exact answer was wrong |
+| An acknowledged event is saved | Offset and checksum of all that the generator saw acknowledged | 719 million found, none lost |
+| Replay reproduces a result digit for digit | Bytes compared with what a live client got | 442 of 442 |
+| Each window, even an empty one, has one final result, visible all at once | The live client, and a second read at the end | 442 of 442 |
+| By the deadline, or marked late | The log's stamps, and the client's clock | Of 81 late windows, **3 were delayed unmarked** inside the commit and **1 on the way to the client**, as the docs allow |
+| Lost input or a missed target widens the bound and flags it; `events` is the log's count | Flags against widths and counts | Held; 71 windows missed input |
+| When one node dies or freezes, 99% of windows are on time | The client's clock, in nodes 603 and 610 | 76 of 76, which is too few to show 99% |
+| It leaves at most one window missing input, and none that closes 3 s later | The same | 39 of 39 |
+| One broker's fault costs at most one window | Brokers 608 and 612 | **29 of 30** |
+| A node that returns, with any disk, catches up before it answers | Its gateway polled from the moment that it starts | **34 of 35** before the fix, and 32 of 32 after |
+| A stream resumes on any gateway with no gap or repeat, has the topic's rows, and serves a late commit as late | One stream, compared with the topic | Held |
+| A gateway five seconds behind refuses | `latest`, against what the topic's client had | None of 3,444 answers was stale |
+| Totals hold the exact sum, and gateways agree | The last minute's totals, against the census | 8,023 exact, and 13,097 of 13,097 bounds. Ratios were not checked |
+| A tap that fails changes no answer; if all do, windows are on time | The taps profile, by all of the above | Held; 23 of 23 on time in taps 602 |
+| A tap changes no event, fails no send, and bounds its memory | From outside | Held |
+| Nodes' clocks do not matter | Clocks 606: jumps of 3 to 8 s | No value was wrong, and no late result unmarked. Brokers' clocks moved too, and 10 windows missed input |
 
 ## From outside
 
-Stock producers wrote each event's true fields in a record header, so the checker needed no parser
-and shares nothing with Weir or `verify`. It compared every row, `unlisted`, `events`, the flags and
-the replay with what a live consumer got. Neither program is in the repository.
+An application on stock and tapped producers wrote each event's true fields and checksum in a record
+header, and recorded every acknowledgement. So the checker needed no parser, and shares nothing with
+Weir or `verify`. It compared every row, `unlisted`, `events`, the flags and the replay with what a live
+consumer got. Neither program is in the repository.
 
-The input had five codecs, batches of one event, aborted transactions, added partitions, missing and
-malformed keys, and 30 kinds of odd or broken event: shuffled fields, escapes, repeated names, nested
-decoys, truncation. Tapped producers were shared by three threads, and some of their records were
-refused. Nodes were killed, frozen and restarted in six of the 14 runs, on one broker.
+The application overwrote its arrays always, rarely, only for keys, in callbacks, or some time after
+the send. It used the wrapper and the interceptor, up to 24 threads on a producer, aborted transactions,
+spread keys, keys that contradict values, and odd or broken events. One job had a breakdown, filters,
+two sums, and optional fields with negative numbers and escaped text.
 
-- On `b4e5615`, two runs had 30 windows and 13 faults. All 9,393 exact answers were right, 8,158 of
-  8,166 finite bounds held, and every replay was the same.
-- Of the twelve earlier runs, one failed: finding 16. In two more the consumer, itself just started,
-  got its first result 0.1 and 0.4 s late and unmarked; by the log's stamps both were on time.
-- With 95,000 groups in a window, a merger listed 44,000, flagged them all, and was 2.6 to 9 s after
-  the close, marked late. Bounds and `unlisted` held.
-- Once, a kill 6.7 s before a close left that window missing input. The two nodes that were left had
-  0.1 CPUs each, and were shedding 97% of their blocks.
+- On `7691fde`, four runs had 111 windows, 30 faults of nodes and brokers, 114 changes of leader within
+  0.3 s of a close, and 534 aborts. Digests spared 39 to 69% of the events. Nodes were told 0.15 to 0.2
+  CPUs and used 0.16 to 0.26. All 1,423 exact answers were right, 3,122 of 3,140 finite bounds held,
+  every replay was the same, and none of 87 million acknowledged events was lost or changed. No send
+  failed. Fifteen windows were late, all marked. `verify` agreed.
+- With its broker frozen, a tap allowed 32 MiB added 9 to 15 MB to a stock producer's live heap, and with
+  300,000 keys in one transaction, 29 MB. Its slowest send was no slower than the stock producer's.
+- Four earlier runs, on `26685b0`, found no wrong answer. In one, on saturated cores, a result that was
+  on time by the log reached the consumer 0.08 s late, unmarked. In three more an old tap was used by
+  mistake; it stayed off, and answers were right. Two were abandoned for mistakes in the audit's script.
 
 ## Findings
 
@@ -81,20 +91,30 @@ refused. Nodes were killed, frozen and restarted in six of the 14 runs, on one b
 | 15 | Outages 40 | After the blackout, brokers took over 30 s to start on crowded cores. All four nodes gave up after 15 s and exited, and the harness started them again | Fixed: [a node waits](outages.md) |
 | 16 | Reading, then a run | The rewritten tap copied an event after `send`, so an application that reuses its arrays in the callback could change the digest. Replay differed in 5 of 10 windows, and 6 of 33 unflagged bounds missed, which is too few for `verify` to fail | Fixed in `8fd4b9d`, with a test. The same run then had 11 of 11, and 32 of 32 |
 | 17 | Other phases of `simulate controller` | Its harder fleets had stepped only in mid-window. At other moments they took 2.6 to 20 s to settle, or lagged 1.7 s | The study now runs them all. [Some still miss](controller.md), and are held to less |
+| 18 | Mixed 604 | A gateway that started while the results' leader was deposed without knowing it took that broker's old end for the latest | Fixed in `2556d6a`: it first hears a second replica. Started from such a broker, 4 of 4 first answers were 30 to 60 s old before, and 0 of 4 after |
+| 19 | Brokers 608 | A killed controller made two windows late, by 1.6 and 0.7 s, both marked. The second closed as the broker came back, and writing its result took over a second | **Open**. It has been [seen before](takeover.md) |
 
-Every change to a test, the judge and `verify` since `d0e6f71` was read. The judge's checks of totals
-and streams, and the study on real processes, became stricter. A bound in `GovernorTest` that had been
-eased is restored. `MistakesIT` no longer expects a node to exit without Kafka, since it now waits.
-The tap's rewrite had dropped two checks, and a page that was reused too early passed `TapTest`. Both
-are back.
+The changes to `TapTest` were read, and tried against twelve deliberate mistakes in the tap. Five
+passed at first: a checksum that left out the key, or all but 64 bytes; a copy taken too late; no check
+of a decoded value's range; and held objects that counted for nothing, since a limit had come to be
+computed from the code under test. At `7691fde` all twelve fail.
 
 ## The audits before
 
-The second made findings 10 to 15, and its runs are behind the tables in [faults](../docs/faults.md).
-*CPUs* used are here those of a burst. [Outages](outages.md) has later runs of stock 39 and outages 40.
+The third made findings 16 and 17. In its five runs on `b4e5615`, all 17,252 finite bounds held, and 3
+of 37 late windows had a shard delayed unmarked. The second made findings 10 to 15, and its runs are
+behind the tables in [faults](../docs/faults.md); its *CPUs* used are those of a burst.
+[Outages](outages.md) has later runs of stock 39 and outages 40.
 
 | Engine | Profile, seed | `--scale` | CPUs | Faults | Windows | Shed | Verdict |
 |---|---|--:|---|--:|--:|--:|---|
+| `b4e5615` | nodes 511 | 0.005 | 0.14, 0.18 | 33 | 56 | 94% | Held |
+| `b4e5615` | mixed 512, two shards | 0.005 | 0.13, 0.23 | 85 | 56 | 96% | Held |
+| `b4e5615` | taps 513 | 0.005 | 0.1, 0.16 | 21 | 30 | 96% | Held |
+| `b4e5615` | brokers 514 | 0.005 | 0.4, 0.17 | 13 | 29 | | Held |
+| `b4e5615` | clocks 515 | 0.002 | 0.12, 0.15 | 15 | 28 | | Held |
+| `322de09` | mixed 501, two shards | 0.001 | 0.06, 0.18 | 50 | 38 | 97% | Held; 3 late ones were unmarked |
+| `322de09` | nodes 502 | 0.002 | 0.09, 0.16 | 15 | 38 | 96% | **Failed**: 29 of 33 windows on time, and one late one unmarked. Starved cores are the likely cause |
 | `182db53` | nodes 31 | 0.005 | 0.14, 0.16 | 70 | 139 | 92% | Held |
 | `0807fac` | nodes 32 | 0.005 | 0.14, 0.15 | 72 | 135 | 88% | Held |
 | `182db53` | mixed 33 | 0.005 | 0.12, 0.19 | 210 | 134 | 95% | **Failed**: finding 13 |
@@ -112,8 +132,10 @@ The second made findings 10 to 15, and its runs are behind the tables in [faults
 | `0e2ec77` | nodes 41 | 0.005 | 0.14, 0.16 | 12 | 24 | 92% | Held |
 | `0e2ec77` | mixed 42, with taps | 0.005 | 0.13, 0.19 | 34 | 25 | 92% | Held |
 
-In its four runs that failed and reached a verdict, the README's four promises held. Single faults of
-nodes left 267 of 267 windows on time in nodes 31 and 32.
+In the runs that failed and reached a verdict, the README's four promises held. Single faults of nodes
+left 267 of 267 windows on time in nodes 31 and 32, and 53 of 53 in nodes 511. From outside, the third
+saw a merger with 95,000 groups in a window list 44,000, flag them all, and publish 2.6 to 9 s after the
+close, marked late.
 
 The first ran 686 faults, up to `4b25883`, and made findings 1 to 9. Eight were fixed: an append that
 stalled past the idle proof; a damaged partial that stopped a shard; a node that kept its own clock; a
@@ -124,8 +146,8 @@ limit. Its two misses led to [pulses](takeover.md) and to the [wider margin](lat
 
 ## Not checked
 
-On `b4e5615`: the stock, outages, idle and soak profiles. In any audit: real machines and networks, for
-which see [scaling](../docs/scaling.md); cgroup quotas; more than 3 shards or 12 partitions; unclean
-leader elections; damage to a broker's files; nodes of different versions together, whose partials now
-differ in form. Tokens, TLS, `history`, breakdown totals, the tap's interceptor and the commands' flags
-have tests of their own, but were not used under faults.
+In this audit: the stock, outages, idle and soak profiles, and the outside application on `2556d6a`. In
+any audit: real machines and networks, for which see [scaling](../docs/scaling.md); cgroup quotas; more
+than 3 shards or 12 partitions; unclean leader elections; damage to a broker's files; nodes of different
+versions together. Tokens, TLS, `history`, breakdown totals and the commands' flags have tests of their
+own, but were not used under faults.
