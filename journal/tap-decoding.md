@@ -31,14 +31,15 @@ all nine. Costs are ns an event, in the burst, for runs 1, 2 and 3.
 
 The node's gain includes [a cheaper close](tapped-close.md). Here the third tap's producers were dearer
 in two runs of three, but such runs differ by more than the two taps do. Side by side, with `./weir
-bench producers` on a shared machine, it added **27%, 22% and 17%**. The second tap added 25% and 21%;
+bench producers` on a shared machine whose cores had other load for part of the time, it added **27%, 22% and 17%**. The second tap added 25% and 21%;
 its other run fell behind. With one producer on G1 and a heap of 512 MB, the third added 15% and 19%,
 and the second 20% twice.
 
 **The worst layout**, side by side, is `--scale 0.004 --producers 4 --partitions 20 --linger-ms 20
 --scenario spread-keys`. The third tap added **23%, 23% and 24%** to the CPU and 2.8% to the log; the
 second, in turn with it, 26%, 28% and 29%, and 8.2%. With sixteen producers a side, twelve cores did not
-keep to the schedule in any of six runs.
+keep to the schedule in any of six runs. As a `bench capacity` trial with sixteen, on 0.4 CPUs, it was
+100% good in three runs of three, at worst 695 ms, and the log grew by 3.3%.
 
 **A 20x burst** (`--scale 0.0125 --burst-factor 20 --systems weir:0.3`) was 100% good in three runs of
 three, one of them on a shared machine. The node used 0.10 to 0.19 CPUs; the latest result took 359 ms.
