@@ -132,7 +132,20 @@ public final class Answering {
       onTarget &= bounds[i].isWithin(query.target());
     }
     anyRowOffTarget |= !onTarget;
-    rows.add(new Result.Row(key, Arrays.asList(bounds), onTarget ? ofWindow : ofRowOffTarget));
+    Set<Reason> reasons = onTarget ? ofWindow : ofRowOffTarget;
+    rows.add(new Result.Row(key, Arrays.asList(bounds), basis(bounds), reasons));
+  }
+
+  private Result.Basis basis(Bound[] bounds) {
+    if (unopened.events() > 0 || ofWindow.contains(Reason.MISSING_INPUT)) {
+      return Result.Basis.EXTRAPOLATED;
+    }
+    for (Bound bound : bounds) {
+      if (!bound.isExact()) {
+        return Result.Basis.SAMPLED;
+      }
+    }
+    return Result.Basis.EXACT;
   }
 
   private Bound bound(Formula formula, Sampled sampled) {

@@ -31,6 +31,16 @@ public record Result(
     INVALID_INPUT
   }
 
+  /** What a row's bounds rest on, from the strongest to the weakest. */
+  public enum Basis {
+    /** Every measure is exact. */
+    EXACT,
+    /** Every event of the window was seen, but not every one was decoded. */
+    SAMPLED,
+    /** Some events of the window were never looked at: they were skipped, or are missing. */
+    EXTRAPOLATED
+  }
+
   /**
    * One query's part of the result.
    *
@@ -43,5 +53,5 @@ public record Result(
   public record Unlisted(double together, double each) {}
 
   /** A value, which may be null, for each GROUP BY field, and a bound for each measure. */
-  public record Row(List<String> group, List<Bound> measures, Set<Reason> reasons) {}
+  public record Row(List<String> group, List<Bound> measures, Basis basis, Set<Reason> reasons) {}
 }

@@ -9,9 +9,11 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -20,6 +22,16 @@ public final class ResultJson {
 
   private static final byte[] LOW = ",\"low\":".getBytes(UTF_8);
   private static final byte[] HIGH = ",\"high\":".getBytes(UTF_8);
+
+  /** What follows a row's last measure, for each basis. */
+  private static final Map<Result.Basis, byte[]> BASES = new EnumMap<>(Result.Basis.class);
+
+  static {
+    for (Result.Basis basis : Result.Basis.values()) {
+      String name = basis.name().toLowerCase(Locale.ROOT);
+      BASES.put(basis, ("}},\"basis\":\"" + name + '"').getBytes(UTF_8));
+    }
+  }
 
   private final Job job;
   private final Result result;
@@ -87,11 +99,12 @@ public final class ResultJson {
       json.raw(beforeMeasure[i]).number(bound.estimate());
       json.raw(LOW).number(bound.low()).raw(HIGH).number(bound.high());
     }
+    json.raw(BASES.get(row.basis()));
     return json.raw(rowEnds.computeIfAbsent(row.reasons(), rowEnd)).take();
   }
 
   private byte[] rowEnd(Set<Result.Reason> reasons) {
-    return end(new JsonText().raw("}}"), reasons).take();
+    return end(new JsonText(), reasons).take();
   }
 
   private byte[] window(Result.Answer answer, int shards) {

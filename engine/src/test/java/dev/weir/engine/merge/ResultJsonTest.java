@@ -36,7 +36,8 @@ class ResultJsonTest {
             Bound.exact(990),
             Bound.exact(9),
             Bound.exact(0.00909091));
-    Result.Row row = new Result.Row(List.of("c0042", "us-east"), bounds, Set.of());
+    Result.Row row =
+        new Result.Row(List.of("c0042", "us-east"), bounds, Result.Basis.SAMPLED, Set.of());
     Result.Answer answer =
         new Result.Answer(PACING.queries().get(0), List.of(row), NONE_UNLISTED, Set.of());
     Result result =
@@ -53,7 +54,7 @@ class ResultJsonTest {
                              "impressions":{"estimate":990,"low":990,"high":990},
                              "clicks":{"estimate":9,"low":9,"high":9},
                              "ctr":{"estimate":0.00909091,"low":0.00909091,"high":0.00909091}},
-                 "confidence":0.95,"degraded":false,"reasons":[],"late":false}
+                 "basis":"sampled","confidence":0.95,"degraded":false,"reasons":[],"late":false}
                 """),
             json(
                 """
@@ -73,7 +74,7 @@ class ResultJsonTest {
         List.of(
             new Bound(5, 5, OPEN), Bound.exact(0), Bound.exact(0), new Bound(Double.NaN, 0, OPEN));
     Set<Result.Reason> reasons = EnumSet.allOf(Result.Reason.class);
-    Result.Row row = new Result.Row(List.of("c", "r"), bounds, reasons);
+    Result.Row row = new Result.Row(List.of("c", "r"), bounds, Result.Basis.EXTRAPOLATED, reasons);
     Result.Answer answer =
         new Result.Answer(
             PACING.queries().get(0),
@@ -133,7 +134,11 @@ class ResultJsonTest {
                 .formatted(sql));
     String name = "\"quoted\"\n🌊";
     Result.Row row =
-        new Result.Row(Arrays.asList(name, "-404", null), List.of(Bound.exact(1)), Set.of());
+        new Result.Row(
+            Arrays.asList(name, "-404", null),
+            List.of(Bound.exact(1)),
+            Result.Basis.EXACT,
+            Set.of());
     List<Result.Answer> answers =
         job.queries().stream()
             .map(query -> new Result.Answer(query, List.of(row), Map.of(), Set.of()))

@@ -87,6 +87,7 @@ final class Publisher extends ProcessAllWindowFunction<Totals, Void, TimeWindow>
 
   private static ObjectNode row(ObjectNode json, Totals totals) {
     Group group = Group.of(totals.groupKey);
+    json.put("basis", "exact");
     json.putObject("group").put("campaign_id", group.campaign()).put("region", group.region());
     Double ctr = totals.impressions == 0 ? null : (double) totals.clicks / totals.impressions;
     ObjectNode measures = json.putObject("measures");

@@ -94,6 +94,7 @@ final class UniformWindow {
     wide |= put(measures, "clicks", clicks, arm(sums.clicks, 1));
     wide |= put(measures, "ctr", ctr, ctrArm);
     ObjectNode row = heading("row", wide, late);
+    row.put("basis", lowestKeepProbability < 1 ? "extrapolated" : "exact");
     row.putObject("group").put("campaign_id", group.campaign).put("region", group.region);
     return row.set("measures", measures);
   }
