@@ -13,6 +13,7 @@ public enum Breach {
   CONFIDENCE("A result states another confidence than its query's."),
   ESTIMATE_OUTSIDE_BOUND("An estimate is outside its own bound."),
   EXACT_IS_WRONG("An answer that claims to be exact is wrong."),
+  BASIS("A row's basis is 'exact', and one of its bounds is not."),
   COVERAGE("Bounds miss the truth more often than their confidence and chance allow."),
   UNLISTED("A group with no row is outside an exact unlisted bound."),
   EVENT_COUNT("A count of events does not agree with the log."),

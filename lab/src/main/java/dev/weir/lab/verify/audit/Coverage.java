@@ -11,8 +11,8 @@ import java.util.Map;
 
 /**
  * How often bounds that are not exact hold the truth, in every slice that must hold by itself: by
- * query and measure, and for flagged and unflagged answers apart. Open bounds have a slice of their
- * own, since they would flatter any other.
+ * query and measure, for each basis, and for flagged and unflagged answers apart. Open bounds have
+ * a slice of their own, since they would flatter any other.
  */
 final class Coverage {
 
@@ -29,7 +29,7 @@ final class Coverage {
     Heading heading = row.heading();
     String name = heading.query().measures().get(measure).name();
     boolean independent = isIndependent(row);
-    for (String answers : kinds(heading, row.measures().get(measure))) {
+    for (String answers : kinds(row, row.measures().get(measure))) {
       rate(heading.query(), name, answers).add(heading.windowStartMs(), missed, independent);
       // The measures of one row rise and fall together.
       rate(heading.query(), ALL, answers).add(heading.windowStartMs(), missed, false);
@@ -65,22 +65,28 @@ final class Coverage {
     return all;
   }
 
-  private static List<String> kinds(Heading heading, Bound bound) {
+  private static List<String> kinds(Row row, Bound bound) {
     if (bound.isOpen()) {
       return List.of("open");
     }
-    if (heading.reasons().contains(Reasons.MISSING_INPUT)) {
-      return List.of(ALL, "flagged", Reasons.MISSING_INPUT);
+    List<String> kinds = new ArrayList<>(List.of(ALL));
+    kinds.add(row.heading().degraded() ? "flagged" : "unflagged");
+    if (row.heading().reasons().contains(Reasons.MISSING_INPUT)) {
+      kinds.add(Reasons.MISSING_INPUT);
     }
-    return List.of(ALL, heading.degraded() ? "flagged" : "unflagged");
+    if (row.basis() != Basis.UNSTATED) {
+      kinds.add(row.basis().word());
+    }
+    return kinds;
   }
 
   /**
-   * Whether a row's luck is its own. Groups share draws only when blocks are skipped, which leaves
-   * no measure exact and bounds too wide to go unflagged.
+   * Whether a row's luck is its own. Groups share draws when blocks are skipped. A row then says
+   * that it is extrapolated or, if it states no basis, is flagged and has no exact measure.
    */
   private static boolean isIndependent(Row row) {
-    return !row.heading().degraded() || row.measures().stream().anyMatch(Bound::isExact);
+    return row.basis() != Basis.EXTRAPOLATED
+        && (!row.heading().degraded() || row.measures().stream().anyMatch(Bound::isExact));
   }
 
   private MissRate rate(Query query, String measure, String answers) {

@@ -3,6 +3,7 @@ package dev.weir.lab.verify.audit;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.lab.verify.truth.AckTally;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What an audit found. As JSON, it is the output of {@code verify --json}.
@@ -58,6 +59,11 @@ public record Report(
    * @param events the log's count, not the result's
    * @param groups the groups that truly have events
    * @param medianArm the median over rows of their widest relative arm, or null if it is open
+   * @param medianArms for each measure, the median over the true groups of the longer arm relative
+   *     to the estimate, or null if it is open; a group with no row counts as open
+   * @param spendWithinTarget the share of the true spend whose own bound is within the target, on
+   *     time or not
+   * @param rowsByBasis how many rows state each basis
    * @param delayMs from the window's end to the commit of its last shard, or null if one is absent
    */
   public record Window(
@@ -73,6 +79,9 @@ public record Report(
       double estimatedSpend,
       Double medianArm,
       Double widestArm,
+      Map<String, Double> medianArms,
+      double spendWithinTarget,
+      Map<String, Long> rowsByBasis,
       Long delayMs,
       Timing timing,
       List<String> reasons) {
@@ -128,7 +137,7 @@ public record Report(
     return violations.stream().map(Violation::breach).toList();
   }
 
-  private static double share(double part, double whole) {
+  static double share(double part, double whole) {
     return whole == 0 ? 1 : part / whole;
   }
 }

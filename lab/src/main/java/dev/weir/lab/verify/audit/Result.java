@@ -31,7 +31,8 @@ public sealed interface Result {
    * @param group in the order of GROUP BY
    * @param measures in the query's order
    */
-  record Row(Heading heading, List<String> group, List<Bound> measures) implements WellFormed {}
+  record Row(Heading heading, List<String> group, List<Bound> measures, Basis basis)
+      implements WellFormed {}
 
   /** A record of kind {@code window}, which closes a shard's rows. */
   record Closing(

@@ -90,7 +90,20 @@ public final class ResultParser {
       JsonNode bound = field(json.path("measures"), measure.name(), JsonNode::isObject);
       measures.add(new Bound(limit(bound, "estimate"), limit(bound, "low"), limit(bound, "high")));
     }
-    return new Result.Row(heading, groups.computeIfAbsent(group, first -> first), measures);
+    return new Result.Row(
+        heading, groups.computeIfAbsent(group, first -> first), measures, basis(json));
+  }
+
+  private static Basis basis(JsonNode row) throws IOException {
+    if (!row.has("basis")) {
+      return Basis.UNSTATED;
+    }
+    return switch (row.get("basis").asText()) {
+      case "exact" -> Basis.EXACT;
+      case "sampled" -> Basis.SAMPLED;
+      case "extrapolated" -> Basis.EXTRAPOLATED;
+      default -> throw new IOException("'basis' is " + row.get("basis"));
+    };
   }
 
   private static Result closing(JsonNode json, Heading heading) throws IOException {

@@ -1,5 +1,8 @@
 package dev.weir.lab.verify.audit;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -8,12 +11,17 @@ import dev.weir.lab.verify.audit.Result.Closing;
 import dev.weir.lab.verify.audit.Result.Row;
 import dev.weir.lab.verify.truth.Totals;
 import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Measures how useful an answer was, which is apart from whether it was honest. */
 final class Scorecard {
@@ -33,6 +41,15 @@ final class Scorecard {
     good.retainAll(groups.keySet());
     int spend = spendMeasure(query);
     double[] arms = rows.stream().mapToDouble(Scorecard::widestArm).sorted().toArray();
+    Map<List<String>, Row> rowOf = new HashMap<>();
+    rows.forEach(row -> rowOf.put(row.group(), row));
+    Stream<List<String>> tight =
+        groups.keySet().stream()
+            .filter(rowOf::containsKey)
+            .filter(
+                group -> ValueChecks.meetsTarget(rowOf.get(group).measures().get(spend), query));
+    ToDoubleFunction<List<String>> spendOf = group -> groups.get(group).value(query, spend);
+    double allSpend = sum(groups.keySet().stream().mapToDouble(spendOf));
     return new Report.Window(
         query.name(),
         answer.startMs(),
@@ -41,11 +58,14 @@ final class Scorecard {
         groups.size(),
         rows.size(),
         good.size(),
-        sum(groups.values().stream().mapToDouble(totals -> totals.value(query, spend))),
-        sum(good.stream().mapToDouble(group -> groups.get(group).value(query, spend))),
+        allSpend,
+        sum(good.stream().mapToDouble(spendOf)),
         sum(rows.stream().mapToDouble(row -> row.measures().get(spend).estimate())),
         quantile(arms, 0.5),
         quantile(arms, 1),
+        medianArms(query, groups.keySet().stream().map(rowOf::get).toList()),
+        Report.share(sum(tight.mapToDouble(spendOf)), allSpend),
+        rows.stream().collect(groupingBy(row -> row.basis().word(), TreeMap::new, counting())),
         delayMs(answer),
         timing(answer),
         answer.closings().stream()
@@ -53,6 +73,21 @@ final class Scorecard {
             .distinct()
             .sorted()
             .toList());
+  }
+
+  /** A null among the rows stands for a group that has none. */
+  private static Map<String, Double> medianArms(Query query, List<Row> rows) {
+    Map<String, Double> medians = new LinkedHashMap<>();
+    for (int i = 0; i < query.measures().size(); i++) {
+      int measure = i;
+      DoubleStream arms =
+          rows.stream()
+              .mapToDouble(
+                  row ->
+                      row == null ? Double.POSITIVE_INFINITY : row.measures().get(measure).arm());
+      medians.put(query.measures().get(i).name(), quantile(arms.sorted().toArray(), 0.5));
+    }
+    return medians;
   }
 
   /** The measure that stands for spend in any job: the first plain sum, or else the first. */

@@ -33,8 +33,11 @@ final class ValueChecks {
 
   /** Whether no arm of a row is wider than its query's target. */
   static boolean meetsTarget(Row row) {
-    double widest = row.heading().query().target() * (1 + FRACTION_TOLERANCE);
-    return row.measures().stream().allMatch(bound -> bound.arm() <= widest);
+    return row.measures().stream().allMatch(bound -> meetsTarget(bound, row.heading().query()));
+  }
+
+  static boolean meetsTarget(Bound bound, Query query) {
+    return bound.arm() <= query.target() * (1 + FRACTION_TOLERANCE);
   }
 
   void check(Map<List<String>, Totals> truth) {
@@ -56,6 +59,9 @@ final class ValueChecks {
   private void checkRow(Row row, Totals totals) {
     if (!meetsTarget(row) && !row.heading().reasons().contains(Reasons.ACCURACY)) {
       findings.add(Breach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
+    }
+    if (row.basis() == Basis.EXACT && !row.measures().stream().allMatch(Bound::isExact)) {
+      findings.add(Breach.BASIS, answer.at(row.group() + " has " + row.measures()));
     }
     for (int i = 0; i < query.measures().size(); i++) {
       Bound bound = row.measures().get(i);

@@ -86,6 +86,15 @@ class AuditTest {
             "an estimate outside its bound",
             Breach.ESTIMATE_OUTSIDE_BOUND,
             run -> bound(run.first().row(), "spend").put("estimate", 1)),
+        new Lie(
+            "a bound on a row that is called exact",
+            Breach.BASIS,
+            run -> skew(run.first().row().put("basis", "exact"), 1, 0.001)),
+        new Lie("an unknown basis", Breach.MALFORMED, run -> stray(run).put("basis", "guessed")),
+        new Lie(
+            "extrapolated bounds that miss in every window",
+            Breach.COVERAGE,
+            run -> run.rows().forEach(r -> skew(r.put("basis", "extrapolated"), 1.02, 0.009))),
         new Lie("a group left out", Breach.UNLISTED, run -> dropRow(run.first())),
         new Lie(
             "unlisted bounds that are always too low",
@@ -185,6 +194,34 @@ class AuditTest {
     assertThat(report.coverage())
         .isNotEmpty()
         .allSatisfy(slice -> assertThat(slice.covered()).isBetween(0.92, 0.98));
+  }
+
+  @Test
+  void letsOneWindowsAnswersMissTogetherOnlyIfTheyAreExtrapolated() {
+    run.rows().forEach(row -> skew(row.put("basis", "extrapolated"), 1, 0.009));
+    run.rows().limit(100).forEach(row -> skew(row, 1.02, 0.009));
+
+    assertThat(run.audit().violations()).isEmpty();
+    assertThat(run.audit().coverage())
+        .filteredOn(slice -> slice.name().equals("pacing spend, extrapolated"))
+        .singleElement()
+        .satisfies(slice -> assertThat(slice.covered()).isCloseTo(5 / 6.0, within(1e-9)));
+
+    run.rows().forEach(row -> row.put("basis", "sampled"));
+    assertThat(run.audit().breaches()).containsExactly(Breach.COVERAGE);
+  }
+
+  @Test
+  void givesEachMeasuresMedianBoundAndTheSpendThatIsWithinTheTarget() {
+    run.rows()
+        .filter(row -> value(row, "spend") >= 700)
+        .forEach(row -> skew(flag(row, "accuracy"), 1, 0.05));
+    run.rows().forEach(row -> bound(flag(row, "accuracy"), "ctr").putNull("high"));
+    Report.Window window = run.audit().windows().get(0);
+
+    assertThat(window.medianArms().get("spend")).isCloseTo(0.05, within(1e-9));
+    assertThat(window.medianArms()).containsEntry("clicks", 0.0).containsEntry("ctr", null);
+    assertThat(window.spendWithinTarget()).isCloseTo(40 * 119.5 / (100 * 149.5), within(1e-9));
   }
 
   @Test
