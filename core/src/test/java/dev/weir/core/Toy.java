@@ -48,7 +48,8 @@ public final class Toy {
             1,
             16,
             16,
-            true));
+            true,
+            Job.Recounts.ALL));
   }
 
   /** The start of the job's nth window. */

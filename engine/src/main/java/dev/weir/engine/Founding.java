@@ -146,6 +146,9 @@ final class Founding {
     create(
         List.of(
             topic(topics.partials(), shards, keptFor(Duration.ofHours(6))),
+            topic(topics.recounts(), shards, keptFor(Duration.ofDays(7))),
+            topic(topics.recountLedger(), 1, latest),
+            topic(topics.recountPartials(), shards, keptFor(Duration.ofHours(1))),
             topic(topics.ledger(), shards, latest),
             topic(topics.plan(), shards, latest)));
     createBesideLedger(

@@ -60,7 +60,8 @@ public final class JobFile {
         "shards",
         "labels_per_stratum",
         "rows_per_stratum",
-        "peek");
+        "peek",
+        "recounts");
     String topic = topicName(file.require("topic", "impressions"));
     Schema schema = new Schema(topic, fields(file.require("fields", "{region: {type: text}}")));
 
@@ -91,7 +92,8 @@ public final class JobFile {
             file.find("shards").map(shards -> shards.count(1024)).orElse(0),
             file.find("labels_per_stratum").map(labels -> labels.count(1_000_000)).orElse(256),
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
-            file.find("peek").map(Setting::flag).orElse(true));
+            file.find("peek").map(Setting::flag).orElse(true),
+            file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL));
     for (int field : job.summedFields()) {
       if (job.strata().contains(field)) {
         throw file.wrong(
@@ -100,6 +102,15 @@ public final class JobFile {
       }
     }
     return job;
+  }
+
+  private static Job.Recounts recounts(Setting setting) {
+    return switch (setting.text()) {
+      case "all" -> Job.Recounts.ALL;
+      case "degraded" -> Job.Recounts.DEGRADED;
+      case "off" -> Job.Recounts.OFF;
+      default -> throw setting.wrong("use all, degraded or off.");
+    };
   }
 
   private static String topicName(Setting setting) {

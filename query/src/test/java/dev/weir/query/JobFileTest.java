@@ -60,7 +60,8 @@ class JobFileTest {
                 0,
                 256,
                 256,
-                true));
+                true,
+                Job.Recounts.ALL));
   }
 
   @Test
@@ -92,11 +93,12 @@ class JobFileTest {
                     .replace("95%", "99.9%")
                     .replace("deadline: 2s", "deadline: 1.5s")
                     .replace("region: {type: text}", "region: {type: text, values: [NO, SE]}")
-                + "namespace: ads\nshards: 4\nrows_per_stratum: 32\npeek: false\n");
+                + "namespace: ads\nshards: 4\nrows_per_stratum: 32\npeek: false\nrecounts: off\n");
 
     assertThat(job)
         .extracting(Job::namespace, Job::shards, Job::rowsPerStratum, Job::peek, Job::strata)
         .containsExactly("ads", 4, 32, false, List.of(2, 1));
+    assertThat(job.recounts()).isEqualTo(Job.Recounts.OFF);
     assertThat(job.keySeparator()).contains('/');
     assertThat(job.fields().get(1).values()).containsExactly("NO", "SE");
     assertThat(job.queries().get(0))

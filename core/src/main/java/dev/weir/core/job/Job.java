@@ -29,7 +29,17 @@ public record Job(
     int shards,
     int labelsPerStratum,
     int rowsPerStratum,
-    boolean peek) {
+    boolean peek,
+    Recounts recounts) {
+
+  /** Which windows are computed again exactly, when there is CPU to spare. */
+  public enum Recounts {
+    /** Every window whose result was not exact. */
+    ALL,
+    /** Only those whose result was also degraded. */
+    DEGRADED,
+    OFF
+  }
 
   /** Whether a query groups by a field outside the stratum, and so is answered from rows. */
   public boolean isBreakdown(Query query) {

@@ -119,6 +119,7 @@ class LayoutTest {
             0,
             16,
             16,
-            true));
+            true,
+            Job.Recounts.ALL));
   }
 }

@@ -23,7 +23,19 @@ class StratumTest {
     event.setNumber(2, number);
     Event copy = new Event(FIELDS.size());
     Job job =
-        new Job("n", "t", FIELDS, List.of(2, 0), Optional.empty(), 1, List.of(), 1, 1, 1, true);
+        new Job(
+            "n",
+            "t",
+            FIELDS,
+            List.of(2, 0),
+            Optional.empty(),
+            1,
+            List.of(),
+            1,
+            1,
+            1,
+            true,
+            Job.Recounts.OFF);
 
     stratum(2, 0).copyTo(job, copy);
 

@@ -34,6 +34,21 @@ public record Topics(String namespace) {
     return namespace + ".results";
   }
 
+  /** Past windows computed again exactly, in the format of results; a partition for each shard. */
+  public String recounts() {
+    return namespace + ".recounts";
+  }
+
+  /** Which windows await a recount; written in the same transaction as each recount. */
+  public String recountLedger() {
+    return namespace + ".recount-ledger";
+  }
+
+  /** Exact sums from readers for the recounts in hand, one partition for each shard. */
+  public String recountPartials() {
+    return namespace + ".recount-partials";
+  }
+
   /** Sums from readers to mergers, one partition for each shard. */
   public String partials() {
     return namespace + ".partials";
@@ -79,6 +94,9 @@ public record Topics(String namespace) {
     return List.of(
         job(),
         results(),
+        recounts(),
+        recountLedger(),
+        recountPartials(),
         partials(),
         decisions(),
         ledger(),
