@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +38,12 @@ final class TokenCommand implements Runnable {
   @Option(names = "--operator", description = "Grant the cluster view and the metrics.")
   private boolean operator;
 
+  @Option(
+      names = "--subject",
+      paramLabel = "NAME",
+      description = "Who will use it. A busy gateway shares itself out equally among subjects.")
+  private String subject;
+
   @Option(names = "--hours", paramLabel = "N", description = "How long it lasts. Default: 24.")
   private int hours = 24;
 
@@ -62,7 +69,7 @@ final class TokenCommand implements Runnable {
       values.computeIfAbsent(parts[0], field -> new HashSet<>()).add(parts[1]);
     }
     long expiresMs = System.currentTimeMillis() + Duration.ofHours(hours).toMillis();
-    Access access = new Access(reader, values, operator, expiresMs);
+    Access access = new Access(reader, values, operator, expiresMs, Optional.ofNullable(subject));
     spec.commandLine().getOut().println(Tokens.sign(secretFile, token.parties(), access));
   }
 }

@@ -94,9 +94,11 @@ public final class Tokens {
                   !only.isEmpty() || EVERY_GROUP.equals(claims.getClaim(GROUPS)),
                   only,
                   scope != null && List.of(scope.split(" ")).contains(OPERATE),
-                  claims.getExpirationTime().toInstant().toEpochMilli()))
+                  claims.getExpirationTime().toInstant().toEpochMilli(),
+                  Optional.ofNullable(claims.getSubject())))
           .filter(access -> access.expiresMs() > System.currentTimeMillis());
-    } catch (ParseException | BadJOSEException | JOSEException e) {
+    } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
+      // The parser throws unchecked exceptions too, as for a header that is the JSON value null.
       return Optional.empty();
     }
   }
@@ -121,6 +123,7 @@ public final class Tokens {
     var claims =
         new JWTClaimsSet.Builder()
             .issuer(parties.issuer().orElse(null))
+            .subject(access.subject().orElse(null))
             .audience(parties.audience())
             .expirationTime(Date.from(Instant.ofEpochMilli(access.expiresMs())));
     if (access.reader()) {

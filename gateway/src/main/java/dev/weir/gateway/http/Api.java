@@ -9,38 +9,38 @@ import java.util.regex.Pattern;
 import org.eclipse.jetty.server.Request;
 
 /** The paths under /api. openapi.json describes them. */
-record Api(Source source, Streams streams, Guard guard, Optional<DemoControl> demo) {
+record Api(Source source, Streams streams, Optional<DemoControl> demo) {
 
+  private static final int TOTAL_BYTES = 300;
   private static final Pattern QUERY =
       Pattern.compile("/api/queries/([^/]+)/(latest|history|totals|breakdown|stream)");
   private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
 
-  Reply answer(String path, Request request) {
+  Reply answer(String path, Request request, Access access) {
     Matcher button = BUTTON.matcher(path);
     if (button.matches() && demo.isPresent()) {
       Router.requireMethod(request, "POST");
-      guard.requireOperator(request);
+      Guard.requireOperator(access);
       return Reply.json(demo.get().press(button.group(1), request));
     }
     Matcher question = QUERY.matcher(path);
     if (question.matches()) {
       Router.requireMethod(request, "GET");
-      return results(question.group(1), question.group(2), request);
+      return results(question.group(1), question.group(2), request, access);
     }
     if (path.equals("/api/job")) {
       Router.requireMethod(request, "GET");
-      return Reply.json(Overviews.job(source.store(), guard.identify(request), demo.isPresent()));
+      return Reply.json(Overviews.job(source.store(), access, demo.isPresent()));
     }
     if (path.equals("/api/cluster")) {
       Router.requireMethod(request, "GET");
-      guard.requireOperator(request);
+      Guard.requireOperator(access);
       return Reply.json(Overviews.cluster(store(), source.cluster(), System.currentTimeMillis()));
     }
     throw Router.noSuchPath();
   }
 
-  private Reply results(String queryName, String question, Request request) {
-    Access access = guard.identify(request);
+  private Reply results(String queryName, String question, Request request, Access access) {
     Query query = query(queryName);
     Params params = new Params(request);
     Store store = store();
@@ -48,11 +48,11 @@ record Api(Source source, Streams streams, Guard guard, Optional<DemoControl> de
     return switch (question) {
       case "latest" -> Reply.of(results.latest(query));
       case "history" -> Reply.of(results.history(query));
-      case "totals" -> Reply.of(results.totals(query));
-      case "breakdown" -> Reply.of(results.breakdown(query));
+      case "totals" -> Reply.of(results.totals(query).owningItemsOf(TOTAL_BYTES));
+      case "breakdown" -> Reply.of(results.breakdown(query).owningItemsOf(TOTAL_BYTES));
       default -> {
         Selection selection = Selection.take(store.job(), query, params, access);
-        yield (response, done) -> streams.subscribe(selection, request, response, done);
+        yield exchange -> streams.subscribe(selection, request, exchange);
       }
     };
   }

@@ -20,6 +20,10 @@ final class Body {
   static final String JSON = "application/json";
 
   private static final int CHUNK_BYTES = 16 * 1024;
+
+  /** The chunk, its copy and the generator's buffers. */
+  private static final int BUFFER_BYTES = 4 * CHUNK_BYTES;
+
   private static final JsonFactory FACTORY =
       new JsonFactoryBuilder()
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
@@ -43,6 +47,8 @@ final class Body {
   private final ByteArrayOutputStream chunk = new ByteArrayOutputStream(0);
   private JsonGenerator generator;
   private int index;
+  private long items;
+  private int bytesPerItem = Integer.BYTES;
 
   Body(String contentType) {
     this.contentType = contentType;
@@ -59,8 +65,20 @@ final class Body {
   Body then(int count, Item item) {
     if (count > 0) {
       rest.add(new Series(count, item));
+      items += count;
     }
     return this;
+  }
+
+  /** Says that each item was made for this answer, instead of being an index into the store. */
+  Body owningItemsOf(int bytes) {
+    bytesPerItem = bytes;
+    return this;
+  }
+
+  /** Roughly the memory that it keeps until it is finished. */
+  long heldBytes() {
+    return BUFFER_BYTES + 64L * rest.size() + items * bytesPerItem;
   }
 
   String contentType() {

@@ -41,8 +41,8 @@ record Guard(Optional<Tokens> tokens) {
                         + " audience. Get a new one."));
   }
 
-  void requireOperator(Request request) {
-    if (!identify(request).operator()) {
+  static void requireOperator(Access access) {
+    if (!access.operator()) {
       throw Problem.forbidden("This is for operators. Use a token with the scope weir:operate.");
     }
   }

@@ -3,17 +3,20 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.SetupException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.channels.SelectableChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -29,7 +32,7 @@ public final class Listener implements AutoCloseable {
 
   private static final int FIRST_PORT = 8080;
   private static final int PORTS_TO_TRY = 100;
-  private static final int MOST_CONNECTIONS = Streams.MOST_SUBSCRIBERS + 3000;
+  private static final int MOST_PENDING = 256;
   private static final int MOST_HEADER_BYTES = 16 * 1024;
   private static final int IDLE_MS = 30_000;
 
@@ -39,12 +42,40 @@ public final class Listener implements AutoCloseable {
   /** A PKCS #12 file with the server's key and certificates, and a file with its password. */
   public record Tls(Path keystore, Path passwordFile) {}
 
+  /** Keeps the accepting thread from running far ahead of {@link Connections}, which evicts. */
+  private static final class Pending implements SelectorManager.AcceptListener {
+    private final Semaphore room = new Semaphore(MOST_PENDING);
+    private final Set<SelectableChannel> channels = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public void onAccepting(SelectableChannel channel) {
+      try {
+        room.acquire();
+        channels.add(channel);
+      } catch (InterruptedException stopping) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    @Override
+    public void onAccepted(SelectableChannel channel) {
+      if (channels.remove(channel)) {
+        room.release();
+      }
+    }
+
+    @Override
+    public void onAcceptFailed(SelectableChannel channel, Throwable cause) {
+      onAccepted(channel);
+    }
+  }
+
   private final Server server;
   private final ServerConnector connector;
 
   /** Listens on a port or, without one, on the first that is free from 8080. */
   public Listener(InetAddress address, OptionalInt port, Optional<Tls> tls, Router router) {
-    QueuedThreadPool threads = new QueuedThreadPool(6, 2);
+    QueuedThreadPool threads = new QueuedThreadPool(7, 3);
     threads.setName("weir-http");
     threads.setReservedThreads(0);
     server = new Server(threads);
@@ -56,17 +87,19 @@ public final class Listener implements AutoCloseable {
     if (tls.isPresent()) {
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
+    FewHeaders requests = new FewHeaders(http);
+    requests.addEventListener(router.connections());
     var protocols =
-        AbstractConnectionFactory.getFactories(
-            tls.map(Listener::keys).orElse(null), new HttpConnectionFactory(http));
-    connector = new ServerConnector(server, 0, 1, protocols);
+        AbstractConnectionFactory.getFactories(tls.map(Listener::keys).orElse(null), requests);
+    // With no thread of its own to accept, the selector would do nothing else during a flood.
+    connector = new ServerConnector(server, 1, 1, protocols);
+    connector.addEventListener(new Pending());
     connector.setHost(address.getHostAddress());
     connector.setIdleTimeout(IDLE_MS);
     connector.setAcceptedSendBufferSize(SEND_BUFFER_BYTES);
     // When another gateway dies, all of its subscribers arrive at once.
     connector.setAcceptQueueSize(Streams.MOST_SUBSCRIBERS);
     server.addConnector(connector);
-    server.addBean(new NetworkConnectionLimit(MOST_CONNECTIONS, server));
     server.setHandler(router);
     server.setErrorHandler(Listener::explain);
     bind(port);
@@ -116,12 +149,13 @@ public final class Listener implements AutoCloseable {
               new Problem(
                   status,
                   "too_large",
-                  "Keep the address and headers under " + MOST_HEADER_BYTES + " bytes.");
+                  "Keep the address and headers under %d bytes, and send at most %d headers."
+                      .formatted(MOST_HEADER_BYTES, FewHeaders.MOST_HEADERS));
           case HttpStatus.INTERNAL_SERVER_ERROR_500 ->
               new Problem(status, "internal", "The gateway failed. Its log says why.");
           default -> new Problem(status, "bad_request", "Send a well-formed HTTP/1.1 request.");
         };
-    Reply.of(problem).send(response, done);
+    response.write(true, problem.describeIn(response), done);
     return true;
   }
 

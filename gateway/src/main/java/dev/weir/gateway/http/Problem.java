@@ -3,6 +3,9 @@ package dev.weir.gateway.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.weir.gateway.store.Unanswerable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Response;
 
 /** A refusal: a status, a code for programs, and a message that tells a person what to change. */
 final class Problem extends RuntimeException {
@@ -34,8 +37,8 @@ final class Problem extends RuntimeException {
     return new Problem(503, "catching_up", message);
   }
 
-  static Problem busy(String message) {
-    return new Problem(503, "busy", message);
+  static Problem tooMany(String message) {
+    return new Problem(429, "too_many", message);
   }
 
   static Problem of(Unanswerable cause) {
@@ -47,6 +50,18 @@ final class Problem extends RuntimeException {
 
   int status() {
     return status;
+  }
+
+  /** Sets a response's status and headers, and returns its content. */
+  ByteBuffer describeIn(Response response) {
+    response.setStatus(status);
+    if (status == 401) {
+      response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
+    } else if (status == 429 || status == 503) {
+      response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
+    }
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Body.JSON);
+    return Body.json(this::write).nextChunk();
   }
 
   void write(JsonGenerator out) throws IOException {

@@ -1,18 +1,15 @@
 package dev.weir.gateway.http;
 
+import dev.weir.gateway.auth.Access;
 import dev.weir.gateway.auth.Tokens;
 import dev.weir.gateway.store.Unanswerable;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
@@ -21,22 +18,15 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Where every request arrives. Health, metrics and pages are answered on the server's own threads.
- * Questions about results queue for two others, so that they can never hold up a health check.
+ * Questions about results queue for the {@link Workers}, so that they never hold up a health check.
  */
 public final class Router extends Handler.Abstract {
 
-  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
-
-  private static final int WORKERS = 2;
-  private static final int MOST_QUEUED = 4096;
-
-  /** Only large answers to slow clients stay unfinished for long, and each holds its rows. */
-  private static final int MOST_UNFINISHED = 32;
+  /** A client that pipelines without end would otherwise keep one of the server's threads. */
+  private static final int MOST_PLAIN_REQUESTS_PER_CONNECTION = 64;
 
   private static final HttpFields ALWAYS =
       HttpFields.from(
@@ -50,15 +40,8 @@ public final class Router extends Handler.Abstract {
   private final Guard guard;
   private final Optional<DemoControl> demo;
   private final PrometheusMeterRegistry meters;
-  private final AtomicInteger unfinished = new AtomicInteger();
-  private final ThreadPoolExecutor workers =
-      new ThreadPoolExecutor(
-          WORKERS,
-          WORKERS,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(MOST_QUEUED),
-          task -> new Thread(task, "weir-api"));
+  private final Connections connections;
+  private final Workers workers = new Workers();
 
   private volatile Api api;
   private volatile boolean readyWithoutApi;
@@ -69,6 +52,11 @@ public final class Router extends Handler.Abstract {
     this.guard = new Guard(tokens);
     this.demo = demoControl.map(DemoControl::new);
     this.meters = meters;
+    this.connections = new Connections(meters);
+  }
+
+  Connections connections() {
+    return connections;
   }
 
   /**
@@ -77,7 +65,7 @@ public final class Router extends Handler.Abstract {
    * @param patience how long a subscriber may take over one event
    */
   public void serve(Source source, Duration patience) {
-    api = new Api(source, new Streams(source, patience, meters), guard, demo);
+    api = new Api(source, new Streams(source, patience, meters), demo);
   }
 
   /** Says why the node has not started yet. */
@@ -101,14 +89,19 @@ public final class Router extends Handler.Abstract {
   public boolean handle(Request request, Response response, Callback done) {
     response.getHeaders().add(ALWAYS);
     String path = request.getHttpURI().getDecodedPath();
-    if (!path.startsWith("/api/")) {
-      send(() -> plain(path, request), response, done);
+    Object address = Connections.addressOf(Connections.of(request));
+    Exchange exchange = new Exchange(response, done, address, connections, workers);
+    if (path.startsWith("/api/")) {
+      inTurn(exchange, () -> admit(path, request));
       return true;
     }
+    if (exchange.connection().getMessagesIn() >= MOST_PLAIN_REQUESTS_PER_CONNECTION) {
+      exchange.hangUpAfterwards();
+    }
     try {
-      workers.execute(() -> answer(path, request, response, done));
-    } catch (RejectedExecutionException e) {
-      send(() -> Reply.of(tooBusy()), response, done);
+      send(() -> plain(path, request), exchange);
+    } catch (RuntimeException bug) {
+      exchange.fail(bug);
     }
     return true;
   }
@@ -126,7 +119,7 @@ public final class Router extends Handler.Abstract {
         yield Reply.json(Map.of("status", "ready"));
       }
       case "/metrics" -> {
-        guard.requireOperator(request);
+        Guard.requireOperator(guard.identify(request));
         byte[] text = meters.scrape().getBytes(StandardCharsets.UTF_8);
         yield Reply.of("text/plain;version=0.0.4;charset=utf-8", text);
       }
@@ -134,37 +127,44 @@ public final class Router extends Handler.Abstract {
     };
   }
 
-  private void answer(String path, Request request, Response response, Callback done) {
-    if (path.endsWith("/stream")) {
-      send(() -> api().answer(path, request), response, done);
-    } else if (unfinished.get() >= MOST_UNFINISHED) {
-      send(() -> Reply.of(tooBusy()), response, done);
-    } else {
-      unfinished.incrementAndGet();
-      Callback counted = Callback.from(unfinished::decrementAndGet, done);
-      send(() -> api().answer(path, request), response, counted);
-    }
+  /** Checks the token in its address's turn, and queues the question for its holder's. */
+  private Reply admit(String path, Request request) {
+    Access access = guard.identify(request);
+    return exchange -> {
+      connections.identify(exchange.connection(), access.caller());
+      inTurn(exchange.from(access.caller()), () -> api().answer(path, request, access));
+    };
   }
 
-  private void send(Supplier<Reply> reply, Response response, Callback done) {
+  private void inTurn(Exchange exchange, Supplier<Reply> reply) {
+    exchange.later(
+        () -> send(reply, exchange),
+        () -> refuse(Problem.tooMany("You have too many requests waiting. Send fewer."), exchange));
+  }
+
+  private void send(Supplier<Reply> reply, Exchange exchange) {
     try {
-      if (response.getRequest().getLength() > 0) {
+      if (exchange.response().getRequest().getLength() > 0) {
         throw new Problem(413, "too_large", "No request here takes a body. Leave it out.");
       }
-      reply.get().send(response, done);
+      reply.get().send(exchange);
     } catch (Problem problem) {
-      refuse(problem, response, done);
+      refuse(problem, exchange);
     } catch (Unanswerable cause) {
-      refuse(Problem.of(cause), response, done);
-    } catch (RuntimeException bug) {
-      LOG.error("Failed to answer a request", bug);
-      done.failed(bug);
+      refuse(Problem.of(cause), exchange);
     }
   }
 
-  private void refuse(Problem problem, Response response, Callback done) {
-    meters.counter("weir.gateway.refusals", "status", "" + problem.status()).increment();
-    Reply.of(problem).send(response, done);
+  private void refuse(Problem problem, Exchange exchange) {
+    Counter.builder("weir.gateway.refusals")
+        .description("Requests that were answered with an error")
+        .tag("status", Integer.toString(problem.status()))
+        .register(meters)
+        .increment();
+    if (problem.status() == 401) {
+      exchange.hangUpAfterwards();
+    }
+    exchange.finish(problem.describeIn(exchange.response()));
   }
 
   private Api api() {
@@ -186,17 +186,18 @@ public final class Router extends Handler.Abstract {
     return Problem.notFound("No such path. /openapi.json lists them.");
   }
 
-  private static Problem tooBusy() {
-    return Problem.busy("This gateway has too many requests in hand. Try again, or try another.");
-  }
-
   private static HttpField header(String name, String value) {
     return new PreEncodedHttpField(name, value);
   }
 
   @Override
+  protected void doStart() {
+    workers.start();
+  }
+
+  @Override
   protected void doStop() {
-    workers.shutdownNow();
+    workers.close();
     if (api != null) {
       api.streams().close();
     }

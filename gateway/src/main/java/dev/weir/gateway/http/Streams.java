@@ -3,15 +3,13 @@ package dev.weir.gateway.http;
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.util.Callback;
 
 /** All open streams, shared between two {@link Lane}s. */
 final class Streams implements AutoCloseable {
@@ -21,20 +19,33 @@ final class Streams implements AutoCloseable {
   private final Source source;
   private final long patienceMs;
   private final Counter dropped;
-  private final AtomicInteger open = new AtomicInteger();
+  private final FairPool<Subscriber> open;
   private final List<Lane> lanes;
 
   Streams(Source source, Duration patience, MeterRegistry meters) {
     this.source = source;
     this.patienceMs = patience.toMillis();
     lanes = List.of(new Lane(source.store()), new Lane(source.store()));
-    dropped = meters.counter("weir.gateway.subscribers.dropped");
-    meters.gauge("weir.gateway.subscribers", open);
+    dropped =
+        Counter.builder("weir.gateway.subscribers.dropped")
+            .description("Streams that were cut because the client was too slow")
+            .register(meters);
+    Counter evictions = Connections.evictions(meters, "streams");
+    open =
+        new FairPool<>(
+            MOST_SUBSCRIBERS,
+            subscriber -> {
+              evictions.increment();
+              subscriber.evict();
+            });
+    Gauge.builder("weir.gateway.subscribers", open::size)
+        .description("Open streams")
+        .register(meters);
     lanes.forEach(lane -> lane.sweepWith(this::sweep));
   }
 
   /** Begins after the request's Last-Event-ID or, without one, with the latest window. */
-  void subscribe(Selection selection, Request request, Response response, Callback done) {
+  void subscribe(Selection selection, Request request, Exchange exchange) {
     Store store = source.store();
     String lastId = request.getHeaders().get("Last-Event-ID");
     Store.Head head;
@@ -45,17 +56,19 @@ final class Streams implements AutoCloseable {
       store.requireResumable(selection.query(), cursor);
       head = new Store.Head(Optional.empty(), cursor);
     }
-    if (open.incrementAndGet() > MOST_SUBSCRIBERS) {
-      open.decrementAndGet();
-      throw Problem.busy("This gateway has all the streams that it takes. Try another.");
-    }
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Subscriber.CONTENT_TYPE);
-    response.getHeaders().put("X-Accel-Buffering", "no");
     // Equal filters go to one lane, where they can share an event's bytes.
     Lane lane = lanes.get(Math.floorMod(selection.filter().hashCode(), lanes.size()));
+    Subscriber subscriber = new Subscriber(store, selection, exchange, lane);
+    if (!open.offer(exchange.caller(), subscriber)) {
+      throw Problem.tooMany(
+          "This gateway has all the streams that it takes, and you have your share. Try another.");
+    }
+    exchange.connections().handOver(exchange.connection());
+    exchange.hangUpAfterwards();
+    exchange.response().getHeaders().put(HttpHeader.CONTENT_TYPE, Subscriber.CONTENT_TYPE);
+    exchange.response().getHeaders().put("X-Accel-Buffering", "no");
     lane.execute(
         () -> {
-          Subscriber subscriber = new Subscriber(store, selection, response, done, lane);
           lane.subscribers.add(subscriber);
           subscriber.begin(head);
         });
@@ -67,9 +80,8 @@ final class Streams implements AutoCloseable {
   }
 
   private void sweep(Lane lane) {
-    int before = lane.subscribers.size();
+    lane.subscribers.stream().filter(Subscriber::ended).forEach(open::remove);
     lane.subscribers.removeIf(Subscriber::ended);
-    open.addAndGet(lane.subscribers.size() - before);
     long nowMs = System.currentTimeMillis();
     boolean current = source.current().getAsBoolean();
     for (Subscriber subscriber : lane.subscribers) {

@@ -3,9 +3,7 @@ package dev.weir.gateway.http;
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Invocable;
 
@@ -21,8 +19,7 @@ final class Subscriber {
 
   private final Store store;
   private final Selection selection;
-  private final Response response;
-  private final Callback done;
+  private final Exchange exchange;
   private final Lane lane;
   private final Callback afterWrite;
 
@@ -36,11 +33,10 @@ final class Subscriber {
   private boolean ending;
   private boolean ended;
 
-  Subscriber(Store store, Selection selection, Response response, Callback done, Lane lane) {
+  Subscriber(Store store, Selection selection, Exchange exchange, Lane lane) {
     this.store = store;
     this.selection = selection;
-    this.response = response;
-    this.done = done;
+    this.exchange = exchange;
     this.lane = lane;
     // Going to the back of the lane after each chunk makes large subscribers take turns.
     afterWrite =
@@ -52,6 +48,9 @@ final class Subscriber {
 
   void begin(Store.Head head) {
     cursor = head.cursor();
+    if (ending) {
+      return;
+    }
     if (head.latest().isPresent()) {
       send(lane.events.of(head.latest().get(), cursor));
     } else if (!sendNext()) {
@@ -103,9 +102,14 @@ final class Subscriber {
     if (ended || !writing || nowMs - eventSinceMs <= patienceMs) {
       return false;
     }
-    var connection = response.getRequest().getConnectionMetaData().getConnection();
-    connection.getEndPoint().close(new IOException("Too slow"));
+    Connections.cut(exchange.connection());
     return true;
+  }
+
+  /** Ends the stream at once, to make room for another caller's. Any thread may call it. */
+  void evict() {
+    Connections.cut(exchange.connection());
+    lane.execute(() -> end(Problem.tooMany("Others needed the room."))); // The write fails.
   }
 
   boolean ended() {
@@ -138,16 +142,24 @@ final class Subscriber {
 
   private void write(ByteBuffer chunk) {
     writing = true;
-    response.write(false, chunk, afterWrite);
+    if (rest == null) {
+      exchange.response().write(false, chunk, afterWrite);
+    } else {
+      exchange.write(false, chunk, rest.heldBytes(), afterWrite);
+    }
   }
 
   private void written() {
     writing = false;
     if (rest != null) {
-      write(takeChunk(rest));
+      ByteBuffer chunk = takeChunk(rest);
+      if (rest == null) {
+        exchange.release();
+      }
+      write(chunk);
     } else if (ending) {
       ended = true;
-      done.succeeded();
+      exchange.done().succeeded();
     } else {
       advance();
     }
@@ -155,7 +167,7 @@ final class Subscriber {
 
   private void failed(Throwable failure) {
     ended = true;
-    done.failed(failure);
+    exchange.done().failed(failure);
   }
 
   static Body text(String text) {
