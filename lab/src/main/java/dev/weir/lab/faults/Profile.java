@@ -47,11 +47,11 @@ enum Profile {
       List.of(Goal.SHEDS_HALF, Goal.NODE_FAULTS_ON_TIME),
       Track.of(Targets.NODES, KILL, FREEZE)),
 
-  /** One broker at a time dies or freezes, at peak. */
+  /** One broker at a time dies, freezes, or is cut off from all or from one other, at peak. */
   BROKERS(
       Traffic.PEAK,
       List.of(Goal.BROKER_FAULTS_COST_ONE_WINDOW),
-      Track.of(Targets.BROKERS, KILL, FREEZE)),
+      Track.of(Targets.BROKERS, KILL, FREEZE, CUT_OFF, SPLIT)),
 
   /** Two nodes and a broker are in trouble at once, in every way that one host can be. */
   MIXED(Traffic.BURSTS, List.of(Goal.SHEDS_HALF), Targets.overlapping()),
