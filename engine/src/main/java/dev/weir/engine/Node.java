@@ -5,7 +5,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.engine.group.Membership;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.merge.Seats;
+import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.Lanes;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -143,21 +143,22 @@ public final class Node implements AutoCloseable {
     PlanFollower plans = new PlanFollower(context);
     closers.push(context.start("plans", plans)::close);
     Lanes lanes = new Lanes(context, cpu, plans);
-    Seats seats = new Seats(context);
+    MergerReplicas replicas = new MergerReplicas(context);
     Membership.Offer offer =
         new Membership.Offer(
             cpu.cpus(),
             options.roles().contains(Role.READER),
             options.roles().contains(Role.MERGER),
             sessionTimeoutMs);
-    Membership membership = new Membership(context, offer, lanes, seats, plans);
-    // Closed in reverse: lanes save their work, membership commits it and leaves, seats stop last.
-    closers.push(seats::close);
+    Membership membership = new Membership(context, offer, lanes, replicas, plans);
+    // Closed in reverse: lanes save their work, membership commits it and leaves, replicas stop
+    // last.
+    closers.push(replicas::close);
     closers.push(context.start("group", membership)::close);
     closers.push(lanes::close);
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
-    Vitals vitals = new Vitals(context, roles, cpu, lanes, seats, membership);
+    Vitals vitals = new Vitals(context, roles, cpu, lanes, replicas, membership);
     closers.push(context.start("vitals", vitals)::close);
   }
 

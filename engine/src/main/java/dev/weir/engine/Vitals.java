@@ -3,7 +3,7 @@ package dev.weir.engine;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.group.Membership;
 import dev.weir.engine.kafka.Json;
-import dev.weir.engine.merge.Seats;
+import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.Lanes;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -29,7 +29,7 @@ final class Vitals implements Worker.Task {
   private final List<String> roles;
   private final CpuLimit cpu;
   private final Lanes lanes;
-  private final Seats seats;
+  private final MergerReplicas replicas;
   private final Membership membership;
 
   private Future<?> lastReport = CompletableFuture.completedFuture(null);
@@ -45,13 +45,13 @@ final class Vitals implements Worker.Task {
       List<String> roles,
       CpuLimit cpu,
       Lanes lanes,
-      Seats seats,
+      MergerReplicas replicas,
       Membership membership) {
     this.context = context;
     this.roles = roles;
     this.cpu = cpu;
     this.lanes = lanes;
-    this.seats = seats;
+    this.replicas = replicas;
     this.membership = membership;
     counter("weir.events", "Events accounted for", v -> sum(Reader.Stats::events));
     counter("weir.events.opened", "Events in opened blocks", v -> sum(Reader.Stats::opened));
@@ -72,8 +72,8 @@ final class Vitals implements Worker.Task {
     gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
     gauge("weir.cpus.used", "CPU that the process uses", v -> cpu.used());
     gauge("weir.partitions", "Partitions being read", v -> lanes.partitions().size());
-    gauge("weir.shards.seated", "Shards being merged", v -> seats.shards().size());
-    gauge("weir.shards.publishing", "Shards being published", v -> seats.publishing().size());
+    gauge("weir.shards.seated", "Shards being merged", v -> replicas.shards().size());
+    gauge("weir.shards.publishing", "Shards being published", v -> replicas.publishing().size());
   }
 
   private void counter(String name, String description, ToDoubleFunction<Vitals> value) {
@@ -126,8 +126,8 @@ final class Vitals implements Worker.Task {
         context.clock().nowMs(),
         roles,
         lanes.partitions().stream().sorted().toList(),
-        seats.shards(),
-        seats.publishing(),
+        replicas.shards(),
+        replicas.publishing(),
         cpu.cpus(),
         cpu.used(),
         sum(Reader.Stats::eventsPerSecond),
@@ -135,7 +135,7 @@ final class Vitals implements Worker.Task {
         scanCapacity(),
         newEvents == 0 ? 1 : Math.min(1, newOpened / newEvents),
         newEvents == 0 ? 1 : Math.min(1, newDecoded / newEvents),
-        seats.rowsKeptShare(),
+        replicas.rowsKeptShare(),
         Math.round(1e3 * backlogSeconds()),
         membership.assignments());
   }

@@ -5,7 +5,7 @@ import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
-import dev.weir.engine.merge.Seats;
+import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.Lanes;
 import java.time.Duration;
 import java.util.Collection;
@@ -49,7 +49,7 @@ public final class Membership implements Worker.Task {
   private final Context context;
   private final Offer offer;
   private final Lanes lanes;
-  private final Seats seats;
+  private final MergerReplicas replicas;
   private final Supplier<Plans> plans;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<Integer, Checkpoint> uncommitted = new HashMap<>();
@@ -69,11 +69,12 @@ public final class Membership implements Worker.Task {
   private final StatusFollower statuses;
   private boolean placedLast;
 
-  public Membership(Context context, Offer offer, Lanes lanes, Seats seats, Supplier<Plans> plans) {
+  public Membership(
+      Context context, Offer offer, Lanes lanes, MergerReplicas replicas, Supplier<Plans> plans) {
     this.context = context;
     this.offer = offer;
     this.lanes = lanes;
-    this.seats = seats;
+    this.replicas = replicas;
     this.plans = plans;
     balancer = new Balancer(context.charter().shards());
     statuses = new StatusFollower(context);
@@ -169,7 +170,7 @@ public final class Membership implements Worker.Task {
   }
 
   private void apply() {
-    seats.take(share.seats());
+    replicas.take(share.seats());
     Set<Integer> gained = new HashSet<>(share.partitions());
     gained.removeAll(lanes.partitions());
     Set<TopicPartition> asked =

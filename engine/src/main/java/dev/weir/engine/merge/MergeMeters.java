@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a node's seats tell an operator. Results are counted where they are published. */
+/** What a node's mergers tell an operator. Results are counted where they are published. */
 final class MergeMeters {
 
   private static final Logger LOG = LoggerFactory.getLogger(MergeMeters.class);

@@ -4,7 +4,7 @@ import dev.weir.core.control.Plan;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.Result;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Scanner;
@@ -89,7 +89,8 @@ public final class Cluster {
     (heavy ? nodes.parallelStream() : nodes.stream()).forEach(node -> node.work(nowMs));
     nodes.forEach(node -> node.send(nowMs));
     group.step();
-    nodes.forEach(node -> node.seats().forEach(seat -> invariants.held(seat.bytesHeld())));
+    nodes.forEach(
+        node -> node.replicas().forEach(each -> invariants.held(each.replica().bytesHeld())));
   }
 
   private void produce() {
@@ -171,9 +172,9 @@ public final class Cluster {
     }
   }
 
-  void published(Merger.Draft draft, Decision decision, long appendedMs, long visibleMs) {
-    invariants.published(draft.result(), decision);
-    witness.received(draft.result(), decision, appendedMs, visibleMs);
+  void published(Result result, Decision decision, long appendedMs, long visibleMs) {
+    invariants.published(result, decision);
+    witness.received(result, decision, appendedMs, visibleMs);
   }
 
   void announce(int shard, Plan plan) {

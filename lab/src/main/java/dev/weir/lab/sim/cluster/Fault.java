@@ -106,7 +106,7 @@ public enum Fault {
   private void trapPublisher(Cluster cluster, long forMs) {
     for (Node node : cluster.nodes()) {
       node.trap(
-          Node.Moment.PUBLISHING,
+          this == PAUSE_WHILE_PUBLISHING ? Node.Moment.WRITING : Node.Moment.COMMITTED,
           () -> {
             cluster.nodes().forEach(Node::clearTraps);
             if (this == PAUSE_WHILE_PUBLISHING) {

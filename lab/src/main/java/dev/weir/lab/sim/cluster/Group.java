@@ -86,6 +86,10 @@ final class Group {
     return cluster.shard(0).planAt(cluster.nowMs()).map(Plan::partitionEvents).orElse(new long[0]);
   }
 
+  boolean has(String node) {
+    return shares.containsKey(node);
+  }
+
   int generation() {
     return generation;
   }

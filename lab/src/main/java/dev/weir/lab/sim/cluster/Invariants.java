@@ -75,7 +75,7 @@ final class Invariants {
   }
 
   void held(long mergerBytes) {
-    require(mergerBytes <= 2 * Seat.MOST_BYTES, "a merger's memory is bounded");
+    require(mergerBytes <= 2 * Replica.MOST_BYTES, "a merger's memory is bounded");
   }
 
   /** Gives the window's offsets that are in none of the spans. */

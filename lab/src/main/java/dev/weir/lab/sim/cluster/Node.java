@@ -16,14 +16,16 @@ final class Node {
   /** Moments too brief for a fault to hit by chance. */
   enum Moment {
     ASSIGNED,
-    PUBLISHING
+    WRITING,
+    COMMITTED
   }
 
   private final Cluster cluster;
   private final String name;
   private final Machine machine;
+  private final long startedMs;
   private final Lane lane;
-  private final Map<Integer, Seat> seats = new TreeMap<>();
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Moment, Runnable> traps = new EnumMap<>(Moment.class);
   private final Plan[] planOfShard;
   private Plans plans;
@@ -45,6 +47,7 @@ final class Node {
     this.cluster = cluster;
     this.name = name;
     this.machine = machine;
+    startedMs = cluster.nowMs();
     planOfShard = new Plan[cluster.blueprint().shards()];
     plans = new Plans(cluster.layout(), planOfShard.length);
     lane = new Lane(cluster, this, random);
@@ -58,9 +61,9 @@ final class Node {
     if (hears() && generation < cluster.group().generation()) {
       cluster.group().shareOf(this).ifPresent(this::take);
     }
-    seats.values().forEach(seat -> seat.work(nowMs));
+    replicas.values().forEach(replica -> replica.work(nowMs));
     if (!lane.reader().partitions().isEmpty()) {
-      boolean merging = seats.values().stream().anyMatch(seat -> seat.isBusy(nowMs));
+      boolean merging = replicas.values().stream().anyMatch(replica -> replica.isBusy(nowMs));
       lane.work(nowMs, merging ? cores() / 2 : cores());
     }
   }
@@ -74,18 +77,21 @@ final class Node {
       cluster.group().heartbeat(this);
     }
     lane.send(nowMs);
-    seats.values().forEach(seat -> seat.send(nowMs));
+    replicas.values().forEach(replica -> replica.send(nowMs));
   }
 
   private void take(Placement.Share share) {
     generation = cluster.group().generation();
     lane.take(share.partitions());
-    seats.keySet().retainAll(share.seats().keySet());
+    replicas.keySet().retainAll(share.seats().keySet());
     share
         .seats()
         .forEach(
             (shard, nodes) ->
-                seats.computeIfAbsent(shard, s -> new Seat(cluster, this, s)).seated(nodes));
+                replicas
+                    .computeIfAbsent(shard, s -> new Replica(cluster, this, s, nodes))
+                    .replica()
+                    .replicasAre(nodes));
     reached(Moment.ASSIGNED);
   }
 
@@ -98,7 +104,7 @@ final class Node {
         machine.merges(),
         generation,
         List.copyOf(lane.reader().partitions()),
-        List.copyOf(seats.keySet()));
+        List.copyOf(replicas.keySet()));
   }
 
   /** The latest plans that have reached it. */
@@ -141,14 +147,18 @@ final class Node {
     return machine.cores() * cpuShare;
   }
 
-  /** A seat is one thread, and shares the CPU with the others and with the lane. */
-  double coresForASeat() {
-    int threads = seats.size() + (lane.reader().partitions().isEmpty() ? 0 : 1);
+  /** A replica is one thread, and shares the CPU with the others and with the lane. */
+  double coresForAReplica() {
+    int threads = replicas.size() + (lane.reader().partitions().isEmpty() ? 0 : 1);
     return Math.min(1, cores() / threads);
   }
 
   long delayMs() {
     return delayMs;
+  }
+
+  long startedMs() {
+    return startedMs;
   }
 
   String name() {
@@ -163,7 +173,7 @@ final class Node {
     return lane;
   }
 
-  Collection<Seat> seats() {
-    return seats.values();
+  Collection<Replica> replicas() {
+    return replicas.values();
   }
 }

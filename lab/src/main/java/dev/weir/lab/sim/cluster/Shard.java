@@ -1,15 +1,18 @@
 package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.control.Plan;
+import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Ledger;
-import dev.weir.core.merge.Pulse;
 import dev.weir.core.sample.Partial;
-import dev.weir.lab.sim.model.Jobs;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** What Kafka holds for one shard: its partials, ledger and plans, and who may publish it. */
 final class Shard {
@@ -17,9 +20,9 @@ final class Shard {
   private final Broker leader;
   private final Map<Long, Partial> partials = new HashMap<>();
   private final NavigableMap<Long, Plan> plansByArrival = new TreeMap<>();
-  private final NavigableMap<Long, Pulse> pulses = new TreeMap<>();
+  private final NavigableMap<Long, Heartbeat> heartbeats = new TreeMap<>();
   private long end;
-  private Ledger ledger = Ledger.startingAt(Jobs.START_MS);
+  private final List<Consumer<ShardLog.Listener>> ledger = new ArrayList<>();
   private int epoch;
   private String claimant = "";
 
@@ -36,12 +39,12 @@ final class Shard {
     end++;
   }
 
-  void append(Pulse pulse) {
-    pulses.put(end++, pulse);
+  void append(Heartbeat heartbeat) {
+    heartbeats.put(end++, heartbeat);
   }
 
-  Optional<Pulse> pulseAt(long offset) {
-    return Optional.ofNullable(pulses.get(offset));
+  Optional<Heartbeat> heartbeatAt(long offset) {
+    return Optional.ofNullable(heartbeats.get(offset));
   }
 
   /** Empty if it is corrupt, or so old that no merger needs it. */
@@ -56,6 +59,8 @@ final class Shard {
   /** Fences every earlier publisher, and gives the new one's epoch. */
   int claim(String node) {
     claimant = node;
+    long offset = ledger.size();
+    ledger.add(listener -> listener.claimed(node, offset));
     return ++epoch;
   }
 
@@ -67,14 +72,18 @@ final class Shard {
     return claimant;
   }
 
-  Ledger ledger() {
-    return ledger;
+  long ledgerEnd() {
+    return ledger.size();
+  }
+
+  void deliverLedgerRecord(long offset, ShardLog.Listener listener) {
+    ledger.get((int) offset).accept(listener);
   }
 
   void commit(Ledger next) {
-    ledger = next;
+    ledger.add(listener -> listener.published(next));
     partials.keySet().removeIf(offset -> offset < next.resumeOffset());
-    pulses.headMap(next.resumeOffset()).clear();
+    heartbeats.headMap(next.resumeOffset()).clear();
   }
 
   void announce(Plan plan, long arrivalMs) {

@@ -3,8 +3,9 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Ledger;
-import dev.weir.core.merge.Pulse;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.kafka.Topics;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-class ShardLogTest {
+class ShardConsumerTest {
 
   private static final Topics TOPICS = new Topics("test");
   private static final Node DEPOSED = new Node(1, "deposed", 9092);
@@ -28,19 +29,19 @@ class ShardLogTest {
   private final List<String> claimants = new ArrayList<>();
   private final List<String> asked = new ArrayList<>();
   private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
-  private final ShardLog log = new ShardLog(this::consumerFrom, "any:9092", TOPICS, 0, new Ear());
+  private final ShardConsumer log = new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0);
 
   @Test
-  void aSeatThatReadsFromADeposedLeaderCarriesOnFromItsSuccessor() {
+  void aReplicaThatReadsFromADeposedLeaderCarriesOnFromItsSuccessor() {
     log.followPartials(40);
     consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
     claim("any:9092", 0, "first");
-    log.poll(0);
+    log.poll(0, new Ear());
 
     log.savedBy(ledBy(SUCCESSOR));
     claim("successor:9092", 0, "first");
     claim("successor:9092", 1, "second");
-    log.readLedgerTo(2);
+    log.poll(0, new Ear());
 
     assertThat(claimants).containsExactly("first", "second");
     assertThat(consumers.get("any:9092").closed()).isTrue();
@@ -93,10 +94,10 @@ class ShardLogTest {
     }
 
     @Override
-    public void published(Ledger ledger, long offset) {}
+    public void published(Ledger ledger) {}
 
     @Override
-    public void pulse(Pulse pulse) {}
+    public void heartbeat(Heartbeat heartbeat) {}
 
     @Override
     public void partial(Optional<Partial> partial, long offset) {}

@@ -3,8 +3,9 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
+import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Ledger;
-import dev.weir.core.merge.Pulse;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.kafka.KafkaSettings;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -27,27 +27,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a seat reads: its shard's ledger from the start, and then its partials and pulses too.
+ * What a replica reads: its shard's ledger from the start, and then its partials and heartbeats
+ * too.
  *
  * <p>A leader that is cut off from its cluster is deposed without knowing it. It fails every write,
  * so producers find its successor. But it goes on answering fetches, with nothing new, so a
  * consumer never would: it has to be {@linkplain #savedBy told}.
  */
-final class ShardLog implements AutoCloseable {
+final class ShardConsumer implements AutoCloseable {
 
-  /** Hears each record, in order within the ledger and within the partials. */
-  interface Listener {
-    void claimed(String node, long offset);
-
-    void published(Ledger ledger, long offset);
-
-    void pulse(Pulse pulse);
-
-    /** Empty if it is corrupt. */
-    void partial(Optional<Partial> partial, long offset);
-  }
-
-  private static final Logger LOG = LoggerFactory.getLogger(ShardLog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ShardConsumer.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -63,7 +52,6 @@ final class ShardLog implements AutoCloseable {
   private final Function<String, Consumer<byte[], byte[]>> consumerFrom;
   private final TopicPartition ledger;
   private final TopicPartition partials;
-  private final Listener listener;
 
   /** For each partition that it follows, the offset after the last record heard. */
   private final Map<TopicPartition, Long> heardTo = new HashMap<>();
@@ -72,28 +60,25 @@ final class ShardLog implements AutoCloseable {
   private Node restartedFrom;
 
   /** {@code consumerFrom} makes a consumer that first asks the brokers at some addresses. */
-  ShardLog(
+  ShardConsumer(
       Function<String, Consumer<byte[], byte[]>> consumerFrom,
       String bootstrap,
       Topics topics,
-      int shard,
-      Listener listener) {
+      int shard) {
     this.consumerFrom = consumerFrom;
-    this.listener = listener;
     ledger = new TopicPartition(topics.ledger(), shard);
     partials = new TopicPartition(topics.partials(), shard);
     heardTo.put(ledger, 0L);
     connect(bootstrap);
   }
 
-  static ShardLog open(Context context, int shard, Listener listener) {
+  static ShardConsumer open(Context context, int shard) {
     KafkaSettings kafka = context.kafka();
-    return new ShardLog(
+    return new ShardConsumer(
         address -> kafka.at(address).consumer(SETTINGS),
         kafka.bootstrap(),
         context.topics(),
-        shard,
-        listener);
+        shard);
   }
 
   private void connect(String bootstrap) {
@@ -138,19 +123,12 @@ final class ShardLog implements AutoCloseable {
         .orElse(null);
   }
 
-  void readLedgerToEnd() {
-    readLedgerTo(consumer.endOffsets(List.of(ledger), TIMEOUT).get(ledger));
+  long ledgerEnd() {
+    return consumer.endOffsets(List.of(ledger), TIMEOUT).get(ledger);
   }
 
-  /** Returns once every ledger record before the offset has been heard, or throws. */
-  void readLedgerTo(long offset) {
-    long untilNs = System.nanoTime() + TIMEOUT.toNanos();
-    while (consumer.position(ledger, TIMEOUT) < offset) {
-      if (System.nanoTime() > untilNs) {
-        throw new TimeoutException("Cannot read " + ledger + " up to offset " + offset);
-      }
-      poll(10);
-    }
+  long ledgerPosition() {
+    return consumer.position(ledger, TIMEOUT);
   }
 
   void followPartials(long offset) {
@@ -167,17 +145,17 @@ final class ShardLog implements AutoCloseable {
     }
   }
 
-  void poll(long timeoutMs) {
+  void poll(long timeoutMs, ShardLog.Listener listener) {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(timeoutMs))) {
       heardTo.put(record.topic().equals(ledger.topic()) ? ledger : partials, record.offset() + 1);
       if (Arrays.equals(record.key(), Topics.pulseKey())) {
-        Pulse.parse(record.value()).ifPresent(listener::pulse);
+        Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
       } else if (record.topic().equals(partials.topic())) {
         listener.partial(Partial.parse(record.value()), record.offset());
       } else if (isKeyed(record, Publisher.CLAIM_KEY)) {
         listener.claimed(new String(record.value(), UTF_8), record.offset());
       } else if (isKeyed(record, Publisher.LEDGER_KEY)) {
-        listener.published(Ledger.parse(record.value()), record.offset());
+        listener.published(Ledger.parse(record.value()));
       }
     }
   }

@@ -1,0 +1,44 @@
+package dev.weir.core.failover;
+
+import java.util.SplittableRandom;
+
+/**
+ * How long a replica refrains from claiming, so that two replicas do not fence each other by turns.
+ * The wait doubles while nothing gets published, since a slow log may need longer than was allowed.
+ */
+final class ElectionBackoff {
+
+  private static final long BASE_MS = 1000;
+  private static final int MOST_DOUBLINGS = 3;
+
+  private final SplittableRandom random;
+  private long untilMs;
+  private int doublings;
+
+  ElectionBackoff(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  /** Leaves a new leader in peace. */
+  void rivalClaimed(long nowMs) {
+    extend(nowMs, BASE_MS);
+  }
+
+  /** Gives the other replica its turn, since most often a request fails by being fenced. */
+  void requestFailed(long nowMs) {
+    extend(nowMs, BASE_MS / 4 + random.nextLong(BASE_MS / 2));
+  }
+
+  void resultPublished() {
+    doublings = 0;
+  }
+
+  boolean isOver(long nowMs) {
+    return nowMs >= untilMs;
+  }
+
+  private void extend(long nowMs, long waitMs) {
+    untilMs = Math.max(untilMs, nowMs + (waitMs << doublings));
+    doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
+  }
+}

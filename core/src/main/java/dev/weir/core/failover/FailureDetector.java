@@ -1,0 +1,59 @@
+package dev.weir.core.failover;
+
+/**
+ * What one replica makes of its shard's heartbeats. One thread owns an instance.
+ *
+ * <p>A standby times the leader's silence by its own heartbeats coming back, not by a clock. Both
+ * take the same way through the log, so a slow broker, or a standby that was itself paused, does
+ * not look like a dead leader.
+ */
+public final class FailureDetector {
+
+  /** Allows the leader a pause of 0.4 s, and still claims long before the cutoff. */
+  private static final int UNANSWERED_HEARTBEATS = 5;
+
+  private static final long RIVAL_LASTS_MS = 600;
+
+  private final String node;
+  private int unanswered;
+  private long rivalUntilMs;
+  private long readToMs;
+
+  public FailureDetector(String node) {
+    this.node = node;
+  }
+
+  /**
+   * Takes the next heartbeat in the log.
+   *
+   * @param owedSinceMs the end of the oldest window that is not published
+   */
+  public void hear(Heartbeat heartbeat, long owedSinceMs, long nowMs) {
+    readToMs = Math.max(readToMs, Math.min(heartbeat.sentMs(), nowMs));
+    if (heartbeat.node().equals(node)) {
+      unanswered += heartbeat.leading() || heartbeat.sentMs() < owedSinceMs ? 0 : 1;
+    } else if (heartbeat.leading()) {
+      unanswered = 0;
+      rivalUntilMs = Math.min(heartbeat.sentMs(), nowMs) + RIVAL_LASTS_MS;
+    }
+  }
+
+  /** A new claim or result in the ledger is a sign of life too. */
+  public void ledgerMoved() {
+    unanswered = 0;
+  }
+
+  public boolean leaderIsSilent() {
+    return unanswered >= UNANSWERED_HEARTBEATS;
+  }
+
+  /** Whether another replica has just said that it leads. Its claim may not be saved yet. */
+  public boolean hasRival(long nowMs) {
+    return nowMs < rivalUntilMs;
+  }
+
+  /** Every partial that was saved before this time has been read. */
+  public long readToMs() {
+    return readToMs;
+  }
+}

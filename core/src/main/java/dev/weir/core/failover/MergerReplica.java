@@ -1,0 +1,389 @@
+package dev.weir.core.failover;
+
+import static dev.weir.core.failover.ReplicaState.ABORTING;
+import static dev.weir.core.failover.ReplicaState.BACKING_OFF;
+import static dev.weir.core.failover.ReplicaState.CATCHING_UP;
+import static dev.weir.core.failover.ReplicaState.CLAIMING;
+import static dev.weir.core.failover.ReplicaState.COMMITTING;
+import static dev.weir.core.failover.ReplicaState.LEADER;
+import static dev.weir.core.failover.ReplicaState.STANDBY;
+import static dev.weir.core.failover.ReplicaState.WRITING;
+
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Schedule;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Partial;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/**
+ * One of a shard's two mergers, as a {@linkplain ReplicaState state machine}. Both replicas read
+ * every partial and draft every result. The leader publishes. The standby claims the shard if the
+ * leader's heartbeats stop, or if a due window does not appear in the ledger. So a takeover waits
+ * for no consumer group, and is as quick on a Kafka with stock settings.
+ *
+ * <p>No result is published twice, whatever the timing: a claim fences every earlier leader, a
+ * leader has read the ledger up to its own claim, and it resigns after any failed request, whose
+ * outcome it cannot know.
+ *
+ * <p>One thread calls {@link #step} and {@link #failed}. The other methods are for any thread.
+ */
+public final class MergerReplica {
+
+  /**
+   * A gap this long between steps means that the process or the log was stalled. It must be longer
+   * than publishing ever takes, or a late window would never be given up.
+   */
+  private static final long STALL_MS = 5000;
+
+  private static final long LEDGER_TIMEOUT_MS = 5000;
+
+  /** If writing takes this long, readers were held up too, and what is missing may yet come. */
+  private static final long HELD_UP_MS = 1500;
+
+  /** The most by which a slow log widens the margin before the deadline. */
+  private static final long MOST_COMMIT_ALLOWANCE_MS = 300;
+
+  private static final long WATCH_MS = 10;
+  private static final long IDLE_MS = 500;
+
+  /**
+   * What a replica is given.
+   *
+   * @param startedMs when its node started
+   * @param seed for the jitter of its backoff
+   */
+  public record Setup(
+      String node,
+      Layout layout,
+      Merger.Settings settings,
+      long firstWindowMs,
+      long startedMs,
+      long seed) {}
+
+  /** Hears what an operator or a test would want to know. */
+  public interface Observer {
+    void changed(ReplicaState from, ReplicaState to);
+
+    void published(Result result, Decision decision);
+
+    void corruptPartial(long offset);
+  }
+
+  private record Transaction(Merger.Draft draft, Decision decision, Ledger ledger, long beganMs) {}
+
+  private final Setup setup;
+  private final Schedule schedule;
+  private final ShardLog log;
+  private final Observer observer;
+  private final FailureDetector detector;
+  private final ElectionBackoff backoff;
+  private final ShardLog.Listener records = new Records();
+
+  private volatile ReplicaState state = CATCHING_UP;
+  private volatile List<String> replicas;
+  private volatile long owedSinceMs = Long.MAX_VALUE;
+  private volatile double rowsKeptShare = 1;
+
+  private Ledger ledgerAtStart;
+  private Merger merger;
+  private ShardLog.Reply reply;
+  private long ledgerTimeoutAtMs = Long.MAX_VALUE;
+  private Transaction transaction;
+  private String claimant = "";
+  private long ownClaimOffset = -1;
+  private long steppedMs;
+  private long abortedWindowMs;
+  private boolean hasRendered;
+
+  /** When the last commit that it considered would have shown, until a commit succeeds. */
+  private long commitNoEarlierThanMs;
+
+  /** The replicas are the names of the nodes that now merge this shard, the senior first. */
+  public MergerReplica(Setup setup, List<String> replicas, ShardLog log, Observer observer) {
+    this.setup = setup;
+    this.replicas = replicas;
+    this.log = log;
+    this.observer = observer;
+    schedule = new Schedule(setup.layout().job());
+    detector = new FailureDetector(setup.node());
+    backoff = new ElectionBackoff(setup.seed());
+    ledgerAtStart = Ledger.startingAt(setup.firstWindowMs());
+  }
+
+  /** Does what is due. It blocks only inside the log's methods. */
+  public void step() {
+    switch (state) {
+      case CATCHING_UP -> catchUp();
+      case STANDBY, BACKING_OFF, LEADER -> serve();
+      case CLAIMING -> reply.value().ifPresent(this::claimWasSaved);
+      case WRITING -> reply.value().ifPresent(this::commitOrAbort);
+      case COMMITTING -> reply.value().ifPresent(done -> committed());
+      case ABORTING -> reply.value().ifPresent(done -> become(LEADER));
+    }
+  }
+
+  /** Tells it that the log threw during a step. */
+  public void failed() {
+    reply = null;
+    ledgerTimeoutAtMs = Long.MAX_VALUE;
+    if (state != CATCHING_UP) {
+      backoff.requestFailed(log.nowMs());
+      merger.wasInterrupted(log.nowMs());
+      backOff();
+    }
+  }
+
+  private void catchUp() {
+    log.inputPartitions(); // Asked now, so that the answer has come when it is needed.
+    if (reply == null) {
+      reply = log.ledgerEnd();
+    }
+    OptionalLong end = reply.value();
+    if (end.isPresent() && hasReadLedgerTo(end.getAsLong())) {
+      log.followPartials(ledgerAtStart.resumeOffset());
+      merger = new Merger(setup.layout(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
+      owedSinceMs = merger.owedSinceMs();
+      become(STANDBY);
+    }
+  }
+
+  private boolean hasReadLedgerTo(long offset) {
+    ledgerTimeoutAtMs = Math.min(ledgerTimeoutAtMs, log.nowMs() + LEDGER_TIMEOUT_MS);
+    if (log.ledgerPosition() < offset) {
+      log.poll(WATCH_MS, records);
+    }
+    if (log.ledgerPosition() >= offset) {
+      ledgerTimeoutAtMs = Long.MAX_VALUE;
+      return true;
+    }
+    if (log.nowMs() > ledgerTimeoutAtMs) {
+      failed();
+    }
+    return false;
+  }
+
+  private void serve() {
+    long nowMs = log.nowMs();
+    if (nowMs - steppedMs > STALL_MS || log.reconnectedMs() > steppedMs) {
+      merger.wasInterrupted(nowMs);
+    }
+    steppedMs = nowMs;
+    if (state == BACKING_OFF && backoff.isOver(nowMs)) {
+      become(STANDBY);
+    }
+    if (state == STANDBY
+        && (detector.leaderIsSilent() || (inherits() && !detector.hasRival(nowMs)))) {
+      claim();
+      return;
+    }
+    OptionalInt partitions = log.inputPartitions();
+    if (partitions.isEmpty()) {
+      log.poll(2, records);
+      return;
+    }
+    merger.inputHas(partitions.getAsInt());
+    Optional<Long> due = merger.due(nowMs, detector.readToMs());
+    log.holdPartials(due.isPresent() && merger.isFull());
+    if (due.isEmpty()) {
+      idle(nowMs);
+      return;
+    }
+    Merger.Draft draft = merger.draft(due.get());
+    render(draft); // A standby does so too: then it is ready, and its code is compiled.
+    if (state == LEADER) {
+      write(draft);
+    } else if (state == STANDBY && merger.standbyShouldPublish(due.get(), nowMs)) {
+      claim();
+    } else {
+      log.poll(WATCH_MS, records);
+    }
+  }
+
+  /** Polls often while a window can still be on time, and otherwise until the next one ends. */
+  private void idle(long nowMs) {
+    long openWindowMs = setup.layout().job().windowOf(nowMs);
+    long lastEnded = openWindowMs - schedule.windowMs();
+    if (!merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs)) {
+      log.poll(WATCH_MS, records);
+      return;
+    }
+    long untilEndMs = schedule.endMs(openWindowMs) - nowMs;
+    long tenthsLeft = 10 * untilEndMs / schedule.windowMs();
+    // With thousands of groups the first draft takes several times as long as later ones, since
+    // its code and strata are new. So it drafts an open window for nothing, once most of it is in.
+    if (!hasRendered && merger.bytesHeld() > 0 && (tenthsLeft == 1 || tenthsLeft == 2)) {
+      render(merger.draft(openWindowMs));
+    }
+    log.poll(Math.min(IDLE_MS, untilEndMs), records);
+  }
+
+  /** Whether the claim is this node's own, or is vacant and this is the senior replica. */
+  private boolean inherits() {
+    List<String> nodes = replicas;
+    return claimant.equals(setup.node())
+        || (!nodes.contains(claimant) && nodes.get(0).equals(setup.node()));
+  }
+
+  private void claim() {
+    become(CLAIMING);
+    reply = log.claim(setup.node());
+  }
+
+  private void claimWasSaved(long offset) {
+    ownClaimOffset = offset;
+    // Reading may turn up a later claim, and then it has already backed off.
+    if (hasReadLedgerTo(offset + 1) && state == CLAIMING) {
+      become(LEADER);
+    }
+  }
+
+  private void render(Merger.Draft draft) {
+    log.render(draft.result(), decide(draft));
+    hasRendered |= draft.result().answers().stream().anyMatch(answer -> !answer.rows().isEmpty());
+  }
+
+  private Decision decide(Merger.Draft draft) {
+    return merger.decide(draft, Math.max(log.nowMs(), commitNoEarlierThanMs));
+  }
+
+  private void write(Merger.Draft draft) {
+    Decision decision = decide(draft);
+    log.render(draft.result(), decision);
+    Ledger ledger = merger.ledgerWith(draft.result().windowMs());
+    transaction = new Transaction(draft, decision, ledger, log.nowMs());
+    become(WRITING);
+    reply = log.write(draft.result(), decision, ledger);
+  }
+
+  /**
+   * Judges the late marks again now that only the commit is left, so that no pause before this
+   * moment can leave a late result unmarked.
+   */
+  private void commitOrAbort(long stampMs) {
+    long nowMs = log.nowMs();
+    long writingMs = nowMs - transaction.beganMs();
+    // A commit shows after two replicated writes in a row, so it is about as slow as writing was.
+    long showsMs = nowMs + Math.min(MOST_COMMIT_ALLOWANCE_MS, writingMs);
+    // A suspended machine's clock stands still until it is next set, but the log's does not.
+    commitNoEarlierThanMs = Math.max(commitNoEarlierThanMs, Math.max(showsMs, stampMs));
+    Merger.Draft draft = transaction.draft();
+    long windowMs = draft.result().windowMs();
+    // It waits for missing input only once, since writing may always be that slow.
+    boolean awaitsInput = !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
+    if (awaitsInput || !decide(draft).equals(transaction.decision())) {
+      abortedWindowMs = windowMs;
+      become(ABORTING);
+      reply = log.abort();
+    } else {
+      become(COMMITTING);
+      reply = log.commit();
+    }
+  }
+
+  private void committed() {
+    commitNoEarlierThanMs = 0;
+    observer.published(transaction.draft().result(), transaction.decision());
+    settle(transaction.ledger());
+    transaction = null;
+    become(LEADER);
+    log.announce(merger.plan());
+  }
+
+  private void settle(Ledger ledger) {
+    merger.settle(ledger, log.nowMs());
+    rowsKeptShare = merger.rowsKeptShare();
+    owedSinceMs = merger.owedSinceMs();
+    backoff.resultPublished();
+    detector.ledgerMoved();
+  }
+
+  private void backOff() {
+    if (state.leads()) {
+      transaction = null;
+      commitNoEarlierThanMs = 0;
+      ledgerTimeoutAtMs = Long.MAX_VALUE;
+      log.resign();
+    }
+    become(BACKING_OFF);
+  }
+
+  private void become(ReplicaState next) {
+    ReplicaState last = state;
+    if (!last.mayBecome(next)) {
+      throw new IllegalStateException("A replica cannot go from " + last + " to " + next);
+    }
+    state = next;
+    observer.changed(last, next);
+  }
+
+  /** Tells it which nodes now merge this shard, the senior first. */
+  public void replicasAre(List<String> nodes) {
+    replicas = nodes;
+  }
+
+  public ReplicaState state() {
+    return state;
+  }
+
+  /** The end of the oldest window that is not published. Heartbeats are sent from then on. */
+  public long owedSinceMs() {
+    return owedSinceMs;
+  }
+
+  /** The heartbeat to write among the shard's partials now, if a result is owed. */
+  public Optional<Heartbeat> heartbeat(long nowMs) {
+    return nowMs >= owedSinceMs
+        ? Optional.of(new Heartbeat(setup.node(), state.leads(), nowMs))
+        : Optional.empty();
+  }
+
+  public double rowsKeptShare() {
+    return rowsKeptShare;
+  }
+
+  /** The bytes of partials that it holds. For the stepping thread. */
+  public long bytesHeld() {
+    return merger == null ? 0 : merger.bytesHeld();
+  }
+
+  private final class Records implements ShardLog.Listener {
+    @Override
+    public void claimed(String node, long offset) {
+      claimant = node;
+      detector.ledgerMoved();
+      if (state != CATCHING_UP && offset > ownClaimOffset && !node.equals(setup.node())) {
+        backoff.rivalClaimed(log.nowMs());
+        backOff();
+      }
+    }
+
+    @Override
+    public void published(Ledger ledger) {
+      if (state == CATCHING_UP) {
+        ledgerAtStart = ledger;
+      } else if (ledger.windowsMs() > merger.ledger().windowsMs()) { // Else it is its own.
+        settle(ledger);
+      }
+    }
+
+    @Override
+    public void heartbeat(Heartbeat heartbeat) {
+      detector.hear(heartbeat, owedSinceMs, log.nowMs());
+    }
+
+    @Override
+    public void partial(Optional<Partial> partial, long offset) {
+      if (partial.isPresent()) {
+        merger.accept(partial.get(), offset, log.nowMs());
+      } else {
+        observer.corruptPartial(offset);
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.weir.core.failover;
+
+import dev.weir.core.control.Plan;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Partial;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/**
+ * All that a {@link MergerReplica} asks of the log, for one shard. Kafka and the simulator both
+ * implement it.
+ *
+ * <p>At most one request is outstanding. Any method may throw, and so may a {@link Reply}. The
+ * request may then have taken effect or not, and the host calls {@link MergerReplica#failed}.
+ */
+public interface ShardLog {
+
+  /** The answer to a request. An implementation that blocks gives one that has already come. */
+  interface Reply {
+    /** Empty until the answer has come. */
+    OptionalLong value();
+
+    static Reply of(long value) {
+      return () -> OptionalLong.of(value);
+    }
+  }
+
+  /** Hears committed records, in order within the ledger and in order within the partials. */
+  interface Listener {
+    void claimed(String node, long offset);
+
+    void published(Ledger ledger);
+
+    void heartbeat(Heartbeat heartbeat);
+
+    /** The partial is empty if it is corrupt. */
+    void partial(Optional<Partial> partial, long offset);
+  }
+
+  /** The time by the log's clock, as well as this node knows it. */
+  long nowMs();
+
+  /** When this node last regained touch with the log. */
+  long reconnectedMs();
+
+  /** How many partitions the input has, once that is known for every window that has ended. */
+  OptionalInt inputPartitions();
+
+  /** Delivers what is new, and may wait up to the timeout for something to come. */
+  void poll(long timeoutMs, Listener listener);
+
+  /** Asks for the ledger's end offset. */
+  Reply ledgerEnd();
+
+  /** Every ledger record before this offset has been delivered. */
+  long ledgerPosition();
+
+  /** From now on, delivers the partials and heartbeats too, beginning at an offset. */
+  void followPartials(long offset);
+
+  void holdPartials(boolean hold);
+
+  /**
+   * Fences every earlier leader, and then commits the node's name to the ledger. Replies with that
+   * record's offset. Whoever has read so far has seen all that earlier leaders published; an end
+   * offset would not do, since a deposed broker could give a stale one.
+   */
+  Reply claim(String node);
+
+  /** Serializes a result ahead of {@link #write}. Doing so again for the same decision is free. */
+  void render(Result result, Decision decision);
+
+  /**
+   * Begins a transaction, and writes a result, its decision and the new ledger. Replies, once only
+   * the commit is left, with the time at which the log stamped the result.
+   */
+  Reply write(Result result, Decision decision, Ledger ledger);
+
+  Reply commit();
+
+  Reply abort();
+
+  /** Forgets the claim and any open transaction. The next request must be a new claim. */
+  void resign();
+
+  /** Tells the readers what to sample. A plan may be lost, which costs only accuracy. */
+  void announce(Plan plan);
+}

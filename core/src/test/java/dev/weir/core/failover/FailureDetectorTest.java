@@ -1,0 +1,73 @@
+package dev.weir.core.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Schedule;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+
+  private static final Schedule SCHEDULE = new Schedule(10_000, 2000);
+  private static final long CLOSE_MS = 10_000;
+
+  private final FailureDetector detector = new FailureDetector("standby");
+
+  @Test
+  void aLeaderThatDiedBeforeTheCloseIsFoundLongBeforeTheCutoff() {
+    long sinceCloseMs = 0;
+    while (!detector.leaderIsSilent()) {
+      sinceCloseMs += Heartbeat.untilNextMs(sinceCloseMs, SCHEDULE.deadlineMs());
+      hear("standby", false, CLOSE_MS + sinceCloseMs);
+    }
+    assertThat(CLOSE_MS + sinceCloseMs).isLessThan(SCHEDULE.cutoffMs(0) - 700);
+  }
+
+  @Test
+  void aLeaderThatWaitsForInputIsLeftAloneHoweverLongItWaits() {
+    for (long sentMs = CLOSE_MS; sentMs < 3 * CLOSE_MS; sentMs += 100) {
+      hear("standby", false, sentMs);
+      assertThat(detector.leaderIsSilent()).isFalse();
+      hear("leader", true, sentMs);
+    }
+  }
+
+  @Test
+  void aStandbyThatWasPausedItselfDoesNotBlameTheLeader() {
+    hear("standby", false, CLOSE_MS + 100);
+    hear("standby", false, CLOSE_MS + 9000);
+    assertThat(detector.leaderIsSilent()).isFalse();
+  }
+
+  @Test
+  void anotherStandbyIsNoSignOfALeader() {
+    for (long sentMs = CLOSE_MS; sentMs < CLOSE_MS + 1000; sentMs += 100) {
+      hear("standby", false, sentMs);
+      hear("other", false, sentMs);
+    }
+    assertThat(detector.leaderIsSilent()).isTrue();
+    assertThat(detector.hasRival(CLOSE_MS + 1000)).isFalse();
+  }
+
+  @Test
+  void oldHeartbeatsThatAreDeliveredAgainSayNothingOfThePresent() {
+    detector.hear(new Heartbeat("leader", true, 100), CLOSE_MS, CLOSE_MS + 100);
+    for (long sentMs = 100; sentMs < 1000; sentMs += 100) {
+      detector.hear(new Heartbeat("standby", false, sentMs), CLOSE_MS, CLOSE_MS + 100);
+    }
+    assertThat(detector.leaderIsSilent()).isFalse();
+    assertThat(detector.hasRival(CLOSE_MS + 100)).isFalse();
+    assertThat(detector.readToMs()).isLessThan(CLOSE_MS);
+  }
+
+  @Test
+  void aReplicaThatIsClaimingIsARivalUntilItFallsSilent() {
+    hear("other", true, CLOSE_MS);
+    assertThat(detector.hasRival(CLOSE_MS + 100)).isTrue();
+    assertThat(detector.hasRival(CLOSE_MS + 1000)).isFalse();
+  }
+
+  private void hear(String node, boolean leading, long sentMs) {
+    byte[] record = new Heartbeat(node, leading, sentMs).toBytes();
+    detector.hear(Heartbeat.parse(record).orElseThrow(), CLOSE_MS, sentMs + 5);
+  }
+}

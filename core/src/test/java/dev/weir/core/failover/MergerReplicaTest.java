@@ -1,0 +1,267 @@
+package dev.weir.core.failover;
+
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.control.Plan;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Span;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Times count from the first window's end. Its deadline is 2 s later. */
+class MergerReplicaTest {
+
+  private static final long END_MS = window(1);
+
+  private final Log log = new Log();
+  private final List<ReplicaState> states = new ArrayList<>();
+  private final MergerReplica replica =
+      new MergerReplica(
+          new MergerReplica.Setup(
+              "me", Toy.LAYOUT, new Merger.Settings(0, false, 16, 1 << 20), window(0), 0, 1),
+          List.of("me", "other"),
+          log,
+          new Observer());
+
+  private long clockMs = -3000;
+  private long logAheadMs;
+  private long writingMs = 20;
+
+  @BeforeEach
+  void theSeniorReplicaClaimsAVacantShard() {
+    runUntil(-2000);
+    assertThat(states)
+        .containsExactly(ReplicaState.STANDBY, ReplicaState.CLAIMING, ReplicaState.LEADER);
+  }
+
+  @Test
+  void aResultThatIsWrittenInTimeIsCommittedUnmarked() {
+    assertThat(publishAt(1800)).containsExactly("on time");
+  }
+
+  @Test
+  void aPauseBeforeTheCommitAbortsTheResultAndItIsPublishedAgainMarkedLate() {
+    writingMs = 3000;
+    assertThat(publishAt(300)).containsExactly("late");
+    assertThat(states).contains(ReplicaState.ABORTING);
+  }
+
+  @Test
+  void aSuspendedMachineWhoseClockStoodStillGoesByTheLogsStamp() {
+    logAheadMs = 21_000;
+    assertThat(publishAt(300)).containsExactly("late");
+  }
+
+  @Test
+  void aCommitThatWouldBeAsSlowAsTheWritingAndSoMissTheDeadlineIsMarkedLate() {
+    writingMs = 350;
+    assertThat(publishAt(1400)).containsExactly("late");
+  }
+
+  @Test
+  void slowWritingLongBeforeTheDeadlineMarksNothing() {
+    writingMs = 1000;
+    assertThat(publishAt(300)).containsExactly("on time");
+  }
+
+  @Test
+  void aStampFromAWrongClockIsForgottenWithItsResult() {
+    logAheadMs = 3_600_000;
+    publishAt(300);
+    logAheadMs = 0;
+    finish(1);
+    runUntil(11_000);
+    assertThat(log.visible).containsExactly("late", "on time");
+  }
+
+  @Test
+  void anIncompleteResultIsPublishedEvenIfWritingIsAlwaysSlow() {
+    writingMs = 1600;
+    clockMs = 20_000;
+    while (log.visible.isEmpty() && clockMs < 120_000) {
+      hear(new Heartbeat("me", true, END_MS + clockMs));
+      runUntil(clockMs + 500);
+    }
+    assertThat(log.visible).isNotEmpty();
+  }
+
+  @Test
+  void aLeaderThatReadsALaterClaimResignsAndLeavesItsRivalInPeace() {
+    log.claim("other");
+    finish(0);
+    runUntil(900);
+    assertThat(replica.state()).isEqualTo(ReplicaState.STANDBY);
+    assertThat(log.visible).isEmpty();
+  }
+
+  @Test
+  void aStandbyTakesOverOnceFiveOfItsHeartbeatsGoUnanswered() {
+    log.claim("other");
+    finish(0);
+    for (long atMs = 100; atMs <= 500; atMs += 100) {
+      runUntil(atMs);
+      assertThat(replica.state()).isEqualTo(ReplicaState.STANDBY);
+      hear(replica.heartbeat(END_MS + atMs).orElseThrow());
+    }
+    runUntil(600);
+    assertThat(log.visible).containsExactly("on time");
+  }
+
+  @Test
+  void aCommitWhoseAnswerWasLostIsNotRepeated() {
+    log.losesCommitReply = true;
+    assertThat(publishAt(300)).containsExactly("on time");
+    assertThat(states).containsSequence(ReplicaState.COMMITTING, ReplicaState.BACKING_OFF);
+    assertThat(replica.state()).isEqualTo(ReplicaState.LEADER);
+  }
+
+  private List<String> publishAt(long atMs) {
+    clockMs = atMs;
+    finish(0);
+    log.poll(0, log.listener);
+    runUntil(9000);
+    return log.visible;
+  }
+
+  private void finish(int window) {
+    Span span = new Span(window, window(window), 0, 0, 10, true, true, false);
+    log.unread.add(listener -> listener.partial(Optional.of(Toy.partial(span)), window));
+  }
+
+  private void hear(Heartbeat heartbeat) {
+    log.unread.add(listener -> listener.heartbeat(heartbeat));
+  }
+
+  private void runUntil(long untilMs) {
+    while (clockMs < untilMs) {
+      try {
+        replica.step();
+      } catch (LostReply e) {
+        replica.failed();
+      }
+    }
+  }
+
+  private static final class LostReply extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final class Observer implements MergerReplica.Observer {
+    @Override
+    public void changed(ReplicaState from, ReplicaState to) {
+      states.add(to);
+    }
+
+    @Override
+    public void published(Result result, Decision decision) {}
+
+    @Override
+    public void corruptPartial(long offset) {}
+  }
+
+  /** Answers at once. Only polling and writing take time. */
+  private final class Log implements ShardLog {
+    final List<String> visible = new ArrayList<>();
+    final Deque<Consumer<Listener>> unread = new ArrayDeque<>();
+    Listener listener;
+    boolean losesCommitReply;
+    private long claims;
+    private long claimsRead;
+    private Decision openDecision;
+    private Ledger openLedger;
+
+    @Override
+    public long nowMs() {
+      return END_MS + clockMs;
+    }
+
+    @Override
+    public long reconnectedMs() {
+      return 0;
+    }
+
+    @Override
+    public OptionalInt inputPartitions() {
+      return OptionalInt.of(1);
+    }
+
+    @Override
+    public void poll(long timeoutMs, Listener to) {
+      listener = to;
+      clockMs += Math.min(10, timeoutMs);
+      while (!unread.isEmpty()) {
+        unread.remove().accept(to);
+      }
+      claimsRead = claims;
+    }
+
+    @Override
+    public Reply ledgerEnd() {
+      return Reply.of(claims);
+    }
+
+    @Override
+    public long ledgerPosition() {
+      return claimsRead;
+    }
+
+    @Override
+    public void followPartials(long offset) {}
+
+    @Override
+    public void holdPartials(boolean hold) {}
+
+    @Override
+    public Reply claim(String node) {
+      long offset = claims++;
+      unread.add(to -> to.claimed(node, offset));
+      return Reply.of(offset);
+    }
+
+    @Override
+    public void render(Result result, Decision decision) {}
+
+    @Override
+    public Reply write(Result result, Decision decision, Ledger ledger) {
+      openDecision = decision;
+      openLedger = ledger;
+      long stampMs = nowMs() + logAheadMs;
+      clockMs += writingMs;
+      return Reply.of(stampMs);
+    }
+
+    @Override
+    public Reply commit() {
+      visible.add(openDecision.late().get(0) ? "late" : "on time");
+      Ledger committed = openLedger;
+      unread.add(to -> to.published(committed));
+      if (losesCommitReply) {
+        throw new LostReply();
+      }
+      return Reply.of(0);
+    }
+
+    @Override
+    public Reply abort() {
+      return Reply.of(0);
+    }
+
+    @Override
+    public void resign() {}
+
+    @Override
+    public void announce(Plan plan) {}
+  }
+}

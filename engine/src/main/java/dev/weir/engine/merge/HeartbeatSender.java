@@ -1,0 +1,65 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.job.Job;
+import dev.weir.engine.Context;
+import dev.weir.engine.Worker;
+import dev.weir.engine.kafka.Topics;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * Sends a replica's heartbeats. It has a thread of its own, so that a leader that is busy with a
+ * large result or a slow commit is not taken for dead.
+ */
+final class HeartbeatSender implements Worker.Task {
+
+  private static final long IDLE_MS = 500;
+
+  private final Context context;
+  private final MergerReplica replica;
+  private final KafkaShardLog log;
+  private final int shard;
+  private Future<?> last = CompletableFuture.completedFuture(null);
+
+  HeartbeatSender(Context context, MergerReplica replica, KafkaShardLog log, int shard) {
+    this.context = context;
+    this.replica = replica;
+    this.log = log;
+    this.shard = shard;
+  }
+
+  @Override
+  public void step() {
+    Job job = context.layout().job();
+    long nowMs = log.nowMs();
+    if (nowMs < replica.owedSinceMs()) {
+      Worker.rest(Math.min(IDLE_MS, replica.owedSinceMs() - nowMs));
+      return;
+    }
+    Worker.rest(Heartbeat.untilNextMs(nowMs - job.windowOf(nowMs), job.deadlineMs()));
+    if (last.isDone()) {
+      replica.heartbeat(log.nowMs()).ifPresent(this::send);
+    }
+  }
+
+  private void send(Heartbeat heartbeat) {
+    String topic = context.topics().partials();
+    var record = new ProducerRecord<>(topic, shard, Topics.pulseKey(), heartbeat.toBytes());
+    last =
+        context
+            .producer()
+            .send(
+                record,
+                (saved, error) -> {
+                  if (error == null) {
+                    log.heartbeatWasSaved();
+                  }
+                });
+  }
+
+  @Override
+  public void finish() {}
+}

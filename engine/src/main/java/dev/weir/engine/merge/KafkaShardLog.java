@@ -1,0 +1,149 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.control.Plan;
+import dev.weir.core.failover.ShardLog;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Result;
+import dev.weir.engine.Context;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
+final class KafkaShardLog implements ShardLog, AutoCloseable {
+
+  private record Rendered(Decision decision, List<byte[]> records) {}
+
+  private final Context context;
+  private final int shard;
+  private final ShardConsumer consumer;
+  private final InputWidth width;
+  private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
+  private Publisher publisher;
+  private Rendered rendered;
+
+  KafkaShardLog(Context context, int shard) {
+    this.context = context;
+    this.shard = shard;
+    consumer = ShardConsumer.open(context, shard);
+    width = new InputWidth(context);
+  }
+
+  /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
+  void heartbeatWasSaved() {
+    heartbeatSaved.set(true);
+  }
+
+  @Override
+  public long nowMs() {
+    return context.clock().nowMs();
+  }
+
+  @Override
+  public long reconnectedMs() {
+    return context.clock().recoveredMs();
+  }
+
+  @Override
+  public OptionalInt inputPartitions() {
+    return width.isCurrent(nowMs()) ? OptionalInt.of(width.partitions()) : OptionalInt.empty();
+  }
+
+  @Override
+  public void poll(long timeoutMs, Listener listener) {
+    if (heartbeatSaved.getAndSet(false)) {
+      consumer.savedBy(context.producer().partitionsFor(context.topics().partials()));
+    }
+    publisher(); // A standby has one ready, so that a takeover waits for no metadata.
+    consumer.poll(timeoutMs, listener);
+  }
+
+  @Override
+  public Reply ledgerEnd() {
+    return Reply.of(consumer.ledgerEnd());
+  }
+
+  @Override
+  public long ledgerPosition() {
+    return consumer.ledgerPosition();
+  }
+
+  @Override
+  public void followPartials(long offset) {
+    consumer.followPartials(offset);
+  }
+
+  @Override
+  public void holdPartials(boolean hold) {
+    consumer.holdPartials(hold);
+  }
+
+  @Override
+  public Reply claim(String node) {
+    long offset = publisher().claim(node);
+    consumer.savedBy(publisher.ledgerLeaders());
+    return Reply.of(offset);
+  }
+
+  @Override
+  public void render(Result result, Decision decision) {
+    if (rendered == null || !rendered.decision().equals(decision)) {
+      int shards = context.charter().shards();
+      rendered =
+          new Rendered(
+              decision,
+              ResultJson.records(context.layout().job(), shards, result, decision.late()));
+    }
+  }
+
+  @Override
+  public Reply write(Result result, Decision decision, Ledger ledger) {
+    render(result, decision);
+    return Reply.of(publisher.write(rendered.records(), decision, ledger));
+  }
+
+  @Override
+  public Reply commit() {
+    publisher.commit();
+    rendered = null;
+    return Reply.of(0);
+  }
+
+  @Override
+  public Reply abort() {
+    publisher.abort();
+    return Reply.of(0);
+  }
+
+  @Override
+  public void resign() {
+    if (publisher != null) {
+      publisher.close();
+      publisher = null;
+    }
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
+  public void announce(Plan plan) {
+    context
+        .producer()
+        .send(new ProducerRecord<>(context.topics().plan(), shard, new byte[1], plan.toBytes()));
+  }
+
+  private Publisher publisher() {
+    if (publisher == null) {
+      publisher = Publisher.open(context, shard);
+      publisher.prepare();
+    }
+    return publisher;
+  }
+
+  @Override
+  public void close() {
+    resign();
+    consumer.close();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.merge.Merger;
+import dev.weir.engine.Context;
+import dev.weir.engine.Worker;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A node's merger role: two threads for each shard of which it has a replica. For any thread. */
+public final class MergerReplicas implements AutoCloseable {
+
+  /**
+   * A stratum in a merger: its sums, its share of a group, a row, that row's JSON, and its plan.
+   */
+  private static final int HEAP_BYTES_PER_STRATUM = 3000;
+
+  private static final int MOST_ROOM = 200_000;
+
+  private record Running(MergerReplica replica, List<Worker> workers) {}
+
+  private final Context context;
+  private final MergeMeters meters;
+  private final long startedMs;
+  private final Map<Integer, Running> running = new TreeMap<>();
+
+  public MergerReplicas(Context context) {
+    this.context = context;
+    meters = new MergeMeters(context.meters(), context.layout().job().queries());
+    startedMs = context.clock().nowMs();
+  }
+
+  /** Makes these the node's shards. Each comes with the nodes that merge it, the senior first. */
+  public synchronized void take(Map<Integer, List<String>> shards) {
+    for (int shard : shards()) {
+      if (!shards.containsKey(shard)) {
+        running.remove(shard).workers().forEach(Worker::stop);
+      }
+    }
+    long heapEach = Runtime.getRuntime().maxMemory() / 3 / Math.max(1, shards.size());
+    int room = (int) Math.min(MOST_ROOM, heapEach / 2 / HEAP_BYTES_PER_STRATUM);
+    shards.forEach(
+        (shard, nodes) -> {
+          if (running.containsKey(shard)) {
+            running.get(shard).replica().replicasAre(nodes);
+          } else {
+            var settings = new Merger.Settings(shard, context.exact(), room, heapEach / 2);
+            running.put(shard, start(settings, nodes));
+          }
+        });
+  }
+
+  private Running start(Merger.Settings settings, List<String> nodes) {
+    int shard = settings.shard();
+    var setup =
+        new MergerReplica.Setup(
+            context.node(),
+            context.layout(),
+            settings,
+            context.charter().firstWindowMs(),
+            startedMs,
+            ThreadLocalRandom.current().nextLong());
+    var log = new KafkaShardLog(context, shard);
+    var task = new ReplicaTask(setup, nodes, log, meters);
+    var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
+    return new Running(
+        task.replica(),
+        List.of(
+            context.start("shard-" + shard, task),
+            context.start("heartbeat-" + shard, heartbeats)));
+  }
+
+  public synchronized List<Integer> shards() {
+    return List.copyOf(running.keySet());
+  }
+
+  public synchronized List<Integer> publishing() {
+    return shards().stream().filter(shard -> running.get(shard).replica().state().leads()).toList();
+  }
+
+  public synchronized double rowsKeptShare() {
+    return running.values().stream()
+        .mapToDouble(r -> r.replica().rowsKeptShare())
+        .average()
+        .orElse(1);
+  }
+
+  @Override
+  public synchronized void close() {
+    running.values().forEach(each -> each.workers().forEach(Worker::stop));
+    running.values().forEach(each -> each.workers().forEach(Worker::close));
+    running.clear();
+  }
+}

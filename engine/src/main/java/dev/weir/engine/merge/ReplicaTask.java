@@ -1,0 +1,90 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.failover.ReplicaState;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Result;
+import dev.weir.engine.Worker;
+import java.util.List;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link MergerReplica} on Kafka, and tells operators what it does. */
+final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaTask.class);
+
+  private static final long REST_AFTER_FAILURE_MS = 10;
+
+  private final int shard;
+  private final long windowMs;
+  private final KafkaShardLog log;
+  private final MergeMeters meters;
+  private final MergerReplica replica;
+  private long changedMs;
+  private long warnedMs;
+
+  ReplicaTask(
+      MergerReplica.Setup setup, List<String> replicas, KafkaShardLog log, MergeMeters meters) {
+    this.log = log;
+    this.meters = meters;
+    shard = setup.settings().shard();
+    windowMs = setup.layout().job().windowMs();
+    changedMs = log.nowMs();
+    replica = new MergerReplica(setup, replicas, log, this);
+  }
+
+  MergerReplica replica() {
+    return replica;
+  }
+
+  @Override
+  public void step() {
+    try {
+      replica.step();
+    } catch (AuthorizationException e) {
+      throw e;
+    } catch (KafkaException e) {
+      if (replica.state().leads() || log.nowMs() - warnedMs > windowMs) {
+        warnedMs = log.nowMs();
+        LOG.warn("Shard {} failed here in state {}: {}", shard, replica.state(), e.toString());
+      }
+      replica.failed();
+      Worker.rest(REST_AFTER_FAILURE_MS);
+    }
+  }
+
+  @Override
+  public void changed(ReplicaState from, ReplicaState to) {
+    long tookMs = log.nowMs() - changedMs;
+    changedMs += tookMs;
+    if (from == ReplicaState.CLAIMING && to == ReplicaState.LEADER) {
+      meters.claims().increment();
+      LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, tookMs);
+    } else if (to == ReplicaState.ABORTING) {
+      LOG.info("Writing a result of shard {} took {} ms, so it is written again", shard, tookMs);
+    } else if (from.leads() && !to.leads()) {
+      LOG.info("Standing by for shard {}, after {} ms in state {}", shard, tookMs, from);
+    } else {
+      LOG.debug("Shard {} is in state {}, after {} ms in state {}", shard, to, tookMs, from);
+    }
+  }
+
+  @Override
+  public void published(Result result, Decision decision) {
+    meters.published(result, decision, log.nowMs() - result.windowMs() - windowMs);
+  }
+
+  @Override
+  public void corruptPartial(long offset) {
+    meters.corruptPartials().increment();
+    LOG.warn("The partial at offset {} of shard {} is corrupt, and is ignored", offset, shard);
+  }
+
+  @Override
+  public void finish() {
+    log.close();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.failover.ReplicaState;
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.Result;
+import dev.weir.lab.sim.model.Jobs;
+import java.util.List;
+
+/** Runs the engine's own {@link MergerReplica} on a simulated log. It decides nothing itself. */
+final class Replica implements MergerReplica.Observer {
+
+  static final long MOST_BYTES = 256L << 20;
+
+  private final Cluster cluster;
+  private final SimulatedShardLog log;
+  private final MergerReplica replica;
+  private long nextHeartbeatMs;
+
+  Replica(Cluster cluster, Node node, int shard, List<String> replicas) {
+    this.cluster = cluster;
+    log = new SimulatedShardLog(cluster, node, shard);
+    var setup =
+        new MergerReplica.Setup(
+            node.name(),
+            cluster.layout(),
+            new Merger.Settings(shard, false, node.machine().room(), MOST_BYTES),
+            Jobs.START_MS,
+            node.startedMs(),
+            cluster.blueprint().seed() * 31 + node.name().hashCode());
+    replica = new MergerReplica(setup, replicas, log, this);
+  }
+
+  MergerReplica replica() {
+    return replica;
+  }
+
+  boolean isBusy(long nowMs) {
+    return log.isBusy(nowMs);
+  }
+
+  /** Writes to nothing that is shared: a request waits in the log's client until it is sent. */
+  void work(long nowMs) {
+    try {
+      if (!isBusy(nowMs)) {
+        replica.step();
+      }
+    } catch (SimulatedShardLog.RequestFailed e) {
+      replica.failed();
+    }
+  }
+
+  void send(long nowMs) {
+    if (nowMs >= nextHeartbeatMs) {
+      Job job = cluster.layout().job();
+      nextHeartbeatMs =
+          nowMs + Heartbeat.untilNextMs(nowMs - job.windowOf(nowMs), job.deadlineMs());
+      replica.heartbeat(nowMs).ifPresent(log::send);
+    }
+    log.sendRequest(nowMs);
+  }
+
+  @Override
+  public void changed(ReplicaState from, ReplicaState to) {
+    if (to == ReplicaState.ABORTING) {
+      cluster.mark(Mark.RESULT_ABORTED);
+    }
+  }
+
+  // The witness hears of a result from the log, since a replica may never learn of its commit.
+  @Override
+  public void published(Result result, Decision decision) {}
+
+  @Override
+  public void corruptPartial(long offset) {}
+}

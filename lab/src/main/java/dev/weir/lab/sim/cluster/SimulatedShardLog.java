@@ -1,0 +1,273 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.control.Plan;
+import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.ShardLog;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Partial;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * One replica's Kafka clients for a {@link Shard}. A request takes time, can be fenced, and can
+ * time out whether or not it took effect. It also charges the replica for the CPU that drafting
+ * takes.
+ */
+final class SimulatedShardLog implements ShardLog {
+
+  /** Stands for any of Kafka's exceptions. */
+  static final class RequestFailed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final long CLAIM_MS = 150;
+  private static final long FLUSH_MS = 30;
+  private static final long REQUEST_TIMEOUT_MS = 5000;
+  private static final long TRANSACTION_TIMEOUT_MS = 15_000;
+  private static final int NO_CLAIM = -1;
+
+  private record Transaction(Result result, Decision decision, Ledger ledger, long beganMs) {}
+
+  private final Cluster cluster;
+  private final Node node;
+  private final int number;
+  private final Shard shard;
+  private final Map<Long, Long> cellsOfWindow = new HashMap<>();
+  private long ledgerPosition;
+  private long partialsPosition = Long.MAX_VALUE;
+  private boolean holdsPartials;
+  private long unreachableMs;
+  private long busyUntilMs;
+  private int epoch = NO_CLAIM;
+  private Result rendered;
+  private Transaction open;
+  private Request request;
+  private Plan plan;
+
+  SimulatedShardLog(Cluster cluster, Node node, int number) {
+    this.cluster = cluster;
+    this.node = node;
+    this.number = number;
+    shard = cluster.shard(number);
+  }
+
+  boolean isBusy(long nowMs) {
+    return nowMs < busyUntilMs;
+  }
+
+  /** Ahead of the cluster's clock by whatever work the replica has just been charged for. */
+  @Override
+  public long nowMs() {
+    return Math.max(cluster.nowMs(), busyUntilMs);
+  }
+
+  @Override
+  public long reconnectedMs() {
+    return unreachableMs;
+  }
+
+  @Override
+  public OptionalInt inputPartitions() {
+    return OptionalInt.of(cluster.blueprint().partitions());
+  }
+
+  private boolean isInTouch() {
+    return node.hears() && shard.leader().isUp(cluster.nowMs());
+  }
+
+  @Override
+  public void poll(long timeoutMs, Listener listener) {
+    if (!isInTouch()) {
+      unreachableMs = cluster.nowMs() + 1;
+      return;
+    }
+    while (ledgerPosition < shard.ledgerEnd()) {
+      shard.deliverLedgerRecord(ledgerPosition++, listener);
+    }
+    for (; !holdsPartials && partialsPosition < shard.end(); partialsPosition++) {
+      shard.heartbeatAt(partialsPosition).ifPresent(listener::heartbeat);
+      Optional<Partial> partial = shard.partialAt(partialsPosition);
+      if (partial.isPresent()) {
+        cellsOfWindow.merge(
+            partial.get().span().windowMs(), (long) partial.get().strata(), Long::sum);
+        listener.partial(partial, partialsPosition);
+      }
+    }
+  }
+
+  @Override
+  public Reply ledgerEnd() {
+    return request(0, shard::ledgerEnd);
+  }
+
+  @Override
+  public long ledgerPosition() {
+    return ledgerPosition;
+  }
+
+  @Override
+  public void followPartials(long offset) {
+    partialsPosition = offset;
+  }
+
+  @Override
+  public void holdPartials(boolean hold) {
+    holdsPartials = hold;
+  }
+
+  @Override
+  public Reply claim(String claimant) {
+    return request(
+        CLAIM_MS + 4 * node.delayMs(),
+        () -> {
+          if (!shard.claimant().equals(claimant) && cluster.group().has(shard.claimant())) {
+            cluster.mark(Mark.STANDBY_TOOK_OVER);
+          }
+          epoch = shard.claim(claimant);
+          return shard.ledgerEnd() - 1;
+        });
+  }
+
+  /** Charges for adding up the window's partials and writing its rows. */
+  @Override
+  public void render(Result result, Decision decision) {
+    if (!result.equals(rendered)) {
+      rendered = result;
+      Prices prices = cluster.blueprint().prices();
+      long rows = result.answers().stream().mapToLong(answer -> answer.rows().size()).sum();
+      long cells = cellsOfWindow.getOrDefault(result.windowMs(), 0L);
+      long cpuNs = cells * prices.cellNs() + rows * prices.rowNs();
+      busyUntilMs = nowMs() + (long) (cpuNs / node.coresForAReplica() / 1e6);
+    }
+  }
+
+  @Override
+  public Reply write(Result result, Decision decision, Ledger ledger) {
+    return request(
+        FLUSH_MS + node.delayMs(),
+        () -> {
+          requireClaim();
+          open = new Transaction(result, decision, ledger, cluster.nowMs());
+          node.reached(Node.Moment.WRITING);
+          return cluster.nowMs();
+        });
+  }
+
+  @Override
+  public Reply commit() {
+    long requestedMs = nowMs();
+    return request(
+        node.delayMs(),
+        () -> {
+          requireClaim();
+          if (cluster.nowMs() - open.beganMs() > TRANSACTION_TIMEOUT_MS) {
+            throw new RequestFailed();
+          }
+          shard.commit(open.ledger());
+          long visibleMs = cluster.nowMs() + Cluster.STEP_MS + node.delayMs();
+          cluster.published(open.result(), open.decision(), requestedMs, visibleMs);
+          open = null;
+          node.reached(Node.Moment.COMMITTED);
+          if (!node.hears()) {
+            cluster.mark(Mark.COMMIT_UNACKNOWLEDGED);
+            throw new RequestFailed();
+          }
+          return 0;
+        });
+  }
+
+  @Override
+  public Reply abort() {
+    return request(
+        node.delayMs(),
+        () -> {
+          requireClaim();
+          open = null;
+          return 0;
+        });
+  }
+
+  private void requireClaim() {
+    if (epoch != shard.epoch()) {
+      cluster.mark(Mark.PUBLISHER_FENCED);
+      throw new RequestFailed();
+    }
+  }
+
+  @Override
+  public void resign() {
+    epoch = NO_CLAIM;
+    open = null;
+    request = null;
+  }
+
+  @Override
+  public void announce(Plan latest) {
+    plan = latest;
+  }
+
+  void send(Heartbeat heartbeat) {
+    if (isInTouch()) {
+      shard.append(heartbeat);
+    }
+  }
+
+  /** Lets what the replica has asked for take effect, if it can reach the broker. */
+  void sendRequest(long nowMs) {
+    if (!isBusy(nowMs) && shard.leader().isUp(nowMs)) {
+      if (plan != null) {
+        cluster.announce(number, plan);
+        plan = null;
+      }
+      Request sent = request;
+      request = null;
+      if (sent != null) {
+        sent.arrive(nowMs);
+      }
+    }
+  }
+
+  private Reply request(long roundTripMs, LongSupplier effect) {
+    request = new Request(roundTripMs, effect, nowMs() + REQUEST_TIMEOUT_MS);
+    return request;
+  }
+
+  private final class Request implements Reply {
+    private final long roundTripMs;
+    private final LongSupplier effect;
+    private final long timeoutAtMs;
+    private long answerAtMs = Long.MAX_VALUE;
+    private OptionalLong answer = OptionalLong.empty();
+    private boolean isAnswered;
+
+    Request(long roundTripMs, LongSupplier effect, long timeoutAtMs) {
+      this.roundTripMs = roundTripMs;
+      this.effect = effect;
+      this.timeoutAtMs = timeoutAtMs;
+    }
+
+    void arrive(long nowMs) {
+      answerAtMs = nowMs + roundTripMs;
+      try {
+        answer = OptionalLong.of(effect.getAsLong());
+      } catch (RequestFailed e) {
+        answer = OptionalLong.empty();
+      }
+    }
+
+    @Override
+    public OptionalLong value() {
+      isAnswered |= cluster.nowMs() >= answerAtMs && node.hears();
+      if (isAnswered ? answer.isEmpty() : cluster.nowMs() > timeoutAtMs) {
+        throw new RequestFailed();
+      }
+      return isAnswered ? answer : OptionalLong.empty();
+    }
+  }
+}
