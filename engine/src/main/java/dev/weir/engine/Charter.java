@@ -16,12 +16,14 @@ import org.apache.kafka.common.TopicPartition;
  *
  * @param jobFile the text of the job file
  * @param firstWindowMs the start of the first window that is owed a result
+ * @param inputId Kafka's id for the input topic that the job began on; null if that is not known
  */
 public record Charter(
     @JsonProperty("job_file") String jobFile,
     @JsonProperty("first_window") long firstWindowMs,
     long seed,
-    int shards) {
+    int shards,
+    @JsonProperty("input_id") String inputId) {
 
   /** The charter in force, or empty if no node has ever run in this namespace. */
   public static Optional<Charter> read(KafkaSettings kafka, Topics topics) {

@@ -25,6 +25,7 @@ public record Context(
     Admin admin,
     Producer<byte[], byte[]> producer,
     LogClock clock,
+    InputWatch input,
     MeterRegistry meters,
     CompletableFuture<Void> failure) {
 

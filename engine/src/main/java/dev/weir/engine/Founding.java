@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -87,21 +88,9 @@ final class Founding {
 
   private void checkInput() {
     Config config = persist(() -> config(ConfigResource.Type.TOPIC, job.topic()));
-    String fix = "kafka-configs.sh --bootstrap-server %s --alter --topic %s --add-config %s";
-    if (!config.get("message.timestamp.type").value().equals("LogAppendTime")) {
-      throw new SetupException(
-          "Topic %s is stamped by its producers, but windows follow the log's clock. Fix it with: %s"
-              .formatted(
-                  job.topic(),
-                  fix.formatted(
-                      kafka.bootstrap(), job.topic(), "message.timestamp.type=LogAppendTime")));
-    }
-    if (config.get("cleanup.policy").value().contains("compact")) {
-      throw new SetupException(
-          "Topic %s is compacted, which removes events without a trace. Fix it with: %s"
-              .formatted(
-                  job.topic(),
-                  fix.formatted(kafka.bootstrap(), job.topic(), "cleanup.policy=delete")));
+    Optional<String> fault = InputWatch.faultOf(config, job.topic(), kafka);
+    if (fault.isPresent()) {
+      throw new SetupException(fault.get());
     }
   }
 
@@ -181,7 +170,11 @@ final class Founding {
   }
 
   private List<TopicPartitionInfo> partitionsOf(String topic) {
-    return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).partitions();
+    return describe(topic).partitions();
+  }
+
+  private TopicDescription describe(String topic) {
+    return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
   }
 
   private static Map<String, String> keptFor(Duration retention) {
@@ -234,8 +227,9 @@ final class Founding {
     if (charter.isEmpty()) {
       int shards = job.shards() > 0 ? job.shards() : Math.max(1, partitions / PARTITIONS_PER_SHARD);
       long startMs = startMs(options.startMs(), clock.nowMs());
+      String inputId = persist(() -> describe(job.topic())).topicId().toString();
       Charter proposal =
-          new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards);
+          new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards, inputId);
       var record = new ProducerRecord<byte[], byte[]>(topics.job(), 0, null, Json.write(proposal));
       record.headers().add(Terms.HEADER, Terms.of(job, proposal.seed()).toBytes());
       await(producer.send(record));

@@ -99,6 +99,8 @@ public final class Node implements AutoCloseable {
     charter = founding.agree(producer, options, clock);
     founding.createShardedTopics(charter.shards());
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
+      InputWatch input = new InputWatch(kafka, admin, job.topic(), charter, clock);
+      closers.push(new Worker("input", input, failure)::close);
       work(
           new Context(
               options.name(),
@@ -110,6 +112,7 @@ public final class Node implements AutoCloseable {
               admin,
               producer,
               clock,
+              input,
               meters,
               failure),
           options,

@@ -1,6 +1,8 @@
 package dev.weir.core.read;
 
+import dev.weir.core.sample.Block;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Where the next owner of a partition starts. Every offset of the window before it is in partials
@@ -10,22 +12,44 @@ import java.util.Optional;
  * @param opens whether the offset is the window's first
  * @param owedFromMs the oldest window that is not wholly reported; before {@code windowMs} only
  *     while a backlog is being worked off
+ * @param topicId the topic that the offset is of, or empty if that is not known
+ * @param lastEpoch the leader epoch of the record before the offset, if known. With it a broker can
+ *     tell that its log has since lost that record.
  */
-public record Checkpoint(long windowMs, long offset, boolean opens, long owedFromMs) {
+public record Checkpoint(
+    long windowMs, long offset, boolean opens, long owedFromMs, String topicId, int lastEpoch) {
 
   public static final long UNLOCATED = -1;
+
+  private static final Pattern TEXT =
+      Pattern.compile("\\d{1,18},-?\\d{1,18},(true|false),\\d{1,18},[\\w-]{0,64},-?\\d{1,9}");
+
+  /** One that says nothing of which log it was made in. */
+  public Checkpoint(long windowMs, long offset, boolean opens, long owedFromMs) {
+    this(windowMs, offset, opens, owedFromMs, "", Block.UNKNOWN_EPOCH);
+  }
 
   public static Checkpoint startOf(long windowMs) {
     return new Checkpoint(windowMs, UNLOCATED, true, windowMs);
   }
 
   public String toText() {
-    return windowMs + "," + offset + "," + opens + "," + owedFromMs;
+    return windowMs
+        + ","
+        + offset
+        + ","
+        + opens
+        + ","
+        + owedFromMs
+        + ","
+        + topicId
+        + ","
+        + lastEpoch;
   }
 
   /** Empty for anything else, such as an offset that was reset by hand. */
   public static Optional<Checkpoint> parse(String text) {
-    if (text == null || !text.matches("\\d{1,18},-?\\d{1,18},(true|false),\\d{1,18}")) {
+    if (text == null || !TEXT.matcher(text).matches()) {
       return Optional.empty();
     }
     String[] parts = text.split(",", -1);
@@ -34,6 +58,8 @@ public record Checkpoint(long windowMs, long offset, boolean opens, long owedFro
             Long.parseLong(parts[0]),
             Long.parseLong(parts[1]),
             Boolean.parseBoolean(parts[2]),
-            Long.parseLong(parts[3])));
+            Long.parseLong(parts[3]),
+            parts[4],
+            Integer.parseInt(parts[5])));
   }
 }

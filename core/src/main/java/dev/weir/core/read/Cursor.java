@@ -10,7 +10,8 @@ import dev.weir.core.sample.Span;
  * A place in one partition, and the window that it is in. It does no I/O: the host asks the log
  * what the cursor needs to know, and reports back.
  *
- * <p>A window closes only on proof: a block stamped at or after its end, or {@link #provenEnd}.
+ * <p>A window closes only on proof: a block that a broker stamped at or after its end, or {@link
+ * #provenEnd}.
  */
 public final class Cursor {
 
@@ -39,14 +40,23 @@ public final class Cursor {
   private long untilMs = Long.MAX_VALUE;
   private long position;
 
+  // Which log the position is in, and the epoch of its present leader.
+  private String topicId;
+  private int lastEpoch;
+  private int leaderEpoch = Block.UNKNOWN_EPOCH;
+
   // The span in hand.
   private long from;
+  private int epochBeforeFrom;
   private boolean opens;
   private boolean lossy;
   private long beganMs;
 
   /** Windows that start at or before this may have lost events that nobody counted. */
   private long blindUntilMs = -1;
+
+  /** Where the log was last cut back to. Blocks before that say nothing of when the loss ended. */
+  private long cutAt;
 
   /** Whether this window's start came from {@link #provenEnd}, so no older block should follow. */
   private boolean startWasProven;
@@ -75,6 +85,8 @@ public final class Cursor {
   void moveTo(Checkpoint at) {
     windowMs = at.windowMs();
     position = at.offset();
+    topicId = at.topicId();
+    lastEpoch = at.lastEpoch();
     startWasProven = false;
     beginSpan(at.opens());
   }
@@ -94,6 +106,31 @@ public final class Cursor {
   /** The next offset to read, once it is located. */
   public long position() {
     return position;
+  }
+
+  /** The topic that its position is in; empty until it {@link #follows} one. */
+  public String topicId() {
+    return topicId;
+  }
+
+  /** The leader epoch of the record before its position, or {@link Block#UNKNOWN_EPOCH}. */
+  public int lastEpoch() {
+    return lastEpoch;
+  }
+
+  /**
+   * Tells it which topic has the input's name now. Call it before asking the log anything.
+   *
+   * @return false if that is a new topic, in which its offsets mean nothing; it then starts again
+   */
+  public boolean follows(String currentTopicId, int currentLeaderEpoch, long nowMs) {
+    boolean same = topicId.isEmpty() || topicId.equals(currentTopicId);
+    if (!same) {
+      truncated(0, nowMs);
+    }
+    topicId = currentTopicId;
+    leaderEpoch = currentLeaderEpoch;
+    return same;
   }
 
   /** The timestamp of the last block that it read. */
@@ -144,7 +181,17 @@ public final class Cursor {
    * @return false if it was not taken, and neither will any after it be
    */
   boolean take(Block block, Budget budget, long nowMs) {
-    blindUntilMs = Math.min(blindUntilMs, block.timestampMs());
+    if (block.baseOffset() > position || !block.isSound()) {
+      // Compaction has left a gap, or no broker has said when these events came.
+      blindUntilMs = Math.max(nowMs, windowMs);
+      lossy |= !isAtStart();
+    }
+    if (!block.isSound()) {
+      return passOver(block);
+    }
+    if (block.nextOffset() > cutAt) {
+      blindUntilMs = Math.min(blindUntilMs, block.timestampMs());
+    }
     while (block.timestampMs() >= windowEndMs() && !isDone()) {
       if (windowMs > nowMs + MOST_AHEAD_MS) {
         parkedUntilMs = nowMs + windowLengthMs;
@@ -157,6 +204,7 @@ public final class Cursor {
     }
     boolean beforeWindow = isAtStart() && block.timestampMs() < windowMs;
     position = block.nextOffset();
+    lastEpoch = block.leaderEpoch();
     readToMs = block.timestampMs();
     if (beforeWindow) {
       if (startWasProven) {
@@ -170,12 +218,31 @@ public final class Cursor {
     return true;
   }
 
+  private boolean passOver(Block unsound) {
+    if (isDone()) {
+      return false;
+    }
+    boolean atStart = isAtStart();
+    position = unsound.nextOffset();
+    lastEpoch = unsound.leaderEpoch();
+    if (atStart) {
+      beginSpan(true);
+    }
+    return true;
+  }
+
+  /** Moves on without seeing a block. Its epoch is then known only if the leader is the same. */
+  private void moveUnseen(long offset) {
+    position = offset;
+    lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : Block.UNKNOWN_EPOCH;
+  }
+
   /**
    * Reads on in a digest, as far as it can. The log has shown these offsets to be in the window.
    */
   void take(Digest.Run run, long until, double effort, long nowMs) {
     int taken = scanner.offer(run.events(position, until), position, effort);
-    position += taken;
+    moveUnseen(position + taken);
     digested += taken;
     count(taken, true);
     readToMs = run.timestampMs();
@@ -225,6 +292,7 @@ public final class Cursor {
     flush();
     boolean atStart = isAtStart();
     position = resumeAt;
+    lastEpoch = Block.UNKNOWN_EPOCH;
     blindUntilMs = nowMs;
     if (atStart) {
       beginSpan(true);
@@ -239,9 +307,14 @@ public final class Cursor {
     return opens && from == position;
   }
 
-  /** Withdraws the window's partials, because the log no longer holds all that went into them. */
-  public void truncated(long nowMs) {
+  /**
+   * Withdraws the window's partials, because the log no longer holds all that went into them.
+   *
+   * @param keptTo where the log was cut back to
+   */
+  public void truncated(long keptTo, long nowMs) {
     blindUntilMs = nowMs;
+    cutAt = keptTo;
     visibleEnd = -1;
     moveTo(Checkpoint.startOf(windowMs));
     owner.begin(scanner, windowMs, 0);
@@ -276,6 +349,7 @@ public final class Cursor {
 
   private void beginSpan(boolean opensWindow) {
     from = position;
+    epochBeforeFrom = lastEpoch;
     opens = opensWindow;
     lossy = false;
     beganMs = 0;
@@ -286,7 +360,7 @@ public final class Cursor {
   Checkpoint checkpoint(long owedFromMs) {
     return windowMs <= blindUntilMs
         ? new Checkpoint(windowMs, Checkpoint.UNLOCATED, true, owedFromMs)
-        : new Checkpoint(windowMs, from, opens, owedFromMs);
+        : new Checkpoint(windowMs, from, opens, owedFromMs, topicId, epochBeforeFrom);
   }
 
   /** Makes it stop at the start of a window. */

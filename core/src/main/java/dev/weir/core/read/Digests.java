@@ -179,7 +179,7 @@ public final class Digests {
   boolean forestall(Cursor cursor, Block block, Budget budget, long nowMs) {
     Tapped tapped = partitions.get(cursor.partition());
     boolean inside = !cursor.isAtStart() && block.timestampMs() < cursor.windowEndMs();
-    if (tapped == null || !inside || block.events() == 0) {
+    if (tapped == null || !inside || block.events() == 0 || !block.isSound()) {
       return true;
     }
     advance(tapped, cursor, block.nextOffset(), budget, nowMs);

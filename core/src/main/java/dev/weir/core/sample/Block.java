@@ -6,6 +6,8 @@ package dev.weir.core.sample;
  */
 public interface Block {
 
+  int UNKNOWN_EPOCH = -1;
+
   long baseOffset();
 
   long nextOffset();
@@ -14,6 +16,19 @@ public interface Block {
 
   /** How many events it holds; 0 for a transaction marker or an aborted batch. */
   int events();
+
+  /**
+   * False if its producer stamped it, or compaction has thinned it. Such a block places and closes
+   * no window, and its events are missing.
+   */
+  default boolean isSound() {
+    return true;
+  }
+
+  /** The leader epoch in which it was written. */
+  default int leaderEpoch() {
+    return UNKNOWN_EPOCH;
+  }
 
   /** Starts from the first event. This is where decompression is paid for. */
   Events open();

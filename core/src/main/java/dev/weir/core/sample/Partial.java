@@ -2,7 +2,9 @@ package dev.weir.core.sample;
 
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
+import java.util.List;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * One shard's share of a span: sums for each of its strata. Its size follows the number of strata,
@@ -40,6 +42,18 @@ public final class Partial {
     span.write(out);
     counts.write(out);
     return out.number(invalidHere).number(strata).bytes(sums).seal();
+  }
+
+  /** Tells apart two readings of a span that would lead to different results. */
+  static long checksum(List<Partial> partials) {
+    CRC32C crc = new CRC32C();
+    for (Partial partial : partials) {
+      Out counts = new Out().number(partial.invalidHere);
+      partial.counts.write(counts);
+      crc.update(counts.toBytes());
+      crc.update(partial.sums);
+    }
+    return crc.getValue();
   }
 
   public Span span() {

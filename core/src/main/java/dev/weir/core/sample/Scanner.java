@@ -407,6 +407,7 @@ public final class Scanner {
     // Reservoirs decide draws, and the size of an invalid event. They are as long as the partials.
     boolean mattered = invalid > 0 || !budgets.values().stream().allMatch(Budget::decodesAll);
     byte[] reservoirs = mattered ? strata.record() : new byte[0];
-    return new Output(new Trail(span, readFrom, room, budgets, reservoirs), partials);
+    return new Output(
+        new Trail(span, readFrom, room, budgets, reservoirs, Partial.checksum(partials)), partials);
   }
 }

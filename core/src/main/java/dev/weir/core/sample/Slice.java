@@ -25,6 +25,16 @@ public record Slice(Block whole, long baseOffset, long nextOffset) implements Bl
     return whole.events() == 0 ? 0 : (int) (nextOffset - baseOffset);
   }
 
+  @Override
+  public boolean isSound() {
+    return whole.isSound();
+  }
+
+  @Override
+  public int leaderEpoch() {
+    return whole.leaderEpoch();
+  }
+
   /** Leaves the block's own view just before the slice. It would go on past the slice's end. */
   private Events skipToStart() {
     Events events = whole.open();

@@ -2,6 +2,7 @@ package dev.weir.core.sample;
 
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,34 +16,47 @@ import java.util.TreeMap;
  * @param budgets the budget in force from each offset on
  * @param reservoirs each reservoir's state when its stratum first appeared, in that order; empty if
  *     every event was decoded and valid
+ * @param checksum of the partials, by which replay knows that the log still holds the same events
  */
 @SuppressWarnings("ArrayRecordComponent") // Opaque bytes; trails are compared in their wire form.
 public record Trail(
-    Span span, long readFrom, int room, NavigableMap<Long, Budget> budgets, byte[] reservoirs) {
+    Span span,
+    long readFrom,
+    int room,
+    NavigableMap<Long, Budget> budgets,
+    byte[] reservoirs,
+    long checksum) {
+
+  private static final int VERSION = 2;
 
   /** Offers a scanner the span's share of a block, cut where the reader's budget changed. */
   public void replay(Block block, Scanner scanner) {
     long until = Math.min(span.to(), block.nextOffset());
     long from = Math.max(readFrom, block.baseOffset());
-    while (block.events() > 0 && from < until) {
+    while (block.isSound() && block.events() > 0 && from < until) {
       Long change = budgets.higherKey(from);
       long to = change == null ? until : Math.min(until, change);
-      scanner.offer(Slice.of(block, from, to), budgets.floorEntry(from).getValue());
+      Map.Entry<Long, Budget> budget =
+          budgets.floorEntry(from); // None only if the log has changed.
+      scanner.offer(Slice.of(block, from, to), budget == null ? Budget.EXACT : budget.getValue());
       from = to;
     }
   }
 
   public byte[] toBytes() {
-    Out out = new Out();
+    Out out = new Out().number(VERSION);
     span.write(out);
     out.number(readFrom).number(room).number(budgets.size());
     budgets.forEach((at, budget) -> out.number(at).real(budget.blockKeep()).real(budget.effort()));
-    return out.bytes(reservoirs).seal();
+    return out.bytes(reservoirs).word(checksum).seal();
   }
 
   public static Optional<Trail> parse(byte[] bytes) {
-    return In.unseal(bytes)
-        .map(in -> new Trail(Span.read(in), in.number(), in.integer(), budgets(in), in.bytes()));
+    return In.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+  }
+
+  private static Trail read(In in) {
+    return new Trail(Span.read(in), in.number(), in.integer(), budgets(in), in.bytes(), in.word());
   }
 
   private static NavigableMap<Long, Budget> budgets(In in) {

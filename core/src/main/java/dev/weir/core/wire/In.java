@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** Reads what {@link Out} wrote, in the same order. */
@@ -35,6 +37,20 @@ public final class In {
     return in.buffer.getInt(length) == (int) crc.getValue() ? Optional.of(in) : Optional.empty();
   }
 
+  /**
+   * Reads a sealed message from a topic that others may have written to.
+   *
+   * @param reader may throw, or give null, if it finds something other than it expects
+   * @return empty if the message is damaged, or of another kind or version
+   */
+  public static <T> Optional<T> parse(byte[] bytes, Function<In, T> reader) {
+    try {
+      return unseal(bytes).map(reader);
+    } catch (RuntimeException malformed) {
+      return Optional.empty();
+    }
+  }
+
   public long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
@@ -48,6 +64,11 @@ public final class In {
 
   public int integer() {
     return Math.toIntExact(number());
+  }
+
+  /** The number of some items that follow, each of which takes at least a byte. */
+  public int count() {
+    return Objects.checkIndex(integer(), remaining() + 1);
   }
 
   public boolean flag() {
@@ -67,7 +88,7 @@ public final class In {
   }
 
   public byte[] bytes() {
-    byte[] value = new byte[integer()];
+    byte[] value = new byte[count()];
     buffer.get(value);
     return value;
   }

@@ -18,7 +18,11 @@ import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Span;
+import dev.weir.core.sample.Trail;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -182,7 +186,7 @@ class ReaderTest {
   @Test
   void afterATruncationTheWindowIsFoundAgainAndIsNotExact() {
     read(block(0, 9, window(0)));
-    live().truncated(nowMs);
+    live().truncated(4, nowMs);
     read(block(0, 4, window(0)), block(4, 12, window(1)), block(12, 13, window(2)));
 
     assertUnknown(0);
@@ -193,7 +197,7 @@ class ReaderTest {
   @Test
   void aSuccessorDoesNotResumeFromAnOffsetThatWasTruncatedAway() {
     read(block(0, 9, window(0)));
-    live().truncated(nowMs);
+    live().truncated(4, nowMs);
 
     takeOverFrom(checkpoints.size() - 1);
     read(
@@ -204,6 +208,120 @@ class ReaderTest {
 
     assertUnknown(0);
     assertExact(1, 4, 12);
+  }
+
+  @Test
+  void windowsAreNotExactUntilTheFirstBlockAfterACut() {
+    read(block(0, 9, window(0)));
+    nowMs = window(5);
+    live().truncated(4, nowMs);
+    read(
+        block(0, 4, window(0)),
+        block(4, 6, window(2)),
+        block(6, 7, window(3)),
+        block(7, 8, window(4)));
+
+    assertUnknown(0, 1, 2);
+    assertExact(3, 6, 7);
+  }
+
+  @Test
+  void aSuccessorKnowsTheTopicAndTheEpochOfTheLastRecordRead() {
+    live().follows("first", 7, nowMs);
+    read(new Odd(block(0, 9, window(0)), true, 6));
+    reader.release(0);
+    takeOverFrom(checkpoints.size() - 1);
+
+    assertThat(live().lastEpoch()).isEqualTo(6);
+    assertThat(live().follows("first", 8, nowMs)).isTrue();
+    assertThat(live().follows("second", 0, nowMs)).isFalse();
+    read(block(0, 12, window(0)), block(12, 13, window(1)), block(13, 14, window(2)));
+
+    assertUnknown(0);
+    assertExact(1, 12, 13);
+  }
+
+  @Test
+  void aBlockStampedByItsProducerClosesNoWindowAndIsMissing() {
+    read(block(0, 5, window(0)), new Odd(block(5, 6, window(4)), false, 0), block(6, 9, window(0)));
+    assertThat(partials).isEmpty();
+    read(block(9, 12, window(1)), block(12, 13, window(2)));
+
+    assertUnknown(0);
+    assertThat(result(0).events()).isEqualTo(8);
+    assertExact(1, 9, 12);
+  }
+
+  @Test
+  void aBlockStampedByItsProducerMayBeInAnyWindowUpToTheNextStamp() {
+    nowMs = window(9);
+    read(block(0, 5, window(0)), new Odd(block(5, 6, 0), false, 0), block(6, 9, window(2)));
+    read(block(9, 12, window(3)), block(12, 13, window(4)));
+
+    assertUnknown(0, 1, 2);
+    assertExact(3, 9, 12);
+  }
+
+  @Test
+  void aBlockStampedByItsProducerBeforeTheFirstWindowDoesNoHarm() {
+    read(new Odd(block(0, 1, window(4)), false, 0), block(1, 3, window(0) - 1));
+    read(block(3, 5, window(0)), block(5, 6, window(1)));
+
+    assertExact(0, 3, 5);
+  }
+
+  @Test
+  void aGapLeftByCompactionIsMissingFromTheWindowsOnBothSides() {
+    nowMs = window(9);
+    read(
+        block(0, 5, window(0)),
+        block(8, 9, window(1)),
+        block(9, 12, window(2)),
+        block(12, 13, window(3)));
+
+    assertUnknown(0, 1);
+    assertExact(2, 9, 12);
+  }
+
+  @Test
+  void aTrailTellsWhenItsOffsetsHoldOtherEvents() {
+    assertThat(trailOf(block(0, 5, window(0))).checksum())
+        .isEqualTo(trailOf(block(0, 5, window(0))).checksum())
+        .isNotEqualTo(trailOf(block(1, 6, window(0))).checksum());
+  }
+
+  private static Trail trailOf(Block block) {
+    Scanner scanner = new Scanner(Toy.scanning(Toy.LAYOUT), 0);
+    scanner.begin(window(0), 0, 1, new Plans(Toy.LAYOUT, 1));
+    scanner.offer(block, Budget.EXACT);
+    return scanner.finish(new Span(1, window(0), 0, 0, 6, true, true, false)).trail();
+  }
+
+  private record Odd(Block plain, boolean isSound, int leaderEpoch) implements Block {
+    @Override
+    public long baseOffset() {
+      return plain.baseOffset();
+    }
+
+    @Override
+    public long nextOffset() {
+      return plain.nextOffset();
+    }
+
+    @Override
+    public long timestampMs() {
+      return plain.timestampMs();
+    }
+
+    @Override
+    public int events() {
+      return plain.events();
+    }
+
+    @Override
+    public Events open() {
+      return plain.open();
+    }
   }
 
   @Test
@@ -319,7 +437,7 @@ class ReaderTest {
 
   @Test
   void onlyWeirsOwnCheckpointsAreBelieved() {
-    assertThat(Stream.of(null, "", "12", "1,2,yes,1", "1,2,true,99999999999999999999"))
+    assertThat(Stream.of(null, "", "12", "1,2,yes,1,,0", "1,2,true,99999999999999999999,,0"))
         .allMatch(text -> Checkpoint.parse(text).isEmpty());
   }
 

@@ -2,6 +2,7 @@ package dev.weir.engine.log;
 
 import dev.weir.core.sample.Block;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
@@ -40,6 +41,12 @@ public final class Batch implements Block {
     return visible ? header.countOrNull() : 0;
   }
 
+  @Override
+  public boolean isSound() {
+    return header.timestampType() == TimestampType.LOG_APPEND_TIME
+        && (isMarker() || header.countOrNull() == nextOffset() - baseOffset());
+  }
+
   /** Only one batch of a {@link Fetcher} can be open at a time. */
   @Override
   public Events open() {
@@ -64,6 +71,7 @@ public final class Batch implements Block {
     return header.producerId();
   }
 
+  @Override
   public int leaderEpoch() {
     return header.partitionLeaderEpoch();
   }

@@ -55,8 +55,12 @@ public final class Brokers implements AutoCloseable {
   private static final int MOST_IN_FLIGHT = 10;
   private static final int SYSTEM_DEFAULT = -1;
 
-  /** Who leads a partition, as far as is known, and who else could be elected. */
-  public record Leader(Node node, int epoch, List<Node> inSync) {}
+  /**
+   * Who leads a partition, as far as is known, and who else could be elected.
+   *
+   * @param topicId differs from before if the topic was deleted and created again
+   */
+  public record Leader(Node node, int epoch, List<Node> inSync, String topicId) {}
 
   private record Call(
       AbstractRequest.Builder<?> request, Consumer<Optional<AbstractResponse>> handler) {}
@@ -166,11 +170,12 @@ public final class Brokers implements AutoCloseable {
                       .map(metadata.fetch()::nodeById)
                       .filter(Objects::nonNull)
                       .toList();
+              String topicId = topicId(partition.topic()).toString();
               return found
                   .leaderId
                   .map(metadata.fetch()::nodeById)
                   .filter(inSync::contains)
-                  .map(node -> new Leader(node, found.leaderEpoch.orElse(-1), inSync));
+                  .map(node -> new Leader(node, found.leaderEpoch.orElse(-1), inSync, topicId));
             });
   }
 

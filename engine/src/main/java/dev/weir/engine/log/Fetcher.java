@@ -37,7 +37,13 @@ public final class Fetcher {
    * @param lastEpoch the leader epoch of the batch before the offset, if known. It lets the broker
    *     notice that this reader has read records which the log has since lost.
    */
-  public record Want(int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch) {}
+  public record Want(int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch) {
+
+    /** The last epoch may be {@link Batch#UNKNOWN_EPOCH}. */
+    public Want(int partition, int leaderEpoch, long offset, int lastEpoch) {
+      this(partition, leaderEpoch, offset, Optional.of(lastEpoch).filter(epoch -> epoch >= 0));
+    }
+  }
 
   /** How a fetch of one partition went. */
   public enum Outcome {
@@ -54,7 +60,7 @@ public final class Fetcher {
    * One partition's part of a response.
    *
    * @param batches good until {@link Brokers#recycle}
-   * @param visibleEnd how far the partition could be read
+   * @param visibleEnd how far the partition could be read; if it has diverged, where it did so
    * @param corruptUntil if the batch after these is corrupt, where good ones seem to begin again;
    *     else -1
    */
@@ -116,6 +122,23 @@ public final class Fetcher {
   /** The same, but a broker that has nothing may wait this long for something. */
   public void fetch(
       Node broker, List<Want> wants, int waitMs, Consumer<Map<Integer, Fetched>> handler) {
+    fetch(broker, wants, waitMs, Brokers.FETCH_BYTES, handler);
+  }
+
+  /**
+   * Fetches at most one batch, only to learn the outcomes. Of all that a client may ask, only a
+   * fetch is checked against the topic's id and the last epoch.
+   */
+  public void probe(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched>> handler) {
+    fetch(broker, wants, 0, 1, handler);
+  }
+
+  private void fetch(
+      Node broker,
+      List<Want> wants,
+      int waitMs,
+      int maxBytes,
+      Consumer<Map<Integer, Fetched>> handler) {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
     for (Want want : wants) {
       data.put(
@@ -131,7 +154,7 @@ public final class Fetcher {
     FetchRequest.Builder request =
         FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
             .isolationLevel(isolation)
-            .setMaxBytes(Brokers.FETCH_BYTES);
+            .setMaxBytes(maxBytes);
     brokers.send(
         broker,
         request,
@@ -155,7 +178,7 @@ public final class Fetcher {
       brokers.refresh();
       return Fetched.failed(Outcome.RETRY);
     } else if (FetchResponse.isDivergingEpoch(data)) {
-      return Fetched.failed(Outcome.DIVERGED);
+      return new Fetched(Outcome.DIVERGED, List.of(), data.divergingEpoch().endOffset(), -1);
     }
     return read(data, unpacker);
   }

@@ -3,6 +3,8 @@ package dev.weir.engine.read;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Digests;
 import dev.weir.core.read.Reader;
+import dev.weir.engine.Context;
+import dev.weir.engine.InputWatch;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.log.Brokers;
 import dev.weir.engine.log.Offsets;
@@ -28,16 +30,18 @@ final class DigestFeed {
   private final Brokers brokers;
   private final Offsets offsets;
   private final LogClock clock;
+  private final InputWatch input;
   private final Map<Integer, Integer> leaderEpochs = new HashMap<>();
   private final Set<Node> busy = new HashSet<>();
   private long askedMs;
 
   DigestFeed(
-      Reader reader, DigestFollower follower, Brokers brokers, LogClock clock, long roomBytes) {
+      Reader reader, DigestFollower follower, Brokers brokers, Context context, long roomBytes) {
     this.reader = reader;
     this.follower = follower;
     this.brokers = brokers;
-    this.clock = clock;
+    clock = context.clock();
+    input = context.input();
     offsets = new Offsets(brokers);
     digests = reader.digests();
     digests.room(roomBytes);
@@ -46,7 +50,8 @@ final class DigestFeed {
   /** Does whatever is due for these live cursors, and says when something next will be. */
   long serve(List<Cursor> cursors, Feed feed, long nowMs) {
     follower.tell(nowMs);
-    long nextMs = digests.isEmpty() ? feed.ask(cursors, nowMs) : follow(feed, nowMs);
+    boolean mustLook = digests.isEmpty() || !input.mayTrustUnseen(cursors.get(0).windowMs());
+    long nextMs = mustLook ? feed.ask(cursors, nowMs) : follow(feed, nowMs);
     return Math.min(nextMs, follower.ask(nowMs)); // Now that cursors have made room.
   }
 
@@ -77,7 +82,8 @@ final class DigestFeed {
 
   private void notice(Cursor cursor, Brokers.Leader leader, long nowMs) {
     Integer before = leaderEpochs.put(cursor.partition(), leader.epoch());
-    if (before != null && before != leader.epoch()) {
+    boolean sameTopic = cursor.follows(leader.topicId(), leader.epoch(), nowMs);
+    if (!sameTopic || (before != null && before != leader.epoch())) {
       digests.distrust(cursor.partition(), nowMs);
     }
   }
@@ -113,13 +119,21 @@ final class DigestFeed {
         });
   }
 
+  /** A record that seems to end a window before its time may have been stamped by its producer. */
+  private boolean isEarly(Asked asked, Offsets.Reach reach) {
+    return reach.offset() < reach.visibleEnd() && clock.nowMs() < asked.cursor().windowEndMs();
+  }
+
   /** An answer that does not fit is left for the feed, which gets any cursor that hears nothing. */
   private void hear(Asked asked, Offsets.Reach reach) {
     Cursor cursor = asked.cursor();
     boolean current =
         reader.owns(cursor)
             && leaderEpochs.getOrDefault(cursor.partition(), -1) == asked.leaderEpoch();
-    if (reach != null && current && cursor.position() <= reach.visibleEnd()) {
+    if (reach != null
+        && current
+        && cursor.position() <= reach.visibleEnd()
+        && !isEarly(asked, reach)) {
       cursor.sawEnd(reach.visibleEnd(), clock.nowMs());
       digests.vouch(cursor.partition(), asked.windowMs(), reach.offset(), reach.visibleEnd());
     }

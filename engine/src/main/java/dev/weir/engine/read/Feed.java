@@ -2,6 +2,7 @@ package dev.weir.engine.read;
 
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
+import dev.weir.engine.InputWatch;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.log.Batch;
 import dev.weir.engine.log.Brokers;
@@ -47,11 +48,10 @@ final class Feed {
   private static final int EVENTS_AT_A_TIME = 3000;
 
   /** A cursor as it stood when a broker was asked about it. */
-  private record Asked(Cursor cursor, int leaderEpoch, long windowMs, long position) {}
+  private record Asked(
+      Cursor cursor, int leaderEpoch, long windowMs, long position, int lastEpoch) {}
 
   private record Arrival(Asked asked, Fetcher.Fetched fetched) {}
-
-  private record LastBatch(long nextOffset, int leaderEpoch) {}
 
   /** The exchange on one connection. */
   private static final class Line {
@@ -66,18 +66,19 @@ final class Feed {
   private final Fetcher fetcher;
   private final Offsets offsets;
   private final LogClock clock;
+  private final InputWatch input;
   private final Routes routes = new Routes();
   private final Map<Integer, Line> lines = new HashMap<>();
-  private final Map<Cursor, LastBatch> lastBatches = new WeakHashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
-  private final Map<Cursor, Long> fetchedTo = new HashMap<>();
+  private final Map<Cursor, Batch> fetchedTo = new HashMap<>();
   private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
 
-  Feed(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock) {
+  Feed(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock, InputWatch input) {
     this.reader = reader;
     this.brokers = brokers;
     this.fetcher = fetcher;
     this.clock = clock;
+    this.input = input;
     offsets = new Offsets(brokers);
   }
 
@@ -87,10 +88,13 @@ final class Feed {
     for (Cursor cursor : cursors) {
       Optional<Brokers.Leader> leader = brokers.leaderOf(cursor.partition());
       if (leader.isPresent()) {
-        long position = fetchedTo.getOrDefault(cursor, cursor.position());
+        follow(cursor, leader.get(), nowMs);
+        Batch ahead = fetchedTo.get(cursor);
+        long position = ahead == null ? cursor.position() : ahead.nextOffset();
+        int lastEpoch = ahead == null ? cursor.lastEpoch() : ahead.leaderEpoch();
         byLeader
             .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
-            .add(new Asked(cursor, leader.get().epoch(), cursor.windowMs(), position));
+            .add(new Asked(cursor, leader.get().epoch(), cursor.windowMs(), position, lastEpoch));
       }
     }
     long nextMs = Long.MAX_VALUE;
@@ -114,6 +118,12 @@ final class Feed {
       }
     }
     return nextMs;
+  }
+
+  private void follow(Cursor cursor, Brokers.Leader leader, long nowMs) {
+    if (!cursor.follows(leader.topicId(), leader.epoch(), nowMs)) {
+      fetchedTo.remove(cursor);
+    }
   }
 
   private Line line(Node connection) {
@@ -198,9 +208,7 @@ final class Feed {
       asked.cursor().sawEnd(fetched.visibleEnd(), askedMs); // It may have lain unread since.
     }
     if (!fetched.batches().isEmpty()) {
-      Batch last = fetched.batches().get(fetched.batches().size() - 1);
-      lastBatches.put(asked.cursor(), new LastBatch(last.nextOffset(), last.leaderEpoch()));
-      fetchedTo.put(asked.cursor(), last.nextOffset());
+      fetchedTo.put(asked.cursor(), fetched.batches().get(fetched.batches().size() - 1));
     }
   }
 
@@ -225,12 +233,8 @@ final class Feed {
   }
 
   private Fetcher.Want want(Asked asked) {
-    Optional<Integer> lastEpoch =
-        Optional.ofNullable(lastBatches.get(asked.cursor()))
-            .filter(last -> last.nextOffset() == asked.position())
-            .map(LastBatch::leaderEpoch);
     return new Fetcher.Want(
-        asked.cursor().partition(), asked.leaderEpoch(), asked.position(), lastEpoch);
+        asked.cursor().partition(), asked.leaderEpoch(), asked.position(), asked.lastEpoch());
   }
 
   private void take(Cursor cursor, Fetcher.Fetched fetched, Runnable meanwhile) {
@@ -242,7 +246,7 @@ final class Feed {
         }
       }
       case OUT_OF_RANGE -> outOfRange.add(cursor);
-      case DIVERGED -> truncate(cursor);
+      case DIVERGED -> truncate(cursor, fetched.visibleEnd());
       case RETRY -> {}
     }
   }
@@ -285,11 +289,16 @@ final class Feed {
   private void place(Cursor cursor, Offsets.Place place) {
     outOfRange.remove(cursor);
     if (!cursor.isLocated()) {
-      cursor.located(place.offset(), place.logStart(), clock.nowMs());
+      // A search by time passes over gaps and over records that their producers stamped long ago.
+      // So the cursor starts one record early, and sees for itself what came before its window.
+      cursor.located(place.offset() - 1, place.logStart(), clock.nowMs());
+      if (cursor.position() == 0 && !input.isOriginal(cursor.topicId())) {
+        cursor.lost(0, clock.nowMs()); // What came before was in a topic that has been deleted.
+      }
     } else if (cursor.position() < place.logStart()) {
       lose(cursor, place.logStart(), "deleted before they were read");
     } else if (cursor.position() > place.visibleEnd()) {
-      truncate(cursor);
+      truncate(cursor, place.visibleEnd());
     }
     cursor.sawEnd(place.visibleEnd(), clock.nowMs());
   }
@@ -304,12 +313,14 @@ final class Feed {
     cursor.lost(resumeAt, clock.nowMs());
   }
 
-  private void truncate(Cursor cursor) {
+  private void truncate(Cursor cursor, long keptTo) {
     LOG.warn(
-        "Partition {} has lost records before offset {}. Was a leader elected uncleanly?",
+        "Partition {} has lost offsets {} to {}, so their windows will be missing input."
+            + " Did its brokers lose power, or was a leader elected uncleanly?",
         cursor.partition(),
+        keptTo,
         cursor.position());
-    cursor.truncated(clock.nowMs());
+    cursor.truncated(keptTo, clock.nowMs());
   }
 
   /** A slow broker's answer may come after another's, or after the partition has moved. */

@@ -4,6 +4,7 @@ import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.log.Brokers;
+import dev.weir.engine.log.Fetcher;
 import dev.weir.engine.log.Offsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,13 +15,15 @@ import org.apache.kafka.common.Node;
 
 /**
  * Closes windows in partitions where no later record has come to close them. Silence proves
- * nothing, so the proof has three steps, in this order:
+ * nothing, so the proof has four steps, in this order:
  *
  * <ol>
  *   <li>The clock of every in-sync replica has passed the window's end. None of them, leader now or
  *       elected next, will stamp another record inside it.
  *   <li>The leader says where its log ends, unreplicated records included, and the other replicas
  *       agree on the leader epoch. A deposed leader that has not heard would fail here.
+ *   <li>The leader confirms that this is still the log which the cursor has been reading: not a new
+ *       topic of the same name, nor one that was cut back and has grown again.
  *   <li>The cursor has read exactly that far.
  * </ol>
  */
@@ -34,6 +37,7 @@ final class IdleProofs {
     final Cursor cursor;
     final Brokers.Leader leader;
     final long clockMs;
+    final Fetcher.Want place;
     int awaited;
     long logEnd = Offsets.FOLLOWER;
     boolean refuted;
@@ -42,19 +46,24 @@ final class IdleProofs {
       this.cursor = cursor;
       this.leader = leader;
       this.clockMs = clockMs;
-      awaited = leader.inSync().size();
+      place =
+          new Fetcher.Want(
+              cursor.partition(), leader.epoch(), cursor.position(), cursor.lastEpoch());
+      awaited = leader.inSync().size() + 1;
     }
   }
 
   private final Reader reader;
   private final Brokers brokers;
   private final Offsets offsets;
+  private final Fetcher fetcher;
   private final LogClock clock;
   private final Map<Cursor, Long> nextAttemptMs = new WeakHashMap<>();
 
-  IdleProofs(Reader reader, Brokers brokers, LogClock clock) {
+  IdleProofs(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock) {
     this.reader = reader;
     this.brokers = brokers;
+    this.fetcher = fetcher;
     this.clock = clock;
     offsets = new Offsets(brokers);
   }
@@ -77,7 +86,7 @@ final class IdleProofs {
   private void begin(
       Cursor cursor, Brokers.Leader leader, Map<Node, List<Proof>> byReplica, long nowMs) {
     long clockMs = leader.inSync().stream().mapToLong(n -> clock.passedMs(n.id())).min().orElse(0);
-    if (clockMs >= cursor.windowEndMs()) {
+    if (clockMs >= cursor.windowEndMs() && leader.topicId().equals(cursor.topicId())) {
       nextAttemptMs.put(cursor, nowMs + GIVE_UP_MS);
       Proof proof = new Proof(cursor, leader, clockMs);
       leader.inSync().forEach(n -> byReplica.computeIfAbsent(n, r -> new ArrayList<>()).add(proof));
@@ -91,6 +100,18 @@ final class IdleProofs {
             .map(proof -> new Offsets.Question(proof.cursor.partition(), proof.leader.epoch(), 0))
             .toList(),
         ends -> proofs.forEach(proof -> hear(proof, replica, ends.get(proof.cursor.partition()))));
+    List<Proof> led = proofs.stream().filter(p -> p.leader.node().id() == replica.id()).toList();
+    if (!led.isEmpty()) {
+      fetcher.probe(
+          replica,
+          led.stream().map(proof -> proof.place).toList(),
+          answers -> led.forEach(proof -> hear(proof, answers.get(proof.cursor.partition()))));
+    }
+  }
+
+  private void hear(Proof proof, Fetcher.Fetched probed) {
+    proof.refuted |= probed == null || probed.outcome() != Fetcher.Outcome.READ;
+    conclude(proof);
   }
 
   private void hear(Proof proof, Node replica, Long logEnd) {
@@ -101,9 +122,14 @@ final class IdleProofs {
     } else if (fromLeader) {
       proof.logEnd = logEnd;
     }
+    conclude(proof);
+  }
+
+  private void conclude(Proof proof) {
     if (--proof.awaited == 0) {
       nextAttemptMs.put(proof.cursor, clock.nowMs() + RETRY_MS);
-      if (!proof.refuted && reader.owns(proof.cursor)) {
+      boolean sameTopic = proof.leader.topicId().equals(proof.cursor.topicId());
+      if (!proof.refuted && sameTopic && reader.owns(proof.cursor)) {
         proof.cursor.provenEnd(proof.logEnd, proof.clockMs);
       }
     }

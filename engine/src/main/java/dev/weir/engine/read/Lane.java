@@ -89,11 +89,11 @@ final class Lane implements Worker.Task {
                 new SplittableRandom(new SecureRandom().nextLong())::nextLong,
                 CoreMeter::cpuNs));
     Fetcher fetcher = new Fetcher(brokers);
-    liveFeed = new Feed(reader, brokers, fetcher, clock);
-    lateFeed = new Feed(reader, brokers, fetcher, clock);
+    liveFeed = new Feed(reader, brokers, fetcher, clock, context.input());
+    lateFeed = new Feed(reader, brokers, fetcher, clock, context.input());
     DigestFollower follower = new DigestFollower(context, shared.digests(), reader, brokers);
-    digestFeed = new DigestFeed(reader, follower, brokers, clock, shared.outboxBytes());
-    proofs = new IdleProofs(reader, brokers, clock);
+    digestFeed = new DigestFeed(reader, follower, brokers, context, shared.outboxBytes());
+    proofs = new IdleProofs(reader, brokers, fetcher, clock);
     stats = reader.stats();
   }
 

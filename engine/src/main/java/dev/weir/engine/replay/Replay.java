@@ -16,6 +16,7 @@ import dev.weir.engine.log.BatchFetcher;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
+import java.nio.BufferUnderflowException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,7 +82,8 @@ public final class Replay implements AutoCloseable {
     Map<Long, Optional<List<Partial>>> partials =
         spans.parallelStream().collect(Collectors.toMap(id -> id, id -> rescan(trails.get(id))));
     if (partials.containsValue(Optional.empty())) {
-      listener.impossible(windowMs, "some of its input has been deleted");
+      listener.impossible(
+          windowMs, "its input has been deleted or has changed, as when a topic is created again");
       return;
     }
     for (Decision decision : shards) {
@@ -102,7 +104,7 @@ public final class Replay implements AutoCloseable {
     }
   }
 
-  /** Empty if the log no longer holds the span. */
+  /** Empty if the log no longer holds the span, or holds other events at its offsets. */
   private Optional<List<Partial>> rescan(Trail trail) {
     Scanner.Setup setup =
         new Scanner.Setup(
@@ -123,17 +125,15 @@ public final class Replay implements AutoCloseable {
           trail.span().to(),
           PATIENCE,
           batch -> trail.replay(batch, scanner));
-    } catch (OffsetOutOfRangeException e) {
-      return Optional.empty();
+    } catch (OffsetOutOfRangeException | BufferUnderflowException e) {
+      return Optional.empty(); // The second: there are more strata than the trail knows of.
     } finally {
       idleFetchers.add(fetcher);
     }
     Scanner.Output output = scanner.finish(trail.span());
-    if (!Arrays.equals(output.trail().toBytes(), trail.toBytes())) {
-      throw new IllegalStateException(
-          "Replay did not reach the same decisions for " + trail.span());
-    }
-    return Optional.of(output.partials());
+    return Arrays.equals(output.trail().toBytes(), trail.toBytes())
+        ? Optional.of(output.partials())
+        : Optional.empty();
   }
 
   @Override

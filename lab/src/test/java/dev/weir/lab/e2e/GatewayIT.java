@@ -213,7 +213,7 @@ class GatewayIT {
   }
 
   private static Gateway follow(KafkaSettings kafka, Job job, long firstWindowMs) {
-    return follow(kafka, job, new Charter("", firstWindowMs, 0, 1));
+    return follow(kafka, job, new Charter("", firstWindowMs, 0, 1, null));
   }
 
   private static Gateway follow(KafkaSettings kafka, Job job, Charter charter) {

@@ -1,0 +1,115 @@
+package dev.weir.engine;
+
+import static dev.weir.engine.kafka.Replies.await;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks at the input topic's settings twice a second. Each batch that is fetched is checked by
+ * itself; this is for offsets that are not fetched, and for telling the operator what to put right.
+ */
+public final class InputWatch implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(InputWatch.class);
+
+  private static final int EVERY_MS = 500;
+  private static final int ANSWER_MS = 1000;
+  private static final long REMINDER_MS = 30_000;
+
+  /** Settings last seen this long ago are not relied on. A frozen broker explains less. */
+  private static final long STALE_MS = 15_000;
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final String topic;
+  private final String originalId;
+  private final LogClock clock;
+
+  private volatile long lookedMs;
+  private volatile long unfitUntilMs = -1;
+  private long warnedMs;
+
+  /** The topic must have been found fit just now. */
+  InputWatch(KafkaSettings kafka, Admin admin, String topic, Charter charter, LogClock clock) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.topic = topic;
+    this.clock = clock;
+    originalId = charter.inputId();
+    lookedMs = clock.nowMs();
+  }
+
+  /** Why a topic with these settings cannot be a job's input, and the command that fixes it. */
+  public static Optional<String> faultOf(Config config, String topic, KafkaSettings kafka) {
+    String fix =
+        "Fix it with: kafka-configs.sh --bootstrap-server %s --alter --topic %s --add-config "
+            .formatted(kafka.bootstrap(), topic);
+    if (!config.get("message.timestamp.type").value().equals("LogAppendTime")) {
+      return Optional.of(
+          "Topic %s is stamped by its producers, but windows follow the log's clock. %s%s"
+              .formatted(topic, fix, "message.timestamp.type=LogAppendTime"));
+    }
+    if (config.get("cleanup.policy").value().contains("compact")) {
+      return Optional.of(
+          "Topic %s is compacted, which removes events without a trace. %s%s"
+              .formatted(topic, fix, "cleanup.policy=delete"));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Whether a reader may take offsets of a window to be events that a broker stamped, without
+   * fetching them: the topic has been neither compacted nor stamped by its producers at any look
+   * since the window began. For any thread.
+   *
+   * <p>Older records can still mislead a search by time. What it finds is a window's edge only if
+   * the batch there is {@linkplain dev.weir.core.sample.Block#isSound sound}.
+   */
+  public boolean mayTrustUnseen(long windowMs) {
+    return windowMs > unfitUntilMs && clock.nowMs() - lookedMs < STALE_MS;
+  }
+
+  /** False for a topic that has replaced the one on which the job began. For any thread. */
+  public boolean isOriginal(String topicId) {
+    return originalId == null || originalId.equals(topicId);
+  }
+
+  @Override
+  public void step() {
+    Worker.rest(EVERY_MS);
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var options = new DescribeConfigsOptions().timeoutMs(ANSWER_MS);
+    try {
+      Config config =
+          await(admin.describeConfigs(List.of(resource), options).values().get(resource));
+      heard(faultOf(config, topic, kafka), clock.nowMs());
+    } catch (KafkaException e) {
+      LOG.debug("The input's settings cannot be read", e);
+    }
+  }
+
+  private void heard(Optional<String> fault, long nowMs) {
+    lookedMs = nowMs;
+    if (fault.isEmpty()) {
+      unfitUntilMs = Math.min(unfitUntilMs, nowMs);
+      return;
+    }
+    unfitUntilMs = Long.MAX_VALUE;
+    if (nowMs - warnedMs > REMINDER_MS) {
+      warnedMs = nowMs;
+      LOG.error("Windows may be missing input. {}", fault.get());
+    }
+  }
+
+  @Override
+  public void finish() {}
+}
