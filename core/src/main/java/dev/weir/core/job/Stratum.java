@@ -106,6 +106,15 @@ public final class Stratum {
     return name;
   }
 
+  /** The most bytes that a name takes in a result, where a control character takes six. */
+  public static int bytesInJson(byte[] name, int length) {
+    int bytes = length;
+    for (int i = 0; i < length; i++) {
+      bytes += name[i] >= 0 && name[i] < ' ' ? 5 : name[i] == '"' || name[i] == '\\' ? 1 : 0;
+    }
+    return bytes;
+  }
+
   /** The same on every node and in every version. */
   public long hash() {
     return hash;

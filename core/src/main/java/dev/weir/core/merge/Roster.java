@@ -17,17 +17,24 @@ final class Roster {
   /** One stratum's place in every query. Queries are counted as in {@link Layout#outputs}. */
   static final class Member {
     private final Stratum stratum;
+    private final int nameBytes;
     private final GroupKey[] keys;
     private final boolean[][] addsTo;
 
     private Member(Stratum stratum, int queries) {
       this.stratum = stratum;
+      nameBytes = Stratum.bytesInJson(stratum.name(), stratum.name().length);
       keys = new GroupKey[queries];
       addsTo = new boolean[queries][];
     }
 
     Stratum stratum() {
       return stratum;
+    }
+
+    /** How long its name is in a result. */
+    int nameBytes() {
+      return nameBytes;
     }
 
     /** With null for the fields outside the stratum. */
@@ -40,11 +47,15 @@ final class Roster {
     }
   }
 
+  /** A stratum's room pays for this many bytes of names, in all its rows together. */
+  private static final int NAME_BYTES_PER_ROOM = 1024;
+
   private final Layout layout;
   private final int room;
   private final Event fields;
   private final Map<Stratum, Member> members = new HashMap<>();
   private final Map<GroupKey, GroupKey> keys = new HashMap<>();
+  private long roomUsed;
 
   /** It starts afresh whenever it has met more strata than a window has {@code room} for. */
   Roster(Layout layout, int room) {
@@ -59,7 +70,8 @@ final class Roster {
   }
 
   private Member enrol(Stratum stratum) {
-    if (members.size() >= room) {
+    if (roomUsed >= room) {
+      roomUsed = 0;
       members.clear();
       keys.clear();
     }
@@ -71,7 +83,13 @@ final class Roster {
       member.addsTo[query] = passes(output.sources());
     }
     members.put(stratum, member);
+    roomUsed += roomFor(member);
     return member;
+  }
+
+  /** The room that a stratum takes, which is 1 unless its name is long. */
+  int roomFor(Member member) {
+    return 1 + layout.outputs().size() * member.nameBytes / NAME_BYTES_PER_ROOM;
   }
 
   private GroupKey keyOf(List<Integer> groupBy) {

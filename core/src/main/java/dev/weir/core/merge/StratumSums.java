@@ -10,6 +10,8 @@ import java.util.Arrays;
 /** One stratum's sums for a window, over all partitions. */
 public final class StratumSums {
 
+  private static final int NAME_BYTES_PER_ROW = 256;
+
   private final Roster.Member member;
   private final int number;
   private final Tally[] tallies;
@@ -66,10 +68,12 @@ public final class StratumSums {
     return rows[division];
   }
 
-  int rowsHeld() {
-    int held = 0;
+  /** Each row repeats the stratum's name in a result, so one with long names counts as several. */
+  long rowsHeld() {
+    long held = 0;
     for (RowReservoir reservoir : rows) {
-      held += reservoir.size();
+      long nameBytes = (long) member.nameBytes() + reservoir.longestLabelBytes();
+      held += reservoir.size() * (1 + nameBytes / NAME_BYTES_PER_ROW);
     }
     return held;
   }

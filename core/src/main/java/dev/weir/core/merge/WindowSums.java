@@ -43,6 +43,7 @@ public final class WindowSums {
   private long invalidHere;
   private long gaps;
   private boolean gapsAreAll = true;
+  private long roomUsed;
   private long rowsHeld;
   private Capacity rowCapacity;
 
@@ -50,7 +51,8 @@ public final class WindowSums {
    * Adds up the partials.
    *
    * @param tilings one for each partition of the input
-   * @param room how many strata it may hold; the rest overflow. It bounds their rows too.
+   * @param room how many strata it may hold; the rest overflow. It bounds their rows too,
+   *     and a long name takes the room of several.
    */
   public WindowSums(Layout layout, List<Tiling> tilings, int room) {
     this(layout, new Roster(layout, room), room);
@@ -94,17 +96,22 @@ public final class WindowSums {
     rowsHeld -= sums.rowsHeld();
     sums.add(cell, partition);
     rowsHeld += sums.rowsHeld();
-    while (rowsHeld > (long) ROWS_PER_ROOM * room && !rowCapacity.equals(Capacity.LEAST)) {
+    while (hasTooManyRows() && !rowCapacity.equals(Capacity.LEAST)) {
       halveReservoirs();
     }
   }
 
+  private boolean hasTooManyRows() {
+    return rowsHeld > (long) ROWS_PER_ROOM * room;
+  }
+
   private StratumSums admit(Stratum stratum, In cell) {
-    if (!hasRoomFor(cell) || stratum.equals(Stratum.OVERFLOW)) {
+    if (!hasRoomFor(cell) || hasTooManyRows() || stratum.equals(Stratum.OVERFLOW)) {
       return overflow;
     }
     var sums = new StratumSums(layout, roster.memberFor(stratum), strata.size(), rowCapacity);
     strata.put(sums.stratum(), sums);
+    roomUsed += roster.roomFor(sums.member());
     return sums;
   }
 
@@ -113,12 +120,12 @@ public final class WindowSums {
    * one-off keys in the first partition would leave none for the real groups in all the others.
    */
   private boolean hasRoomFor(In cell) {
-    if (strata.size() < room - room / 4) {
+    if (roomUsed < room - room / 4) {
       return true;
     }
     Tally count = new Tally();
     count.add(cell.ahead());
-    return strata.size() < room && count.size() >= SEVERAL_EVENTS;
+    return roomUsed < room && count.size() >= SEVERAL_EVENTS;
   }
 
   private void halveReservoirs() {

@@ -3,6 +3,7 @@ package dev.weir.core.sample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Event;
+import dev.weir.core.job.Stratum;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 import java.util.ArrayList;
@@ -86,6 +87,10 @@ final class Label {
 
   int length() {
     return length;
+  }
+
+  int bytesInJson() {
+    return Stratum.bytesInJson(bytes, length);
   }
 
   Label copy() {

@@ -42,6 +42,7 @@ public final class RowReservoir {
   private final PriorityQueue<Row> sample = new PriorityQueue<>(BY_PRIORITY);
   private Capacity capacity;
   private double threshold;
+  private int longestLabelBytes;
 
   public RowReservoir(Capacity capacity) {
     this.capacity = capacity;
@@ -130,12 +131,21 @@ public final class RowReservoir {
     threshold = Math.max(threshold, in.real());
     Row row = new Row();
     for (int left = in.integer(); left > 0; left--) {
-      row.read(in);
-      add(row);
+      add(read(in, row));
     }
     for (int left = in.integer(); left > 0; left--) {
-      row.read(in);
-      draw(row);
+      draw(read(in, row));
     }
+  }
+
+  private Row read(In in, Row into) {
+    into.read(in);
+    longestLabelBytes = Math.max(longestLabelBytes, into.label.bytesInJson());
+    return into;
+  }
+
+  /** How long, in a result, the longest label is that was merged into it. */
+  public int longestLabelBytes() {
+    return longestLabelBytes;
   }
 }

@@ -48,6 +48,7 @@ final class Site implements AutoCloseable {
   private final Path folder;
   private final String jobText;
   private final Path job;
+  private Map<String, String> environment = Map.of();
   private List<Object> connection = List.of("--bootstrap", kafka.bootstrap());
 
   Site(Path folder) {
@@ -55,9 +56,14 @@ final class Site implements AutoCloseable {
   }
 
   Site(Path folder, String deadline) {
+    this(folder, deadline, JobFile.defaultText());
+  }
+
+  /** Runs a variant of the pacing example. */
+  Site(Path folder, String deadline, String example) {
     this.folder = folder;
     jobText =
-        JobFile.defaultText()
+        example
             .replaceAll("(topic:|FROM) impressions", "$1 " + input())
             .replace("'10' SECOND", "'2' SECOND")
             .replace("deadline: 2s", "deadline: " + deadline)
@@ -90,6 +96,11 @@ final class Site implements AutoCloseable {
     connection = List.of(options);
   }
 
+  /** Sets the heap of later commands, as in {@code 256m}. */
+  void limitHeap(String size) {
+    environment = Map.of("WEIR_JAVA_OPTS", "-Xmx" + size);
+  }
+
   void createInput(int partitions, String timestampType)
       throws ExecutionException, InterruptedException {
     try (Admin admin = kafka.admin()) {
@@ -103,7 +114,7 @@ final class Site implements AutoCloseable {
   /** Starts {@code ./weir} with these arguments and no others. */
   Child launch(Object... arguments) {
     Path log = folder.resolve(children.size() + "-" + arguments[0] + ".log");
-    Child child = Child.start(Home.weir(arguments), log);
+    Child child = Child.start(Home.weir(arguments), environment, log);
     children.add(child);
     return child;
   }
