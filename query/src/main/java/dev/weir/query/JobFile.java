@@ -135,6 +135,9 @@ public final class JobFile {
   }
 
   private static Field field(Setting entry) {
+    if (entry.name().equals(Schema.LOG_TIME)) {
+      throw entry.wrong("%s names the log's clock, so no field can have that name.", entry.name());
+    }
     entry.allowOnly("type", "optional", "values", "min", "max");
     Setting type = entry.require("type", "text");
     Field field =

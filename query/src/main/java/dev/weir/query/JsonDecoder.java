@@ -127,7 +127,8 @@ public final class JsonDecoder implements Decoder {
     for (int field = 0; field < readers.length; field++) {
       int at = validator.valueStart(field);
       if (at == Validator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
-        if (!fields.get(field).optional()) {
+        // The validator has passed the value, so only null begins with an n.
+        if (!fields.get(field).optional() || (at != Validator.ABSENT && buffer[at] != 'n')) {
           return at == Validator.ABSENT ? missing[field] : illegal[field];
         }
         into.setNull(field);

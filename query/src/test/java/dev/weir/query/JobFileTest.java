@@ -142,6 +142,7 @@ class JobFileTest {
           , max: 1000000     => ~~                         => known range
           max: 1000000       => max: 1000000000001         => a max from 1 to 1000000000000
           [impression, click] => []                        => a list such as
+          region: {          => log_time: {                => log_time names the log's clock
           region: {          => re gion: {                 => a name may use
           region: {          => region: {optional: true,   => region is optional
           region: {          => region: {optional: maybe,  => true or false

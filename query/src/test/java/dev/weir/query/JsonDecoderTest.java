@@ -72,6 +72,29 @@ class JsonDecoderTest {
     assertThat(decode(event(members))).isEqualTo(reason);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          'a':1                 |
+          'cost_micros':null    |
+          'cost_micros':19.99   | cost_micros is ill-formed or out of range
+          'cost_micros':-5      | cost_micros is ill-formed or out of range
+          'cost_micros':1000001 | cost_micros is ill-formed or out of range
+          'cost_micros':'5'     | cost_micros is ill-formed or out of range
+          """)
+  void anOptionalFieldMayBeAbsentOrNullButNotIllegal(String members, String reason) {
+    String optional = JobFile.defaultText().replace("min: 0", "optional: true, min: 0");
+    Slice slice = event(members);
+
+    assertThat(
+            new JsonDecoder(JobFile.parse(optional))
+                .decode(slice.buffer(), 0, slice.length(), event))
+        .isEqualTo(reason);
+  }
+
   @Test
   void nestingIsLimitedToAThousandLevels() {
     assertThat(decode(nested(999))).isNull();

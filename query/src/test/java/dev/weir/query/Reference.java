@@ -38,7 +38,7 @@ final class Reference {
 
   private Reference() {}
 
-  /** Every field of a valid event, with null for an optional one that has no legal value. */
+  /** Every field of a valid event, with null for an optional one that is absent or null. */
   static Optional<List<String>> event(Job job, byte[] bytes) {
     JsonNode root;
     try {
@@ -51,7 +51,7 @@ final class Reference {
       JsonNode node = root.path(field.name());
       boolean typed = field.type() == Field.Type.TEXT ? node.isTextual() : node.isIntegralNumber();
       String value = typed ? legal(field, node.asText()) : null;
-      if (value == null && !field.optional()) {
+      if (value == null && !(field.optional() && (node.isMissingNode() || node.isNull()))) {
         return Optional.empty();
       }
       values.add(value);

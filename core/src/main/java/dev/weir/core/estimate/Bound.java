@@ -1,5 +1,7 @@
 package dev.weir.core.estimate;
 
+import dev.weir.core.job.Scale;
+
 /**
  * An estimate and the interval promised around it.
  *
@@ -8,8 +10,10 @@ package dev.weir.core.estimate;
  */
 public record Bound(double estimate, double low, double high) {
 
-  /** A ratio whose denominator is exactly zero. */
+  /** SQL's null: a ratio whose denominator is exactly zero, or a sum of no values. */
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.NaN);
+
+  private static final Bound ONE = exact(1);
 
   /** Doubles hold every whole number up to this, so smaller sums are never rounded. */
   private static final double LARGEST_EXACT_SUM = 0x1p53;
@@ -42,18 +46,35 @@ public record Bound(double estimate, double low, double high) {
     return worstCase == 0 ? this : new Bound(estimate, low, high + worstCase);
   }
 
-  public Bound times(double scale) {
-    return new Bound(estimate * scale, low * scale, high * scale);
+  /** For a sum: null if it surely has no values, and not exactly 0 if it may have none. */
+  public Bound ofValues(Bound count) {
+    if (count.high == 0) {
+      return UNDEFINED;
+    }
+    return count.low == 0 && high == 0 ? new Bound(0, 0, 1) : this;
+  }
+
+  /** For a sum: each end is rounded once, and outwards if whole numbers could be lost. */
+  public Bound times(Scale scale) {
+    Bound scaled = over(ONE, scale);
+    return scaled.isExact() && scaled.high >= LARGEST_EXACT_SUM
+        ? new Bound(scaled.estimate, Math.nextDown(scaled.low), Math.nextUp(scaled.high))
+        : scaled;
   }
 
   /** Holds whenever both this bound and the denominator's do. */
   public Bound over(Bound denominator) {
-    if (denominator.high == 0) {
+    return over(denominator, Scale.ONE);
+  }
+
+  /** The same ratio times a constant. */
+  public Bound over(Bound denominator, Scale scale) {
+    if (denominator.high == 0 || Double.isNaN(low)) {
       return UNDEFINED;
     }
     return new Bound(
-        denominator.estimate == 0 ? Double.NaN : estimate / denominator.estimate,
-        low / denominator.high,
-        denominator.low == 0 ? Double.POSITIVE_INFINITY : high / denominator.low);
+        denominator.estimate == 0 ? Double.NaN : scale.apply(estimate, denominator.estimate),
+        scale.apply(low, denominator.high),
+        denominator.low == 0 ? Double.POSITIVE_INFINITY : scale.apply(high, denominator.low));
   }
 }

@@ -8,8 +8,8 @@ import java.util.List;
  * @param min the least legal value of an integer field
  * @param max the greatest legal value of an integer field: its cap
  * @param values the legal values of a text field, or empty if any non-empty text is legal
- * @param optional if true, an absent or ill-formed value is null; if false, it makes the event
- *     invalid
+ * @param optional whether it may be absent or null. An illegal value makes the event invalid either
+ *     way.
  */
 public record Field(
     String name, Type type, long min, long max, List<String> values, boolean optional) {

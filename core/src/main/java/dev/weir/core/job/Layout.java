@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +68,7 @@ public final class Layout {
     for (Measure measure : query.measures()) {
       aggregates.add(measure.numerator());
       measure.denominator().ifPresent(aggregates::add);
+      valuesIn(measure.numerator()).ifPresent(aggregates::add);
     }
     List<Source> sources = new ArrayList<>();
     Map<Aggregate, Integer> sourceOf = new HashMap<>();
@@ -74,6 +76,24 @@ public final class Layout {
       sourceOf.put(aggregate, intern(sources, source(query, aggregate)));
     }
     return new Output(query, job.isBreakdown(query), sources, sourceOf);
+  }
+
+  /**
+   * The count of the values that go into a sum, which is null if there are none. Empty for a count,
+   * and for a sum to which every event of a group adds a value. An invalid event adds 0 to the sum
+   * of a required field.
+   */
+  public Optional<Aggregate> valuesIn(Aggregate sum) {
+    if (sum.field() == Aggregate.COUNT) {
+      return Optional.empty();
+    }
+    List<Condition> parts = new ArrayList<>(conjuncts(sum.filter()).toList());
+    if (job.fields().get(sum.field()).optional()) {
+      parts.add(new Condition.Present(sum.field(), false));
+    }
+    return parts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Aggregate.count(new Condition.All(parts)));
   }
 
   private Source source(Query query, Aggregate aggregate) {

@@ -6,6 +6,7 @@ import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.Scale;
 import dev.weir.core.merge.Result.Reason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +25,13 @@ public final class Answering {
     Bound bound(int source, Confidence confidence);
   }
 
-  /** A measure by its sources; the bottom is negative if it is no ratio. */
-  private record Formula(int top, int bottom, double scale) {}
+  /**
+   * A measure by its sources.
+   *
+   * @param values counts the values in the top; negative if that cannot be null
+   * @param bottom negative if it is no ratio
+   */
+  private record Formula(int top, int values, int bottom, Scale scale) {}
 
   private final Layout.Output output;
   private final Query query;
@@ -54,16 +60,17 @@ public final class Answering {
     paired = Confidence.statedForPair(query.confidence());
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
     ofRowOffTarget.addAll(ofWindow);
-    formulas = query.measures().stream().map(this::formula).toArray(Formula[]::new);
+    formulas = query.measures().stream().map(m -> formula(layout, m)).toArray(Formula[]::new);
     caps = output.sources().stream().mapToDouble(s -> layout.cap(s.channel())).toArray();
     worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
   }
 
-  private Formula formula(Measure measure) {
+  private Formula formula(Layout layout, Measure measure) {
     return new Formula(
         output.sourceOf().get(measure.numerator()),
+        layout.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
-        measure.scale());
+        measure.factor());
   }
 
   public static Result result(
@@ -103,20 +110,20 @@ public final class Answering {
     for (Measure measure : query.measures()) {
       if (measure.denominator().isEmpty()) {
         int source = output.sourceOf().get(measure.numerator());
-        unlisted.put(measure.name(), unlisted(source, measure.scale()));
+        unlisted.put(measure.name(), unlisted(source, measure.factor()));
       }
     }
     return new Result.Answer(query, rows, unlisted, offTarget ? ofRowOffTarget : ofWindow);
   }
 
-  private Result.Unlisted unlisted(int source, double scale) {
+  private Result.Unlisted unlisted(int source, Scale scale) {
     double together = unseen(source);
     double each = together;
     if (output.breakdown()) {
       together += sums.breakdown(output).unassigned(source);
       each += sums.breakdown(output).largestUnlisted(source);
     }
-    return new Result.Unlisted(scale * together, scale * each);
+    return new Result.Unlisted(scale.apply(together, 1), scale.apply(each, 1));
   }
 
   /** A worst case, not an estimate, so it holds for all unlisted groups at once. */
@@ -128,7 +135,7 @@ public final class Answering {
     Bound[] bounds = new Bound[formulas.length];
     boolean onTarget = !plannedTooSmall.get(rows.size());
     for (int i = 0; i < bounds.length; i++) {
-      bounds[i] = bound(formulas[i], sampled).times(formulas[i].scale());
+      bounds[i] = bound(formulas[i], sampled);
       onTarget &= bounds[i].isWithin(query.target());
     }
     anyRowOffTarget |= !onTarget;
@@ -151,14 +158,22 @@ public final class Answering {
   private Bound bound(Formula formula, Sampled sampled) {
     Bound top = sampled.bound(formula.top(), alone);
     if (formula.bottom() < 0) {
-      return widened(top, formula.top());
+      return numerator(top, formula, sampled).times(formula.scale());
     }
     Bound bottom = sampled.bound(formula.bottom(), alone);
     if (!top.isExact() && !bottom.isExact()) {
       top = sampled.bound(formula.top(), paired);
       bottom = sampled.bound(formula.bottom(), paired);
     }
-    return widened(top, formula.top()).over(widened(bottom, formula.bottom()));
+    return numerator(top, formula, sampled)
+        .over(widened(bottom, formula.bottom()), formula.scale());
+  }
+
+  private Bound numerator(Bound top, Formula formula, Sampled sampled) {
+    Bound sum = widened(top, formula.top());
+    return formula.values() < 0 || sum.high() > 0
+        ? sum
+        : sum.ofValues(widened(sampled.bound(formula.values(), alone), formula.values()));
   }
 
   /** Allows for what sampling does not know of. */

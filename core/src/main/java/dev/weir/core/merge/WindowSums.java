@@ -51,8 +51,8 @@ public final class WindowSums {
    * Adds up the partials.
    *
    * @param tilings one for each partition of the input
-   * @param room how many strata it may hold; the rest overflow. It bounds their rows too,
-   *     and a long name takes the room of several.
+   * @param room how many strata it may hold; the rest overflow. It bounds their rows too, and a
+   *     long name takes the room of several.
    */
   public WindowSums(Layout layout, List<Tiling> tilings, int room) {
     this(layout, new Roster(layout, room), room);

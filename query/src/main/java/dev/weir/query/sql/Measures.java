@@ -4,6 +4,7 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.Scale;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,17 +30,19 @@ final class Measures {
   private final Schema schema;
 
   /** {@code scale} times the product of {@code above}, over the product of {@code below}. */
-  private record Fraction(double scale, List<Aggregate> above, List<Aggregate> below) {
+  private record Fraction(Scale scale, List<Aggregate> above, List<Aggregate> below) {
     static Fraction of(Aggregate aggregate) {
-      return new Fraction(1, List.of(aggregate), List.of());
+      return new Fraction(Scale.ONE, List.of(aggregate), List.of());
     }
 
     Fraction times(Fraction other) {
-      return new Fraction(scale * other.scale, join(above, other.above), join(below, other.below));
+      return new Fraction(
+          scale.times(other.scale), join(above, other.above), join(below, other.below));
     }
 
     Fraction over(Fraction other) {
-      return new Fraction(scale / other.scale, join(above, other.below), join(below, other.above));
+      return new Fraction(
+          scale.times(other.scale.inverse()), join(above, other.below), join(below, other.above));
     }
 
     private static List<Aggregate> join(List<Aggregate> first, List<Aggregate> second) {
@@ -58,9 +61,9 @@ final class Measures {
     if (fraction.above.size() != 1 || fraction.below.size() > 1) {
       throw unsupported(expression);
     }
-    if (fraction.scale <= 0 || !Double.isFinite(fraction.scale)) {
-      throw new SqlException(
-          "`" + expression + "` is not scaled by a positive number", "Use a constant above 0.");
+    double scale = fraction.scale.apply(1, 1);
+    if (scale == 0 || Double.isInfinite(scale)) {
+      throw notPositive(expression);
     }
     return new Measure(
         name, fraction.above.get(0), fraction.below.stream().findFirst(), fraction.scale);
@@ -70,7 +73,10 @@ final class Measures {
     Expression expression = Syntax.unwrap(wrapped);
     Optional<BigDecimal> constant = Syntax.number(expression);
     if (constant.isPresent()) {
-      return new Fraction(constant.get().doubleValue(), List.of(), List.of());
+      if (constant.get().signum() <= 0) {
+        throw notPositive(expression);
+      }
+      return new Fraction(Scale.of(constant.get()), List.of(), List.of());
     }
     if (expression instanceof Multiplication product) {
       return fraction(product.getLeftExpression()).times(fraction(product.getRightExpression()));
@@ -137,6 +143,11 @@ final class Measures {
           "a sum can be bounded only if " + field.name() + " has a known range and no negatives",
           "Declare it with a min of 0 or more and a max from 1 to " + MAX_CAP + ".");
     }
+  }
+
+  private static SqlException notPositive(Expression expression) {
+    return new SqlException(
+        "`" + expression + "` does not scale by a positive number", "Use constants above 0.");
   }
 
   private static SqlException unsupported(Expression expression) {

@@ -8,6 +8,9 @@ import net.sf.jsqlparser.schema.Column;
 /** The one table that a job's SQL can see: its topic, with its fields as columns. */
 public record Schema(String topic, List<Field> fields) {
 
+  /** The reserved name of the log's clock: the time at which a broker saved an event. */
+  public static final String LOG_TIME = "log_time";
+
   public List<String> names() {
     return fields.stream().map(Field::name).toList();
   }

@@ -27,11 +27,14 @@ public record SqlQuery(
     refuseOtherClauses(select);
 
     List<Function> windows = new ArrayList<>(from(select, schema));
+    int tables = windows.size();
     List<Integer> groupBy = new ArrayList<>();
     for (Expression term : groupTerms(select)) {
       if (Tumble.isWindow(term)) {
         windows.add((Function) term);
-      } else if (!Tumble.isEdge(term) && !groupBy.contains(schema.indexOf(term))) {
+      } else if (Tumble.isEdge(term)) {
+        Tumble.checkEdge(term);
+      } else if (!groupBy.contains(schema.indexOf(term))) {
         groupBy.add(schema.indexOf(term));
       }
     }
@@ -40,7 +43,7 @@ public record SqlQuery(
           "a query needs exactly one window", "Write GROUP BY " + Tumble.EXAMPLE + ", ...");
     }
     return new SqlQuery(
-        Tumble.lengthMs(windows.get(0), schema),
+        Tumble.lengthMs(windows.get(0), tables),
         List.copyOf(groupBy),
         new Conditions(schema).of(select.getWhere()),
         measures(select, groupBy, schema));
@@ -120,6 +123,7 @@ public record SqlQuery(
     for (SelectItem<?> item : select.getSelectItems()) {
       Expression expression = Syntax.unwrap(item.getExpression());
       if (Tumble.isEdge(expression)) {
+        Tumble.checkEdge(expression);
         continue;
       }
       if (expression instanceof Column) {

@@ -11,8 +11,8 @@ import net.sf.jsqlparser.expression.IntervalExpression;
 import net.sf.jsqlparser.schema.Column;
 
 /**
- * The window of a query. Flink's spellings are accepted too, so that a query can be pasted, but
- * windows follow the log's clock and so their time column must not be a field of the event.
+ * The window of a query. Flink's spellings are accepted too, but windows follow the log's clock, so
+ * the only time column is {@link Schema#LOG_TIME}.
  */
 final class Tumble {
 
@@ -39,19 +39,38 @@ final class Tumble {
         || (expression instanceof Function call && EDGES.contains(upper(call.getName())));
   }
 
-  static long lengthMs(Function window, Schema schema) {
+  /** Refuses an edge, such as {@code TUMBLE_END(ts, ...)}, that names another time column. */
+  static void checkEdge(Expression edge) {
+    if (edge instanceof Function call && call.getParameters() != null) {
+      call.getParameters().stream()
+          .filter(argument -> !(argument instanceof IntervalExpression))
+          .forEach(Tumble::checkTimeColumn);
+    }
+  }
+
+  private static void checkTimeColumn(Expression argument) {
+    String name = Syntax.unquote(TIME_COLUMN.matcher(argument.toString()).replaceFirst("$1"));
+    if (!name.equals(Schema.LOG_TIME)) {
+      throw new SqlException(
+          "events are put in windows by the log's clock, from the epoch, and not by `" + name + "`",
+          "If the time at which a broker saved an event will do, name the column %s or write %s."
+              .formatted(Schema.LOG_TIME, EXAMPLE));
+    }
+  }
+
+  /**
+   * The length of a window.
+   *
+   * @param first the index of the first argument that is not the table
+   */
+  static long lengthMs(Function window, int first) {
     var arguments = window.getParameters();
-    if (!upper(window.getName()).equals("TUMBLE") || arguments == null || arguments.isEmpty()) {
+    if (!upper(window.getName()).equals("TUMBLE")
+        || arguments == null
+        || arguments.size() <= first) {
       throw new SqlException("`" + window + "` is not a tumbling window", "Use " + EXAMPLE + ".");
     }
-    for (Expression argument : arguments.subList(0, arguments.size() - 1)) {
-      String name = Syntax.unquote(TIME_COLUMN.matcher(argument.toString()).replaceFirst("$1"));
-      if (argument instanceof IntervalExpression || schema.names().contains(name)) {
-        throw new SqlException(
-            "windows follow the log's clock from the epoch, so `" + argument + "` has no effect",
-            "Use " + EXAMPLE + ".");
-      }
-    }
+    arguments.subList(first, arguments.size() - 1).forEach(Tumble::checkTimeColumn);
     Expression length = arguments.get(arguments.size() - 1);
     Matcher interval = INTERVAL.matcher(upper(length.toString()));
     if (!interval.matches()) {

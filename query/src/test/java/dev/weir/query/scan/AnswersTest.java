@@ -108,6 +108,29 @@ class AnswersTest {
         .allMatch(partial -> partial.strata() <= inReader + 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000,10,20", "10,250,20", "1000,250,20", "1000,10,3000", "10,250,3000"})
+  void longNamesOfControlCharactersTakeNoMoreMemoryThanTheRoomAllows(
+      int shopLength, int deviceLength, int shops) {
+    int room = 1000;
+    List<Sale> sales = new ArrayList<>();
+    for (int n = 0; n < 12_000; n++) {
+      String shop = n % shops + "\u0001".repeat(shopLength);
+      String device = n + "\\u0001".repeat(deviceLength);
+      sales.add(new Sale(shop, 0, false, 900, 60, device, Form.KEYED));
+    }
+
+    for (Result result : pipeline.withRoom(1 << 20, room).window(sales, () -> Budget.EXACT)) {
+      long jsonBytes =
+          result.answers().stream()
+              .flatMap(answer -> answer.rows().stream())
+              .flatMap(row -> row.group().stream())
+              .mapToLong(name -> 6L * name.length())
+              .sum();
+      assertThat(jsonBytes).isBetween(1L, 2000L * room);
+    }
+  }
+
   @Test
   void aMergerHoldsNoMoreRowsThanItsRoomAllows() {
     int room = 30;
@@ -262,7 +285,11 @@ class AnswersTest {
         int measure = m;
         Double most = unlisted.get(query.measures().get(m).name());
         if (most != null) {
-          assertThat(truths.values().stream().mapToDouble(values -> values.get(measure)).sum())
+          assertThat(
+                  truths.values().stream()
+                      .mapToDouble(values -> values.get(measure))
+                      .filter(value -> !Double.isNaN(value))
+                      .sum())
               .as("unlisted %s of %s", query.measures().get(m).name(), query.name())
               .isLessThanOrEqualTo(most);
         }
@@ -280,7 +307,9 @@ class AnswersTest {
       if (mustHold.test(bound) && !Double.isNaN(actual)) {
         assertThat(actual).as("%s", row).isBetween(bound.low(), bound.high());
       }
-      if (!isRatio) {
+      if (bound.equals(Bound.UNDEFINED)) {
+        assertThat(truth == null || Double.isNaN(actual)).as("%s is null", row).isTrue();
+      } else if (!isRatio) {
         assertThat(bound.estimate()).as("%s", row).isBetween(bound.low(), bound.high());
       }
       if (!bound.isWithin(query.target())) {

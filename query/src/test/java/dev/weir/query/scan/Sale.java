@@ -65,7 +65,12 @@ record Sale(
     boolean lies = form == Form.KEY_DISAGREES;
     String members =
         "\"shop\":\"%s\",\"tier\":%s,\"kind\":\"%s\",\"price\":%s,\"tip\":%s"
-                .formatted(lies ? "elsewhere" : shop, tier, kind(refund != lies), price, tip)
+                .formatted(
+                    lies ? "elsewhere" : shop.replace("\u0001", "\\u0001"),
+                    tier,
+                    kind(refund != lies),
+                    price,
+                    tip)
             + (device == null ? "" : ",\"device\":\"" + device + "\"");
     String decoy = form == Form.DISGUISED ? ",\"was\":{\"shop\":\"other\",\"price\":1}" : "";
     return ("{" + members + decoy + (isInvalid() ? "," : "}")).getBytes(UTF_8);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -93,15 +94,23 @@ final class Sales {
     return List.of(
         sum(sales, s -> (double) s.price()),
         sum(sales, s -> s.device() == null ? 1 : 0),
-        sum(sales, s -> s.device() == null || s.device().equals("tv") ? 0 : tip(s)));
+        sumOrNull(
+            sales,
+            s -> s.device() != null && !s.device().equals("tv") && s.tip() != null,
+            Sales::tip));
   }
 
   private static List<Double> byDevice(List<Sale> sales) {
-    return List.of(sum(sales, s -> 1), sum(sales, s -> tip(s) > 50 ? (double) s.price() : 0));
+    return List.of(sum(sales, s -> 1), sumOrNull(sales, s -> tip(s) > 50, s -> (double) s.price()));
   }
 
   private static int tip(Sale sale) {
     return Objects.requireNonNullElse(sale.tip(), 0);
+  }
+
+  private static double sumOrNull(
+      List<Sale> sales, Predicate<Sale> hasValue, ToDoubleFunction<Sale> each) {
+    return sales.stream().filter(hasValue).mapToDouble(each).reduce(Double::sum).orElse(Double.NaN);
   }
 
   private static double sum(List<Sale> sales, ToDoubleFunction<Sale> each) {

@@ -9,6 +9,8 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.Scale;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -34,10 +36,10 @@ class SqlQueryTest {
       strings = {
         "SELECT site, COUNT(*) c FROM web.logs GROUP BY TUMBLE(INTERVAL '2' MINUTE), site;",
         "select count(1) as c from \"web.logs\" group by `site`, tumble(interval '120 seconds')",
-        "SELECT TUMBLE_START(ts, INTERVAL '2' MINUTE) AS t, COUNT(*) AS \"c\" FROM web.logs"
-            + " GROUP BY site, TUMBLE(ts, INTERVAL '2' MINUTE)",
+        "SELECT TUMBLE_START(log_time, INTERVAL '2' MINUTE) AS t, COUNT(*) AS \"c\" FROM web.logs"
+            + " GROUP BY site, TUMBLE(log_time, INTERVAL '2' MINUTE)",
         "SELECT window_start, site, COUNT(*) c"
-            + " FROM TABLE(TUMBLE(TABLE web.logs, DESCRIPTOR(ts), INTERVAL '2' MINUTES))"
+            + " FROM TABLE(TUMBLE(TABLE web.logs, DESCRIPTOR(log_time), INTERVAL '2' MINUTES))"
             + " GROUP BY window_start, window_end, site"
       })
   void spellingsOfOneQueryMeanTheSame(String sql) {
@@ -63,10 +65,11 @@ class SqlQueryTest {
     "SUM(n) / (2.0 * COUNT(*)), 0.5",
     "CAST(SUM(n) AS DOUBLE) / COUNT(*), 1"
   })
-  void constantsGatherIntoOneScale(String expression, double scale) {
+  void constantsGatherIntoOneScale(String expression, BigDecimal scale) {
     Aggregate sum = new Aggregate(N, Condition.ALWAYS);
     assertThat(measure(expression))
-        .isEqualTo(new Measure("m", sum, Optional.of(Aggregate.count(Condition.ALWAYS)), scale));
+        .isEqualTo(
+            new Measure("m", sum, Optional.of(Aggregate.count(Condition.ALWAYS)), Scale.of(scale)));
   }
 
   /** The events are (a, 4), (b, 5), (it's, 6) and (null, null); each has a T or an F. */
@@ -188,6 +191,19 @@ class SqlQueryTest {
           """)
   void aClauseThatCannotBeHonouredIsRefused(String rest, String explanation) {
     assertRefused("SELECT COUNT(*) m FROM " + rest.replace("%s", WINDOW), explanation);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT COUNT(*) c FROM web.logs GROUP BY TUMBLE(event_time, INTERVAL '1' MINUTE)",
+        "SELECT COUNT(*) c FROM TABLE(TUMBLE(TABLE web.logs, DESCRIPTOR(event_time),"
+            + " INTERVAL '1' MINUTE)) GROUP BY window_start",
+        "SELECT TUMBLE_END(event_time, INTERVAL '10' SECOND), COUNT(*) c FROM web.logs" + WINDOW
+      })
+  void aTimeColumnOtherThanTheLogsClockIsRefused(String sql) {
+    assertRefused(sql, "not by `event_time`");
+    assertRefused(sql, "log_time");
   }
 
   private static void assertRefused(String sql, String explanation) {

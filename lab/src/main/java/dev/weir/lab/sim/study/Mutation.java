@@ -28,7 +28,7 @@ enum Mutation {
   SCALED_UP_OVER_A_LOST_PARTIAL(
       "merge/Answering",
       ".plusAtMost(worstCases[source])",
-      ".times(sums.events() / (double) sums.counts().events())",
+      ".over(Bound.exact(sums.counts().events() / (double) sums.events()))",
       "faults --runs 3"),
   PLAIN_T_INTERVAL(
       "estimate/Confidence",

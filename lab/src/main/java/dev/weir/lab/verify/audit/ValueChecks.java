@@ -12,10 +12,7 @@ import java.util.Set;
 /** The contract's statements about one answer's bounds, checked against the exact answers. */
 final class ValueChecks {
 
-  /** A sum or a count is off by no more than a double's rounding. */
-  private static final double WHOLE_TOLERANCE = 1e-15;
-
-  /** A fraction may be written with as few as six digits. */
+  /** A ratio may be written with as few as six digits. */
   private static final double FRACTION_TOLERANCE = 5e-6;
 
   private final Answer answer;
@@ -113,8 +110,7 @@ final class ValueChecks {
   }
 
   private static double tolerance(Measure measure) {
-    boolean whole = measure.denominator().isEmpty() && measure.scale() == 1;
-    return whole ? WHOLE_TOLERANCE : FRACTION_TOLERANCE;
+    return measure.denominator().isEmpty() ? 0 : FRACTION_TOLERANCE;
   }
 
   private void report(Breach breach, List<String> group, int measure, Bound bound, double truth) {

@@ -11,6 +11,7 @@ import dev.weir.core.job.Job;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -104,6 +105,7 @@ public final class EventParser {
       return null;
     }
     Object[] fields = new Object[job.fields().size()];
+    BitSet illegal = new BitSet();
     try (JsonParser parser = json.createParser(withoutHalfPairs(text))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return null;
@@ -113,10 +115,11 @@ public final class EventParser {
         Integer index = indexByName.get(name);
         if (index != null) {
           fields[index] = member(job.fields().get(index), parser); // So the last of a name counts.
+          illegal.set(index, fields[index] == null && !parser.hasToken(JsonToken.VALUE_NULL));
         }
         parser.skipChildren();
       }
-      return parser.nextToken() == null && hasRequired(fields) ? fields : null;
+      return parser.nextToken() == null && illegal.isEmpty() && hasRequired(fields) ? fields : null;
     } catch (IOException notJson) {
       return null;
     }

@@ -2,6 +2,7 @@ package dev.weir.lab.verify.truth;
 
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.Job;
 import java.util.List;
 
 /** What a job's conditions and aggregates mean for one event, worked out afresh from their data. */
@@ -18,6 +19,13 @@ final class Sql {
       return 1;
     }
     return fields.get(aggregate.field()) instanceof Long number ? number : 0;
+  }
+
+  /** Whether an event gives a sum a value. A required field of an invalid event counts as 0. */
+  static boolean hasValue(Job job, Aggregate sum, List<Object> fields) {
+    return sum.field() != Aggregate.COUNT
+        && holds(sum.filter(), fields)
+        && (fields.get(sum.field()) != null || !job.fields().get(sum.field()).optional());
   }
 
   static boolean holds(Condition condition, List<Object> fields) {

@@ -2,11 +2,20 @@ package dev.weir.lab.verify.truth;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.Scale;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
 import java.util.List;
 
-/** The exact numerator and denominator of each of a query's measures, for one group. */
+/**
+ * For one group, three exact numbers for each of a query's measures: its numerator, its
+ * denominator, and how many values went into the numerator.
+ */
 public final class Totals {
 
   @JsonValue private final long[] sums;
@@ -18,22 +27,34 @@ public final class Totals {
 
   /** The totals of a group with no events. */
   public static Totals zero(Query query) {
-    return new Totals(new long[2 * query.measures().size()]);
+    return new Totals(new long[3 * query.measures().size()]);
   }
 
   /** The value of one of the query's measures, or NaN if it is undefined. */
   public double value(Query query, int index) {
     Measure measure = query.measures().get(index);
-    long denominator = measure.denominator().isPresent() ? sums[2 * index + 1] : 1;
-    return denominator == 0 ? Double.NaN : measure.scale() * sums[2 * index] / denominator;
+    long denominator = measure.denominator().isPresent() ? sums[3 * index + 1] : 1;
+    boolean isNull = measure.numerator().field() != Aggregate.COUNT && sums[3 * index + 2] == 0;
+    if (isNull || denominator == 0) {
+      return Double.NaN;
+    }
+    if (measure.factor().equals(Scale.ONE)) {
+      return (double) sums[3 * index] / (double) denominator;
+    }
+    BigInteger above = measure.factor().numerator().multiply(BigInteger.valueOf(sums[3 * index]));
+    BigInteger below = measure.factor().denominator().multiply(BigInteger.valueOf(denominator));
+    return new BigDecimal(above)
+        .divide(new BigDecimal(below), MathContext.DECIMAL128)
+        .doubleValue();
   }
 
-  void add(Query query, List<Object> fields, long times) {
+  void add(Job job, Query query, List<Object> fields, long times) {
     for (int i = 0; i < query.measures().size(); i++) {
       Measure measure = query.measures().get(i);
-      add(2 * i, times * Sql.contribution(measure.numerator(), fields));
+      add(3 * i, times * Sql.contribution(measure.numerator(), fields));
+      add(3 * i + 2, Sql.hasValue(job, measure.numerator(), fields) ? times : 0);
       if (measure.denominator().isPresent()) {
-        add(2 * i + 1, times * Sql.contribution(measure.denominator().get(), fields));
+        add(3 * i + 1, times * Sql.contribution(measure.denominator().get(), fields));
       }
     }
   }

@@ -39,7 +39,7 @@ public final class WindowTruth {
       if (Sql.holds(query.where(), fields)) {
         table(query.name())
             .computeIfAbsent(groupOf(query, fields), group -> Totals.zero(query))
-            .add(query, fields, times);
+            .add(job, query, fields, times);
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.query.JobFile;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,16 @@ class EventParserTest {
       })
   void rejectsWhatIsNotStrictlyOneLegalObject(String value) {
     assertThat(parse(null, value)).isEqualTo(ParsedEvent.NOTHING);
+  }
+
+  @Test
+  void anOptionalFieldMayBeAbsentOrNullButNotIllegal() {
+    String job = JobFile.defaultText().replace("min: 0", "optional: true, min: 0");
+    EventParser lenient = new EventParser(JobFile.parse(job));
+
+    assertThat(List.of("}", ",'cost_micros':null}", ",'cost_micros':1.5}", ",'cost_micros':-1}"))
+        .map(end -> lenient.parse(null, (OPEN + end).replace('\'', '"').getBytes(UTF_8)).valid())
+        .containsExactly(true, true, false, false);
   }
 
   @Test

@@ -1,0 +1,118 @@
+package dev.weir.query.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Budget;
+import dev.weir.query.JobFile;
+import dev.weir.query.scan.Sale.Form;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value that is given as exact is the one that SQL gives. */
+class ExactValuesTest {
+
+  private static final String JOB =
+      """
+      topic: sales
+      key: shop|tier|kind
+      fields:
+        shop: {type: text}
+        tier: {type: integer}
+        kind: {type: text}
+        price: {type: integer, min: 0, max: 1000000000000}
+        tip: {type: integer, min: 0, max: 100, optional: true}
+      queries:
+        only:
+          sql: SELECT %s AS total FROM sales GROUP BY TUMBLE(INTERVAL '10' SECOND), shop
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "SUM(price) / 10.0, 6004577, 600457.7",
+    "SUM(price) * 0.1, 6004577, 600457.7",
+    "SUM(price) / 1e6, 5, 0.000005",
+    "SUM(price) * 1.1, 3, 3.3",
+    "SUM(price) * 1.0000001, 999999999999, 1000000099998.9999999",
+    "100 * COUNT(*) / SUM(price), 3, 33.333333333333333333"
+  })
+  void aScaledValueIsRoundedOnlyOnce(String measure, long price, double value) {
+    assertThat(exactly(measure, sale(price, null))).isEqualTo(Bound.exact(value));
+  }
+
+  @Test
+  void aSumThatIsScaledPastWhatADoubleHoldsIsNotCalledExact() {
+    Bound total = exactly("SUM(price) * 10001", sale(999_999_999_999L, null));
+
+    assertThat(999_999_999_999L * 10_001).isBetween((long) total.low(), (long) total.high());
+    assertThat(total.isWithin(1e-6)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM(tip)",
+        "SUM(tip) / COUNT(*)",
+        "SUM(price) FILTER (WHERE kind = 'refund')",
+        "SUM(price) FILTER (WHERE price > 5)"
+      })
+  void aSumOfNoValuesIsNull(String measure) {
+    assertThat(exactly(measure, sale(5, null), sale(5, null))).isEqualTo(Bound.UNDEFINED);
+  }
+
+  @Test
+  void aSumOfZerosIsZero() {
+    assertThat(exactly("SUM(tip)", sale(5, null), sale(5, 0))).isEqualTo(Bound.exact(0));
+  }
+
+  @Test
+  void anInvalidEventWithAKeyAddsZeroToTheSumOfARequiredField() {
+    Sale invalid = new Sale("s", 0, false, 5, null, null, Form.INVALID_KEYED);
+
+    assertThat(exactly("SUM(price)", invalid)).isEqualTo(Bound.exact(0));
+  }
+
+  @Test
+  void aSampleThatCannotTellNullFromZeroIsNotCalledExact() {
+    List<Sale> sales = Collections.nCopies(5000, sale(0, null));
+
+    Result.Row row = row("SUM(tip)", sales, new Budget(1, 0.001));
+
+    assertThat(row.measures().get(0).isExact()).as("%s", row).isFalse();
+  }
+
+  @Test
+  void anIllegalValueOfAnOptionalFieldIsFlagged() {
+    List<Sale> sales = List.of(sale(5, 7), sale(5, 101));
+
+    Result.Row row = row("SUM(tip)", sales, Budget.EXACT);
+
+    assertThat(row.reasons()).containsExactly(Result.Reason.INVALID_INPUT);
+  }
+
+  private static Sale sale(long price, Integer tip) {
+    return new Sale("s", 0, false, price, tip, null, Form.KEYED);
+  }
+
+  private static Bound exactly(String measure, Sale... sales) {
+    return row(measure, List.of(sales), Budget.EXACT).measures().get(0);
+  }
+
+  private static Result.Row row(String measure, List<Sale> sales, Budget budget) {
+    Layout layout = new Layout(JobFile.parse(JOB.formatted(measure)));
+    List<Result.Row> rows =
+        new Pipeline(layout, new Random(1))
+            .window(sales, () -> budget).stream()
+                .flatMap(result -> result.answers().get(0).rows().stream())
+                .toList();
+    assertThat(rows).hasSize(1);
+    return rows.get(0);
+  }
+}
