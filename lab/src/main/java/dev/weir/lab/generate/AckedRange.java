@@ -9,12 +9,18 @@ import java.util.zip.CRC32C;
 
 /**
  * Consecutive offsets that the log acknowledged, and a checksum of what was sent to them. In a file
- * each is a line of four numbers.
+ * each is a line of six numbers.
  *
  * @param end one past the last offset
  * @param checksum the {@link #fold} of each record's {@link #digest} in turn, from 0
+ * @param stampMs the broker's stamp on all of them, or {@link #NO_STAMP}
+ * @param heardMs when the producer had the acknowledgement, by its own clock
  */
-public record AckedRange(int partition, long start, long end, long checksum) {
+public record AckedRange(
+    int partition, long start, long end, long checksum, long stampMs, long heardMs) {
+
+  /** What Kafka reports if the topic keeps its producers' stamps. */
+  public static final long NO_STAMP = -1;
 
   /** A checksum of one record, whose key and value may each be null. */
   public static int digest(byte[] key, byte[] value) {
@@ -43,8 +49,13 @@ public record AckedRange(int partition, long start, long end, long checksum) {
     }
   }
 
+  public long events() {
+    return end - start;
+  }
+
   String line() {
-    return partition + " " + start + " " + end + " " + checksum + "\n";
+    return partition + " " + start + " " + end + " " + checksum + " " + stampMs + " " + heardMs
+        + "\n";
   }
 
   private static AckedRange parse(String line) {
@@ -53,6 +64,8 @@ public record AckedRange(int partition, long start, long end, long checksum) {
         Integer.parseInt(numbers[0]),
         Long.parseLong(numbers[1]),
         Long.parseLong(numbers[2]),
-        Long.parseLong(numbers[3]));
+        Long.parseLong(numbers[3]),
+        Long.parseLong(numbers[4]),
+        Long.parseLong(numbers[5]));
   }
 }

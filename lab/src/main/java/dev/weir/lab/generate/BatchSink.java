@@ -243,7 +243,13 @@ final class BatchSink implements Sink {
       long start = outcome.baseOffset();
       if (keepsReceipts) {
         receipts.add(
-            new AckedRange(outcome.index(), start, start + batch.count(), batch.checksum()));
+            new AckedRange(
+                outcome.index(),
+                start,
+                start + batch.count(),
+                batch.checksum(),
+                outcome.logAppendTimeMs(),
+                System.currentTimeMillis()));
       }
     }
   }

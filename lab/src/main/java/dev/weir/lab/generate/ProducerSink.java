@@ -11,6 +11,12 @@ import org.apache.kafka.common.KafkaException;
 /** Sends through a stock producer, record by record. */
 final class ProducerSink implements Sink {
 
+  /**
+   * A stock producer reports one stamp, and not whose it is. A record that is this old when it is
+   * sent cannot have the same as the broker's.
+   */
+  private static final long BACKDATED_MS = 60_000;
+
   private final Producer<byte[], byte[]> producer;
   private final String topic;
   private final boolean transactional;
@@ -48,8 +54,14 @@ final class ProducerSink implements Sink {
       producer.beginTransaction();
       inTransaction = true;
     }
-    Callback callback = keepsReceipts ? receipt(AckedRange.digest(key, value)) : noteFailure;
-    producer.send(new ProducerRecord<>(topic, partition, key, value), callback);
+    if (keepsReceipts) {
+      long createdMs = System.currentTimeMillis() - BACKDATED_MS;
+      producer.send(
+          new ProducerRecord<>(topic, partition, createdMs, key, value),
+          receipt(createdMs, AckedRange.digest(key, value)));
+    } else {
+      producer.send(new ProducerRecord<>(topic, partition, key, value), noteFailure);
+    }
   }
 
   @Override
@@ -86,12 +98,14 @@ final class ProducerSink implements Sink {
     producer.close(Duration.ZERO);
   }
 
-  private Callback receipt(int digest) {
+  private Callback receipt(long createdMs, int digest) {
     return (metadata, error) -> {
       noteFailure(error);
       // A broker may confirm a retried batch without saying where it is.
       if (error == null && metadata.hasOffset()) {
-        receipts.add(metadata.partition(), metadata.offset(), digest);
+        long stampMs =
+            metadata.timestamp() == createdMs ? AckedRange.NO_STAMP : metadata.timestamp();
+        receipts.add(metadata.partition(), metadata.offset(), stampMs, digest);
       }
     };
   }

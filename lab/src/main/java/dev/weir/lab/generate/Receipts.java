@@ -14,12 +14,16 @@ final class Receipts {
   private long start;
   private long end;
   private long checksum;
+  private long stampMs;
+  private long heardMs;
 
-  synchronized void add(int ackedPartition, long offset, int digest) {
-    if (ackedPartition != partition || offset != end) {
+  synchronized void add(int ackedPartition, long offset, long ackedStampMs, int digest) {
+    if (ackedPartition != partition || offset != end || ackedStampMs != stampMs || start == end) {
       close();
       partition = ackedPartition;
       start = offset;
+      stampMs = ackedStampMs;
+      heardMs = System.currentTimeMillis();
     }
     end = offset + 1;
     checksum = AckedRange.fold(checksum, digest);
@@ -35,7 +39,7 @@ final class Receipts {
 
   private void close() {
     if (start < end) {
-      closed.add(new AckedRange(partition, start, end, checksum));
+      closed.add(new AckedRange(partition, start, end, checksum, stampMs, heardMs));
     }
     start = end;
     checksum = 0;

@@ -9,6 +9,8 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.lab.Part;
 import dev.weir.lab.generate.AckedRange;
+import dev.weir.lab.verify.truth.AckTally;
+import dev.weir.lab.verify.truth.Acknowledgements;
 import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.PartitionCensus;
 import dev.weir.lab.verify.truth.Span;
@@ -39,6 +41,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
 
 /**
  * A job's input topic, read in full with stock consumers. Each reads one partition for one run of
@@ -59,9 +62,17 @@ final class InputLog {
           "fetch.max.wait.ms", 50,
           "request.timeout.ms", 15_000);
 
-  /** The offsets of one partition to read, for a run of windows. */
+  /**
+   * The offsets of one partition to read, for a run of windows. They come from a search by time,
+   * which a producer's stamp can end early, so reading may have to go on up to {@code logEnd}.
+   */
   private record Task(
-      TopicPartition partition, Span span, long start, long end, List<AckedRange> acked) {}
+      TopicPartition partition,
+      Span span,
+      long start,
+      long end,
+      long logEnd,
+      List<AckedRange> acked) {}
 
   private final KafkaSettings kafka;
   private final Job job;
@@ -123,13 +134,26 @@ final class InputLog {
         Census next = pending.remove().get();
         bySpan.merge(next.span(), next, Census::merge);
       }
-      return bySpan.values().stream().reduce(Census::followedBy).orElseThrow();
+      return withAcks(
+          bySpan.values().stream().reduce(Census::followedBy).orElseThrow(), part, acked);
     } catch (ExecutionException e) {
       throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
     } finally {
       pool.shutdownNow();
       ticker.shutdownNow();
     }
+  }
+
+  private Census withAcks(Census census, Part part, List<AckedRange> acked) {
+    List<AckedRange> own =
+        acked.stream().filter(range -> range.partition() % part.count() == part.index()).toList();
+    new Acknowledgements(job, census.span(), census.windows()).addAll(own);
+    long inVanishedPartitions =
+        own.stream()
+            .filter(range -> range.partition() >= partitions.size())
+            .mapToLong(AckedRange::events)
+            .sum();
+    return census.plus(new AckTally(0, inVanishedPartitions, 0));
   }
 
   /** The longest come first, so that a hot partition does not start last. */
@@ -157,7 +181,7 @@ final class InputLog {
           start = Math.min(start, range.start());
           end = Math.max(end, Math.min(range.end(), logEnd));
         }
-        tasks.add(new Task(partition, span, start, end, isOwn.get(true)));
+        tasks.add(new Task(partition, span, start, end, logEnd, isOwn.get(true)));
       }
       firsts = nexts;
     }
@@ -167,13 +191,22 @@ final class InputLog {
 
   private Census read(Task task, AtomicLong done) {
     TopicPartition partition = task.partition();
-    PartitionCensus census =
-        new PartitionCensus(job, partition.partition(), task.span(), task.start(), task.acked());
     try (var consumer = kafka.consumer(BULK_READ)) {
       consumer.assign(List.of(partition));
-      seek(consumer, partition, task.start(), census);
+      // The record before the span shows whether a run of producers' stamps reaches into it.
+      long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
+      long start = task.start() > logStart ? task.start() - 1 : task.start();
+      PartitionCensus census =
+          new PartitionCensus(job, partition.partition(), task.span(), start, task.acked());
+      if (start == task.start()) {
+        seek(consumer, partition, start, census);
+      } else {
+        consumer.seek(partition, start);
+      }
       Instant progressed = Instant.now();
-      for (long position; (position = consumer.position(partition)) < task.end(); ) {
+      for (long position;
+          (position = consumer.position(partition))
+              < (census.isPastSpan() ? task.end() : task.logEnd()); ) {
         poll(consumer, partition, census);
         if (consumer.position(partition) > position) {
           done.addAndGet(consumer.position(partition) - position);
@@ -192,7 +225,11 @@ final class InputLog {
       KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, PartitionCensus census) {
     try {
       for (var record : consumer.poll(POLL)) {
-        census.accept(record.offset(), record.timestamp(), record.key(), record.value());
+        if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
+          census.accept(record.offset(), record.timestamp(), record.key(), record.value());
+        } else {
+          census.acceptUnstamped(record.offset(), record.key(), record.value());
+        }
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {
       seek(consumer, partition, consumer.position(partition), census);

@@ -61,8 +61,14 @@ public final class ReportText {
     report.queries().forEach(query -> out.println(sentence(query)));
     if (report.windowsExpired() > 0) {
       out.println(
-          "Skipped the values of %d windows, whose input retention may have deleted."
+          "Skipped the values of %d windows, whose input the log has lost or retention may have deleted."
               .formatted(report.windowsExpired()));
+    }
+    if (report.windowsUnplaced() > 0) {
+      out.println(
+          ("%d windows may hold records that were stamped by their producer. Each must be flagged"
+                  + " missing_input, or count none of them.")
+              .formatted(report.windowsUnplaced()));
     }
     AckTally acks = report.acks();
     if (!acks.equals(AckTally.NONE)) {

@@ -35,6 +35,9 @@ public final class Verifier {
 
   private static final long RETRY_MS = 250;
 
+  /** A stamp that is further ahead is taken to be a producer's, and is not waited for. */
+  private static final long MOST_SKEW_MS = 10_000;
+
   /**
    * What to verify.
    *
@@ -88,7 +91,8 @@ public final class Verifier {
       throws InterruptedException {
     long deadlineMs = job.queries().stream().mapToLong(Query::deadlineMs).max().orElseThrow();
     long dueMs = System.currentTimeMillis() - deadlineMs;
-    long inputEndMs = input.lastStampMs().orElse(0) + job.windowMs();
+    long latestMs = System.currentTimeMillis() + MOST_SKEW_MS;
+    long inputEndMs = Math.min(latestMs, input.lastStampMs().orElse(0)) + job.windowMs();
     long toMs = job.windowOf(options.toMs().orElse(Math.max(dueMs, inputEndMs)));
     Thread.sleep(Math.max(0, toMs - dueMs));
     return input.census(new Span(firstWindowMs(toMs), toMs), part, acked, threads, progress);
@@ -139,7 +143,7 @@ public final class Verifier {
     }
     long lastInputMs =
         census.windows().entrySet().stream()
-            .filter(window -> window.getValue().events() > 0)
+            .filter(window -> window.getValue().events() + window.getValue().acknowledged() > 0)
             .mapToLong(Map.Entry::getKey)
             .max()
             .orElse(0);

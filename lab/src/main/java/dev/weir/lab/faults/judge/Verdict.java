@@ -196,7 +196,14 @@ public final class Verdict {
           UNMARKED_ROW,
           UNMARKED_LATE ->
           3;
-      case EVENT_COUNT, DEGRADED_FLAG, UNFLAGGED_WIDTH, MISSING_FLAG, UNFLAGGED_INVALID -> 4;
+      case EVENT_COUNT,
+          DEGRADED_FLAG,
+          UNFLAGGED_WIDTH,
+          MISSING_FLAG,
+          UNFLAGGED_LOSS,
+          UNFLAGGED_STAMPS,
+          UNFLAGGED_INVALID ->
+          4;
       default -> 1;
     };
   }

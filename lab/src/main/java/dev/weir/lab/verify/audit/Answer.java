@@ -96,6 +96,10 @@ final class Answer {
     return true;
   }
 
+  boolean admitsMissingInput() {
+    return closings().stream().anyMatch(Closing::missesInput);
+  }
+
   boolean isOnTime(Shard shard) {
     return isClosed(shard.number) && !shard.isMarkedLate() && shard.committedMs() <= deadlineMs();
   }

@@ -77,26 +77,33 @@ public final class Audit {
     Coverage coverage = new Coverage();
     List<Report.Window> windows = new ArrayList<>();
     int expired = 0;
+    int unplaced = 0;
     malformed.forEach(problem -> findings.add(Breach.MALFORMED, problem));
     for (long start : owed.windows(job.windowMs())) {
       if (scope == Scope.VALUES && !isComplete(start)) {
         continue;
       }
-      boolean intact = start >= census.intactFromMs();
+      boolean intact = census.isIntact(start);
+      WindowTruth truth = census.window(start);
       expired += intact ? 0 : 1;
+      unplaced += truth.mayHoldUnplaced() ? 1 : 0;
       for (Answer answer : answers.getOrDefault(start, unanswered(start))) {
         checkAlone(answer, findings);
         if (intact) {
-          WindowTruth truth = census.window(start);
           checkAgainst(truth, answer, findings, coverage);
           windows.add(Scorecard.of(answer, truth));
+        } else if (scope == Scope.EVERYTHING) {
+          new ShardChecks(answer, findings).checkAcknowledged(truth.acknowledged());
+        }
+        if (scope == Scope.EVERYTHING && owed.contains(truth.admitByMs())) {
+          checkAdmitted(answer, truth.admitByMs(), findings);
         }
       }
     }
     if (windows.isEmpty()) {
       findings.add(
           Breach.NOTHING_CHECKED,
-          expired > 0 ? "retention has deleted their input" : "none is both due and published");
+          expired > 0 ? "the log no longer holds their input" : "none is both due and published");
     }
     if (census.acks().lost() > 0) {
       findings.add(Breach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
@@ -106,7 +113,14 @@ public final class Audit {
     List<Report.Summary> queries =
         job.queries().stream().map(query -> Report.Summary.of(query.name(), windows)).toList();
     return new Report(
-        violations.isEmpty(), violations, queries, slices, windows, expired, census.acks());
+        violations.isEmpty(),
+        violations,
+        queries,
+        slices,
+        windows,
+        expired,
+        unplaced,
+        census.acks());
   }
 
   private void checkAlone(Answer answer, Findings findings) {
@@ -120,9 +134,22 @@ public final class Audit {
 
   private void checkAgainst(
       WindowTruth truth, Answer answer, Findings findings, Coverage coverage) {
+    if (truth.mayHoldUnplaced() && answer.admitsMissingInput()) {
+      return; // Nobody can know the truth, and the answer says so.
+    }
     new ValueChecks(answer, findings, coverage).check(truth.groups(answer.query()));
     if (scope == Scope.EVERYTHING) {
       new ShardChecks(answer, findings).checkCounts(truth);
+    }
+  }
+
+  /** Records with no broker's stamp were appended in some window from the first to the last. */
+  private void checkAdmitted(Answer first, long lastMs, Findings findings) {
+    if (answers.subMap(first.startMs(), true, lastMs, true).values().stream()
+        .flatMap(List::stream)
+        .filter(answer -> answer.query().equals(first.query()))
+        .noneMatch(Answer::admitsMissingInput)) {
+      findings.add(Breach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
     }
   }
 

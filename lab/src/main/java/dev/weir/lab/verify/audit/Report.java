@@ -9,7 +9,8 @@ import java.util.Map;
  * What an audit found. As JSON, it is the output of {@code verify --json}.
  *
  * @param windows each window of each query that was checked, in order of time
- * @param windowsExpired how many windows' values went unchecked because retention took their input
+ * @param windowsExpired how many windows' values went unchecked because their input is gone
+ * @param windowsUnplaced how many may hold records that have no broker's stamp
  */
 public record Report(
     boolean passed,
@@ -18,6 +19,7 @@ public record Report(
     List<Slice> coverage,
     List<Window> windows,
     int windowsExpired,
+    int windowsUnplaced,
     AckTally acks) {
 
   /** All the breaches of one kind. */

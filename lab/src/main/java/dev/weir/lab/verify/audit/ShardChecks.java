@@ -110,6 +110,19 @@ final class ShardChecks {
     }
   }
 
+  /** All that can be checked once the log has lost a window's input: how much there was. */
+  void checkAcknowledged(long acknowledged) {
+    List<Closing> closings = answer.closings();
+    long events = closings.stream().mapToLong(Closing::events).sum();
+    if (answer.isComplete()
+        && events < acknowledged
+        && closings.stream().allMatch(closing -> closing.eventsMissing().isPresent())) {
+      findings.add(
+          Breach.UNFLAGGED_LOSS,
+          answer.at("events is " + events + ", and " + acknowledged + " were acknowledged"));
+    }
+  }
+
   private void checkCount(String name, long stated, long least, long most) {
     if (stated < least || stated > most) {
       String allowed = least == most ? Long.toString(most) : least + " to " + most;

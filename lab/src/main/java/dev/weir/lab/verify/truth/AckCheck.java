@@ -1,68 +1,76 @@
 package dev.weir.lab.verify.truth;
 
 import dev.weir.lab.generate.AckedRange;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
-/** Compares one partition's records, in order, with the ranges that were acknowledged in it. */
+/**
+ * Compares one partition's records, in order, with the ranges that were acknowledged in it. Ranges
+ * overlap if the log lost its tail or was made again, and then at most one of them is saved.
+ */
 final class AckCheck {
+
+  /** What has been read of a range so far. */
+  private static final class Reading {
+    final AckedRange range;
+    long records;
+    long checksum;
+
+    Reading(AckedRange range) {
+      this.range = range;
+    }
+  }
 
   private final Queue<AckedRange> pending =
       new PriorityQueue<>(Comparator.comparingLong(AckedRange::start));
+  private final List<Reading> open = new ArrayList<>();
+  private final long acknowledged;
   private long saved;
-  private long lost;
+  private long savedUpTo;
   private long expired;
-
-  // What has been read of the first pending range.
-  private long records;
-  private long checksum;
 
   AckCheck(Collection<AckedRange> ranges) {
     pending.addAll(ranges);
+    acknowledged = ranges.stream().mapToLong(AckedRange::events).sum();
   }
 
   void accept(long offset, byte[] key, byte[] value) {
-    while (!pending.isEmpty() && pending.peek().end() <= offset) {
-      settle();
+    while (!pending.isEmpty() && pending.peek().start() <= offset) {
+      open.add(new Reading(pending.remove()));
     }
-    if (!pending.isEmpty() && pending.peek().start() <= offset) {
-      records++;
-      checksum = AckedRange.fold(checksum, AckedRange.digest(key, value));
-      if (pending.peek().end() == offset + 1) {
-        settle();
-      }
+    if (!open.isEmpty()) {
+      open.removeIf(reading -> reading.range.end() <= offset);
+      int digest = AckedRange.digest(key, value);
+      open.forEach(reading -> add(reading, digest));
     }
   }
 
   void deletedBefore(long offset) {
+    open.stream()
+        .filter(reading -> reading.records < reading.range.events())
+        .forEach(reading -> expired += reading.range.events());
+    open.clear();
     while (!pending.isEmpty() && pending.peek().start() < offset) {
-      expired += next();
+      expired += pending.remove().events();
     }
   }
 
   AckTally finish() {
-    while (!pending.isEmpty()) {
-      settle();
-    }
-    return new AckTally(saved, lost, expired);
+    return new AckTally(saved, acknowledged - saved - expired, expired);
   }
 
-  private void settle() {
-    AckedRange range = pending.element();
-    if (records == range.end() - range.start() && checksum == range.checksum()) {
-      saved += next();
-    } else {
-      lost += next();
+  private void add(Reading reading, int digest) {
+    AckedRange range = reading.range;
+    reading.checksum = AckedRange.fold(reading.checksum, digest);
+    if (++reading.records == range.events()
+        && reading.checksum == range.checksum()
+        && range.start() >= savedUpTo) {
+      saved += range.events();
+      savedUpTo = range.end();
     }
-  }
-
-  /** Moves on from the first pending range, and returns its size. */
-  private long next() {
-    AckedRange range = pending.remove();
-    records = 0;
-    checksum = 0;
-    return range.end() - range.start();
   }
 }

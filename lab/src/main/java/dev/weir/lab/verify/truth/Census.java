@@ -30,6 +30,17 @@ public record Census(
     return windows.containsKey(startMs) ? windows.get(startMs) : new WindowTruth();
   }
 
+  /** Whether the log still holds all that it was given for a window, as far as can be told. */
+  public boolean isIntact(long startMs) {
+    WindowTruth truth = window(startMs);
+    return startMs >= intactFromMs && (acks.lost() == 0 || truth.acknowledged() <= truth.events());
+  }
+
+  /** The same, with more acknowledged events to account for. */
+  public Census plus(AckTally more) {
+    return new Census(partitions, span, intactFromMs, windows, acks.plus(more));
+  }
+
   /** Both together. It takes over their windows, so neither may be used again. */
   public Census merge(Census other) {
     if (!Collections.disjoint(partitions, other.partitions)) {

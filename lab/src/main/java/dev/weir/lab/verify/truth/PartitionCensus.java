@@ -13,6 +13,11 @@ import java.util.TreeMap;
  * <p>A window begins at the first offset stamped at or after its start. So a record belongs to the
  * window of the latest stamp up to it, which is not that of its own if the log's clock stepped
  * back.
+ *
+ * <p>Only a broker's stamp counts. A record that has its producer's was appended at some time
+ * between the brokers' stamps on either side of it. If those are in one window, so is the record.
+ * Otherwise it is <em>unplaced</em>: it is counted in no window, and one of those that could hold
+ * it has to admit that it misses input.
  */
 public final class PartitionCensus {
 
@@ -28,6 +33,9 @@ public final class PartitionCensus {
   private long intactFromMs;
   private boolean afterDeletion;
 
+  /** The records since the last broker's stamp, or null if there are none. */
+  private WindowTruth unstamped;
+
   /** The caller starts at {@code offset}, which is no later than the first of the span or acks. */
   public PartitionCensus(Job job, int partition, Span span, long offset, List<AckedRange> acked) {
     this.job = job;
@@ -39,9 +47,11 @@ public final class PartitionCensus {
     this.intactFromMs = span.fromMs();
   }
 
+  /** Takes a record that a broker stamped. */
   public void accept(long offset, long timestampMs, byte[] key, byte[] value) {
     long start = Math.max(windowStartMs, timestampMs - Math.floorMod(timestampMs, job.windowMs()));
     skipTo(offset, start);
+    placeUnstamped(start);
     nextOffset = offset + 1;
     windowStartMs = start;
     if (afterDeletion) {
@@ -52,6 +62,22 @@ public final class PartitionCensus {
     if (span.contains(start)) {
       window(start).add(job, parser.parse(key, value));
     }
+  }
+
+  /** Takes a record that its producer stamped. */
+  public void acceptUnstamped(long offset, byte[] key, byte[] value) {
+    skipTo(offset, span.toMs());
+    nextOffset = offset + 1;
+    acks.accept(offset, key, value);
+    if (unstamped == null) {
+      unstamped = new WindowTruth();
+    }
+    unstamped.add(job, parser.parse(key, value));
+  }
+
+  /** Whether a broker's stamp has shown that no later record is in the span. */
+  public boolean isPastSpan() {
+    return windowStartMs >= span.toMs();
   }
 
   /**
@@ -67,8 +93,27 @@ public final class PartitionCensus {
   /** Ends the census, given the offset that the caller has read up to. */
   public Census finish(long offset) {
     skipTo(offset, span.toMs());
+    placeUnstamped(Long.MAX_VALUE - 1);
     long intact = afterDeletion ? span.toMs() : intactFromMs;
     return new Census(Set.of(partition), span, intact, windows, acks.finish());
+  }
+
+  private void placeUnstamped(long nextWindowMs) {
+    if (unstamped == null) {
+      return;
+    }
+    if (nextWindowMs > windowStartMs) {
+      Span possible = new Span(windowStartMs, nextWindowMs + 1).intersect(span);
+      for (long start : possible.windows(job.windowMs())) {
+        window(start).noteUnplaced();
+      }
+      if (span.contains(windowStartMs)) {
+        window(windowStartMs).noteUnplacedBy(nextWindowMs);
+      }
+    } else if (span.contains(windowStartMs)) {
+      window(windowStartMs).absorb(unstamped);
+    }
+    unstamped = null;
   }
 
   /** Markers and aborted records show no stamp, so they may be in any window that they border. */

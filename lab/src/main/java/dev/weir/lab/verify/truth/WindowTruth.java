@@ -22,6 +22,9 @@ public final class WindowTruth {
   private long events;
   private long invalid;
   private long otherOffsets;
+  private long acknowledged;
+  private boolean mayHoldUnplaced;
+  private long admitByMs = Long.MAX_VALUE;
 
   public void add(Job job, ParsedEvent event) {
     add(job, event, 1);
@@ -49,11 +52,29 @@ public final class WindowTruth {
     otherOffsets += count;
   }
 
+  /** Notes events that the log acknowledged for this window, whether or not it still has them. */
+  public void addAcknowledged(long count) {
+    acknowledged += count;
+  }
+
+  /** Notes that records with no broker's stamp may have been appended during this window. */
+  public void noteUnplaced() {
+    mayHoldUnplaced = true;
+  }
+
+  /** Notes that such records were certainly appended in the windows from this one to another. */
+  public void noteUnplacedBy(long lastWindowMs) {
+    admitByMs = Math.min(admitByMs, lastWindowMs);
+  }
+
   /** Adds the same window of other partitions, and takes over their state. */
   public WindowTruth absorb(WindowTruth other) {
     events += other.events;
     invalid += other.invalid;
     otherOffsets += other.otherOffsets;
+    acknowledged += other.acknowledged;
+    mayHoldUnplaced |= other.mayHoldUnplaced;
+    noteUnplacedBy(other.admitByMs);
     other.groupsByQuery.forEach(
         (query, groups) ->
             groups.forEach((group, totals) -> table(query).merge(group, totals, Totals::absorb)));
@@ -74,6 +95,24 @@ public final class WindowTruth {
     return events + otherOffsets;
   }
 
+  /** As many of its events as the producers' record shows, which is none without one. */
+  public long acknowledged() {
+    return acknowledged;
+  }
+
+  /** If so, {@link #events} and {@link #groups} leave out records that may belong here. */
+  public boolean mayHoldUnplaced() {
+    return mayHoldUnplaced;
+  }
+
+  /**
+   * One of the windows from this to the one that starts then must admit to missing input. It is
+   * {@link Long#MAX_VALUE} if none need.
+   */
+  public long admitByMs() {
+    return admitByMs;
+  }
+
   /** Every group in which some event passes the query's WHERE. */
   public Map<List<String>, Totals> groups(Query query) {
     return Collections.unmodifiableMap(groupsByQuery.getOrDefault(query.name(), Map.of()));
@@ -92,7 +131,14 @@ public final class WindowTruth {
   }
 
   /** The form in a file. JSON has no maps keyed by lists. */
-  record Saved(long events, long invalid, long otherOffsets, List<SavedGroup> groups) {}
+  record Saved(
+      long events,
+      long invalid,
+      long otherOffsets,
+      long acknowledged,
+      boolean mayHoldUnplaced,
+      long admitByMs,
+      List<SavedGroup> groups) {}
 
   record SavedGroup(String query, List<String> group, Totals totals) {}
 
@@ -102,7 +148,7 @@ public final class WindowTruth {
     groupsByQuery.forEach(
         (query, groups) ->
             groups.forEach((group, totals) -> all.add(new SavedGroup(query, group, totals))));
-    return new Saved(events, invalid, otherOffsets, all);
+    return new Saved(events, invalid, otherOffsets, acknowledged, mayHoldUnplaced, admitByMs, all);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -111,6 +157,9 @@ public final class WindowTruth {
     truth.events = saved.events();
     truth.invalid = saved.invalid();
     truth.otherOffsets = saved.otherOffsets();
+    truth.acknowledged = saved.acknowledged();
+    truth.mayHoldUnplaced = saved.mayHoldUnplaced();
+    truth.admitByMs = saved.admitByMs();
     saved.groups().forEach(one -> truth.table(one.query()).put(one.group(), one.totals()));
     return truth;
   }

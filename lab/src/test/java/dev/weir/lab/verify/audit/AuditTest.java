@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.lab.verify.audit.Run.Commit;
 import dev.weir.lab.verify.truth.AckTally;
 import dev.weir.lab.verify.truth.ParsedEvent;
+import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -121,6 +122,24 @@ class AuditTest {
             "an event too many", Breach.EVENT_COUNT, r -> bump(r.first().closing(), "events", 1)),
         new Lie(
             "an event too few", Breach.EVENT_COUNT, r -> bump(r.first().closing(), "events", -1)),
+        new Lie(
+            "events that were deleted unread",
+            Breach.UNFLAGGED_LOSS,
+            run -> {
+              run.intactFromMs = 10_000;
+              run.truth.get(0L).addAcknowledged(501);
+            }),
+        new Lie(
+            "records with a producer's stamp passed over",
+            Breach.UNFLAGGED_STAMPS,
+            run -> run.truth.get(0L).noteUnplacedBy(10_000)),
+        new Lie(
+            "a record placed by its producer's stamp",
+            Breach.EVENT_COUNT,
+            run -> {
+              run.truth.get(0L).noteUnplaced();
+              bump(run.first().closing(), "events", 1);
+            }),
         new Lie("events in shard 1", Breach.EVENT_COUNT, run -> second(run).put("events", 500)),
         new Lie(
             "more decoded than there were",
@@ -235,6 +254,31 @@ class AuditTest {
   }
 
   @Test
+  void passesRecordsWithAProducersStampIfAWindowThatCouldHoldThemIsFlagged() {
+    run.truth.get(0L).noteUnplacedBy(10_000);
+    run.truth.headMap(20_000L).values().forEach(WindowTruth::noteUnplaced);
+    admitMissingInput(run.commits.get(2)).put("events", 700);
+
+    assertThat(run.audit().violations()).isEmpty();
+    assertThat(run.audit().windowsUnplaced()).isEqualTo(2);
+  }
+
+  @Test
+  void blamesALostTailOnTheLogAloneIfTheResultCountedItOrSaysSo() {
+    run.acks = new AckTally(2_000, 1_100, 0);
+    run.truth.put(0L, new WindowTruth());
+    run.truth.get(0L).addAcknowledged(500);
+    run.truth.get(10_000L).addAcknowledged(1_100);
+    assertThat(run.audit().violations())
+        .filteredOn(violation -> violation.breach() == Breach.UNFLAGGED_LOSS)
+        .singleElement()
+        .satisfies(violation -> assertThat(violation.count()).isOne());
+
+    admitMissingInput(run.commits.get(2));
+    assertThat(run.audit().breaches()).containsExactly(Breach.LOST_EVENT);
+  }
+
+  @Test
   void letsEventsBeAnUpperBoundOnTransactionalInput() {
     run.truth.get(0L).addOtherOffsets(20);
     bump(run.first().closing(), "events", 20);
@@ -302,6 +346,11 @@ class AuditTest {
         .put("estimate", value)
         .put("low", value * (1 - arm))
         .put("high", value * (1 + arm));
+  }
+
+  private static ObjectNode admitMissingInput(Commit commit) {
+    commit.records.forEach(record -> flag(record, "missing_input"));
+    return commit.closing().putNull("events_missing");
   }
 
   private static Commit dropRow(Commit commit) {

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class CensusTest {
@@ -65,6 +67,58 @@ class CensusTest {
     feed(partition, 0, 1, 1, 1).accept(3, 1, KEY, "[".getBytes(UTF_8));
 
     assertThat(feed(partition, 4, 1).finish(5).acks()).isEqualTo(new AckTally(3, 2 + 1 + 10, 0));
+  }
+
+  @Test
+  void findsTheSavedRangeAmongThoseThatALostTailLeftAtTheSameOffsets() {
+    AckedRange lost = new AckedRange(0, 0, 3, 1234, 0, 0);
+    PartitionCensus partition = partition(0, List.of(lost, acked(1, 4)));
+
+    assertThat(feed(partition, 0, 1, 1, 1, 1).finish(4).acks()).isEqualTo(new AckTally(3, 3, 0));
+  }
+
+  @Test
+  void aRecordStampedByItsProducerIsInTheWindowOfBothItsNeighbours() {
+    PartitionCensus partition = feed(partition(0, List.of()), 0, 1_000);
+    partition.acceptUnstamped(1, KEY, VALUE);
+    Census census = feed(partition, 2, 2_000, 15_000).finish(4);
+
+    assertThat(census.windows().values()).extracting(WindowTruth::events).containsExactly(3L, 1L);
+    assertThat(census.windows().values()).noneMatch(WindowTruth::mayHoldUnplaced);
+  }
+
+  @Test
+  void betweenNeighboursOfDifferentWindowsItIsCountedInNoneAndOwedAFlag() {
+    PartitionCensus partition = feed(partition(0, List.of()), 0, 1_000);
+    partition.acceptUnstamped(1, KEY, VALUE);
+    Census census =
+        Json.read(Json.write(feed(partition, 2, 25_000, 35_000).finish(4)), Census.class);
+
+    assertThat(census.windows().values())
+        .extracting(WindowTruth::events)
+        .containsExactly(1L, 0L, 1L, 1L);
+    assertThat(census.windows().values())
+        .extracting(WindowTruth::mayHoldUnplaced)
+        .containsExactly(true, true, true, false);
+    assertThat(census.window(0).admitByMs()).isEqualTo(20_000);
+  }
+
+  @Test
+  void acknowledgementsPlaceEventsThatTheLogNoLongerHas() {
+    NavigableMap<Long, WindowTruth> windows = new TreeMap<>();
+    new Acknowledgements(PACING, SPAN, windows)
+        .addAll(
+            List.of(
+                new AckedRange(0, 0, 5, 0, 9_000, 9_001),
+                new AckedRange(0, 5, 7, 0, 10_100, 10_101),
+                new AckedRange(0, 7, 8, 0, 9_900, 10_200), // A new leader's clock is behind.
+                new AckedRange(0, 0, 4, 0, 21_000, 21_001), // The topic was made again.
+                new AckedRange(0, 4, 9, 0, AckedRange.NO_STAMP, 35_000)));
+
+    assertThat(windows.values())
+        .extracting(WindowTruth::acknowledged)
+        .containsExactly(5L, 3L, 4L, 0L);
+    assertThat(windows.get(30_000L).admitByMs()).isEqualTo(30_000);
   }
 
   @Test
@@ -136,6 +190,6 @@ class CensusTest {
     for (long offset = start; offset < end; offset++) {
       checksum = AckedRange.fold(checksum, AckedRange.digest(KEY, VALUE));
     }
-    return new AckedRange(0, start, end, checksum);
+    return new AckedRange(0, start, end, checksum, 0, 0);
   }
 }
