@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Stands in for a results topic: writes the contract's records, and parses them as the real one.
@@ -152,12 +153,11 @@ public final class Log {
 
     /** Commits this long after the window's end. */
     public Result commitAfter(long delayMs) {
-      ResultParser parser = new ResultParser(JOB, groups);
+      ResultParser parser = new ResultParser(JOB, shard, groups);
       try {
-        for (Map<String, Object> row : rows) {
-          read(parser, Json.write(row));
+        for (byte[] json : records()) {
+          parser.read(json, 0, json.length, nextOffsets[shard]++);
         }
-        read(parser, Json.write(with("rows", rows.size()).window));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -165,8 +165,10 @@ public final class Log {
       return parser.commit(startMs + WINDOW + delayMs).get(0);
     }
 
-    private void read(ResultParser parser, byte[] json) throws IOException {
-      parser.read(json, 0, json.length, nextOffsets[shard]++);
+    public List<byte[]> records() {
+      return Stream.concat(rows.stream(), Stream.of(with("rows", rows.size()).window))
+          .map(Json::write)
+          .toList();
     }
   }
 }

@@ -86,7 +86,7 @@ final class Scene implements AutoCloseable {
         pacing.commitAfter(nth == 15 ? 2600 : 300 + random.nextInt(200)));
   }
 
-  private static NodeStatus status(int node, long timeMs, boolean burst) {
+  static NodeStatus status(int node, long timeMs, boolean burst) {
     return new NodeStatus(
         "node-" + node,
         timeMs,

@@ -1,15 +1,14 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.sample.Block;
-import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.log.Batch;
 import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Store;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +87,7 @@ public final class Follower implements AutoCloseable {
       if (start == null) {
         start = new Start(new Landmarks(admin, topics.results(), store.shards()));
         positions = start.offsets.clone();
-        loader = new Loader(store, groups, positions, this::announce);
+        loader = new Loader(store.job(), groups, positions, this::add);
       }
       long sinceMs = System.currentTimeMillis() - Cluster.TIMELINE_MS;
       statusPosition = new Landmarks(admin, topics.status(), 1).at(sinceMs);
@@ -112,9 +111,15 @@ public final class Follower implements AutoCloseable {
     }
   }
 
-  private void announce() {
-    lastWindowAtMs = Tail.nowMs();
-    onWindow.run();
+  private void add(List<Result> committed) {
+    boolean completed = false;
+    for (Result result : committed) {
+      completed |= store.add(result);
+    }
+    if (completed) {
+      lastWindowAtMs = Tail.nowMs();
+      onWindow.run();
+    }
   }
 
   private void caughtUp() {
@@ -134,11 +139,9 @@ public final class Follower implements AutoCloseable {
     }
     for (Block.Events at = batch.open(); at.next(); ) {
       int end = at.valueStart() + at.valueLength();
-      try {
-        cluster.add(
-            Json.read(Arrays.copyOfRange(at.buffer(), at.valueStart(), end), NodeStatus.class));
-      } catch (UncheckedIOException e) {
-        LOG.debug("Skipping offset {} of {}-{}", at.offset(), topics.status(), partition, e);
+      byte[] json = Arrays.copyOfRange(at.buffer(), at.valueStart(), end);
+      if (!cluster.offer(json, batch.timestampMs())) {
+        LOG.debug("Skipping offset {} of {}-{}", at.offset(), topics.status(), partition);
       }
     }
   }

@@ -189,7 +189,7 @@ final class JsonCursor {
     throw malformed();
   }
 
-  private static IOException malformed() {
+  static IOException malformed() {
     return new IOException("Not the JSON of a result");
   }
 }

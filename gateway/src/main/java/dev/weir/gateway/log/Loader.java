@@ -1,84 +1,96 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.sample.Block;
 import dev.weir.engine.log.Batch;
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Result;
-import dev.weir.gateway.store.Store;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts the results in one run of the results topic into the store, each once its commit marker has
- * been seen. For one thread.
+ * Gives out the results in one run of the results topic, each once its own transaction's commit
+ * marker has been seen. Mergers write only in transactions, so a record outside one is not a
+ * result, whatever it says. For one thread.
  */
 final class Loader {
 
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
 
-  private final Store store;
-  private final long[] starts;
-  private final ResultParser[] parsers;
-  private final boolean[] inTransaction;
-  private final Runnable onWindow;
-  private boolean warned;
+  private static final long WARN_EVERY_MS = 60_000;
 
-  Loader(Store store, Groups groups, long[] starts, Runnable onWindow) {
-    this.store = store;
-    this.starts = starts.clone();
-    this.onWindow = onWindow;
-    inTransaction = new boolean[starts.length];
-    parsers = new ResultParser[starts.length];
-    Arrays.setAll(parsers, shard -> new ResultParser(store.job(), groups));
+  private final Job job;
+  private final Groups groups;
+  private final Consumer<List<Result>> onCommit;
+
+  /** For each shard, its open transactions by producer. */
+  private final List<Map<Long, ResultParser>> open = new ArrayList<>();
+
+  private final long[] wholeAfter;
+  private long warnAtMs;
+
+  Loader(Job job, Groups groups, long[] starts, Consumer<List<Result>> onCommit) {
+    this.job = job;
+    this.groups = groups;
+    this.onCommit = onCommit;
+    wholeAfter = Arrays.stream(starts).map(start -> start - 1).toArray();
+    Arrays.stream(starts).forEach(start -> open.add(new HashMap<>()));
   }
 
   void take(Batch batch, int shard) {
-    if (batch.events() > 0) {
-      for (Block.Events at = batch.open(); at.next(); ) {
-        read(at, shard);
-      }
-    }
-    if (batch.isTransactional()) {
-      inTransaction[shard] = !batch.isMarker();
-    }
     if (batch.isMarker()) {
-      parsers[shard].endTransaction(batch.isAbortMarker());
-    }
-    if (!inTransaction[shard]) {
-      boolean completed = false;
-      for (Result result : parsers[shard].commit(batch.timestampMs())) {
-        completed |= store.add(result);
+      ResultParser parser = open.get(shard).remove(batch.producerId());
+      if (parser != null && !batch.isAbortMarker()) {
+        wholeAfter[shard] = Math.max(wholeAfter[shard], parser.lastTornOffset());
+        onCommit.accept(parser.commit(batch.timestampMs()));
       }
-      if (completed) {
-        onWindow.run();
-      }
+    } else if (!batch.isTransactional()) {
+      warn(batch.baseOffset(), shard, "was written outside a transaction, so not by Weir");
+    } else if (batch.events() > 0) {
+      read(batch, shard);
     }
   }
 
-  private void read(Block.Events at, int shard) {
-    try {
-      parsers[shard].read(at.buffer(), at.valueStart(), at.valueLength(), at.offset());
-    } catch (IOException | UncheckedIOException e) {
-      if (!warned) {
+  private void read(Batch batch, int shard) {
+    ResultParser parser =
+        open.get(shard)
+            .computeIfAbsent(batch.producerId(), id -> new ResultParser(job, shard, groups));
+    for (Block.Events at = batch.open(); at.next(); ) {
+      try {
+        parser.read(at.buffer(), at.valueStart(), at.valueLength(), at.offset());
+      } catch (IOException e) {
         // The exception is left out because it quotes the record, which may be confidential.
-        LOG.warn("Offset {} of shard {}'s results is not a result; skipping", at.offset(), shard);
-        warned = true;
+        warn(at.offset(), shard, "is not a result");
       }
     }
   }
 
-  /** Whether a shard has been read to the end of a transaction. */
+  private void warn(long offset, int shard, String trouble) {
+    if (Tail.nowMs() >= warnAtMs) {
+      warnAtMs = Tail.nowMs() + WARN_EVERY_MS;
+      LOG.warn(
+          "Skipping offset {} of shard {}, which {}. Let only Weir's nodes write to {}.*",
+          offset,
+          shard,
+          trouble,
+          job.namespace());
+    }
+  }
+
+  /** Whether every record read from a shard has been given out in a result, or dropped. */
   boolean isIdle(int shard) {
-    return parsers[shard].isIdle();
+    return open.get(shard).values().stream().allMatch(ResultParser::isIdle);
   }
 
   /** No result after this was passed over, although reading may have begun among its rows. */
   Cursor wholeAfter() {
-    long[] offsets = new long[starts.length];
-    Arrays.setAll(offsets, shard -> Math.max(starts[shard] - 1, parsers[shard].lastTornOffset()));
-    return new Cursor(offsets);
+    return new Cursor(wholeAfter);
   }
 }

@@ -60,7 +60,7 @@ final class Rebuild implements Persistent.Work {
         long[] from = landmarks.at(fromMs);
         boolean last = fromMs < oldestMs || Arrays.equals(from, landmarks.earliest());
         System.arraycopy(from, 0, positions, 0, from.length);
-        loader = new Loader(store, groups, from, () -> {});
+        loader = new Loader(store.job(), groups, from, results -> results.forEach(store::add));
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           Persistent.stopIfClosed();
           tail.poll(this::unfinished, Tail.WAIT_MS);

@@ -11,6 +11,7 @@ import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Rows;
 import dev.weir.gateway.store.Summary;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Turns the records of one shard's partition into results, a transaction at a time. A shard has one
- * writer at a time, so its transactions never interleave. Owned by one thread.
+ * Turns one producer's records in one shard's partition into results. It lets through nothing that
+ * the store or the API could trip over. Owned by one thread.
  */
 public final class ResultParser {
 
@@ -31,6 +32,9 @@ public final class ResultParser {
   private static final byte[] ESTIMATE = JsonCursor.name("estimate");
   private static final byte[] LOW = JsonCursor.name("low");
   private static final byte[] HIGH = JsonCursor.name("high");
+
+  /** What a row says of a measure that it leaves out. */
+  private static final Bound UNKNOWN = new Bound(Double.NaN, 0, Double.POSITIVE_INFINITY);
 
   /** Where a query's group fields and measures are among the job's. */
   private static final class Shape {
@@ -48,6 +52,8 @@ public final class ResultParser {
 
   private record Uncommitted(Summary summary, Rows rows, long offset) {}
 
+  private final Job job;
+  private final int shard;
   private final Groups groups;
   private final Map<String, Shape> queries = new HashMap<>();
   private final Map<String, Rows.Builder> rowsByQuery = new HashMap<>();
@@ -62,7 +68,9 @@ public final class ResultParser {
   private final Bound[] measures;
   private final List<String> reasons = new ArrayList<>();
 
-  public ResultParser(Job job, Groups groups) {
+  public ResultParser(Job job, int shard, Groups groups) {
+    this.job = job;
+    this.shard = shard;
     this.groups = groups;
     List<String> names =
         job.queries().stream()
@@ -78,12 +86,24 @@ public final class ResultParser {
     measures = new Bound[measureNames.length];
   }
 
-  /** Reads one record. Kinds, queries and fields that this job does not know are passed over. */
+  /**
+   * Reads one record. Kinds, queries and fields that this job does not know are passed over.
+   *
+   * @throws IOException if it is junk, which leaves the parser as it was
+   */
   public void read(byte[] buffer, int start, int length, long offset) throws IOException {
+    try {
+      parse(buffer, start, length, offset);
+    } catch (UncheckedIOException | NumberFormatException e) {
+      throw JsonCursor.malformed();
+    }
+  }
+
+  private void parse(byte[] buffer, int start, int length, long offset) throws IOException {
     String kind = null;
     Shape query = null;
     Arrays.fill(fields, null);
-    Arrays.fill(measures, Bound.UNDEFINED);
+    Arrays.fill(measures, UNKNOWN);
     reasons.clear();
     in.open(buffer, start, length);
     while (in.nextField()) {
@@ -119,14 +139,6 @@ public final class ResultParser {
     return results;
   }
 
-  /** Forgets rows whose window record never came, so that they cannot join the next window. */
-  void endTransaction(boolean aborted) {
-    rowsByQuery.clear();
-    if (aborted) {
-      uncommitted.clear();
-    }
-  }
-
   /** Whether every record read so far has been given out in a result. */
   boolean isIdle() {
     return uncommitted.isEmpty() && rowsByQuery.isEmpty();
@@ -155,7 +167,10 @@ public final class ResultParser {
     }
   }
 
-  private void endWindow(Summary summary, long offset) {
+  private void endWindow(Summary summary, long offset) throws IOException {
+    if (!summary.fits(job, shard)) {
+      throw JsonCursor.malformed();
+    }
     Rows.Builder builder = rowsByQuery.remove(summary.query());
     Rows rows = (builder == null ? new Rows.Builder() : builder).build();
     if (rows.size() == summary.rows()) {
@@ -172,6 +187,9 @@ public final class ResultParser {
         in.skipValue();
       } else {
         fields[field] = in.text();
+        if (fields[field] != null && job.fields().get(field).type() == Field.Type.INTEGER) {
+          fields[field] = Long.toString(Long.parseLong(fields[field]));
+        }
       }
     }
   }
@@ -202,7 +220,12 @@ public final class ResultParser {
         in.skipValue();
       }
     }
-    return new Bound(estimate, low, high);
+    Bound bound = new Bound(estimate, low, high);
+    boolean ordered = Double.isFinite(low) && low <= high && !Double.isInfinite(estimate);
+    if (!ordered && !bound.isNull()) {
+      throw JsonCursor.malformed();
+    }
+    return bound;
   }
 
   private void readReasons() throws IOException {

@@ -1,14 +1,18 @@
 package dev.weir.gateway.store;
 
 import dev.weir.engine.NodeStatus;
+import dev.weir.engine.kafka.Json;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
-/** What the nodes have lately said about themselves, by their own clocks. Thread safe. */
+/** What the nodes have lately said about themselves, by the log's clock. Thread safe. */
 public final class Cluster {
 
   public static final long TIMELINE_MS = 10 * 60_000;
@@ -19,6 +23,8 @@ public final class Cluster {
   private static final long SILENT_MS = 5000;
 
   private static final long GONE_MS = 60_000;
+
+  private static final int MOST_NODES = 2000;
 
   /** A node's last report. */
   public record Member(NodeStatus status, boolean silent) {}
@@ -36,9 +42,33 @@ public final class Cluster {
   private final Map<String, NodeStatus> lastReports = new TreeMap<>();
   private final Deque<Sample> timeline = new ArrayDeque<>();
 
+  /** Takes a record of the status topic, which the log stamped at a time. False if it is junk. */
+  public boolean offer(byte[] json, long stampMs) {
+    NodeStatus status;
+    try {
+      status = Json.read(json, NodeStatus.class);
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+    // One report from the future would push out all the others.
+    boolean sound =
+        status != null
+            && status.node() != null
+            && status.timeMs() > stampMs - GONE_MS
+            && status.timeMs() < stampMs + GONE_MS
+            && Stream.of(status.roles(), status.partitions(), status.shards(), status.publishing())
+                .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull));
+    if (sound) {
+      add(status);
+    }
+    return sound;
+  }
+
   public synchronized void add(NodeStatus status) {
     long nowMs = status.timeMs();
-    lastReports.put(status.node(), status);
+    if (lastReports.size() < MOST_NODES || lastReports.containsKey(status.node())) {
+      lastReports.put(status.node(), status);
+    }
     lastReports.values().removeIf(report -> nowMs - report.timeMs() > GONE_MS);
     if (timeline.isEmpty() || nowMs / STEP_MS > timeline.getLast().timeMs() / STEP_MS) {
       timeline.addLast(sample(nowMs));

@@ -1,8 +1,10 @@
 package dev.weir.gateway.store;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.core.job.Job;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A {@code window} record of the results topic: what one shard says about one query's window.
@@ -21,6 +23,9 @@ public record Summary(
     List<String> reasons,
     boolean late) {
 
+  /** The year 10000, which RFC 3339 cannot write. */
+  private static final long LATEST_MS = 253_402_300_800_000L;
+
   /**
    * The most that the groups without a row can have.
    *
@@ -28,6 +33,20 @@ public record Summary(
    * @param each any one of them; null if that is no less
    */
   public record Ceiling(Double high, Double each) {}
+
+  /** Whether it is whole, and about a window that a shard of this job could have published. */
+  public boolean fits(Job job, int expectedShard) {
+    return shard == expectedShard
+        && job.queries().stream().anyMatch(known -> known.name().equals(query))
+        && startMs >= 0
+        && startMs < LATEST_MS
+        && startMs == job.windowOf(startMs)
+        && endMs == startMs + job.windowMs()
+        && unlisted != null
+        && unlisted.keySet().stream().allMatch(measure -> unlisted(measure) >= 0)
+        && reasons != null
+        && reasons.stream().allMatch(Objects::nonNull);
+  }
 
   /** The most that the groups without a row can add up to in a sum or a count. */
   public double unlisted(String measure) {

@@ -25,13 +25,18 @@ final class Sums {
 
   private static final double BIAS_SHARE = 0.1;
 
+  /** The most that a billion additions can round a sum by, relative to it. */
+  private static final double ROUNDING = 0x1p-23;
+
   private static final int ESTIMATE = 0;
   private static final int BELOW = 1;
   private static final int ABOVE = 2;
   private static final int WORST_BELOW = 3;
   private static final int WORST_ABOVE = 4;
   private static final int SQUARES = 5;
-  private static final int WIDTH = 6;
+  private static final int VALUES = 6;
+  private static final int NULLS = 7;
+  private static final int WIDTH = 8;
 
   private Sums() {}
 
@@ -39,8 +44,15 @@ final class Sums {
     return new double[WIDTH * measures];
   }
 
+  /** Adds a row's term. As in SQL, a null adds nothing, and only nulls add up to null. */
   static void add(double[] sums, int measure, Bound term, boolean independent) {
     int at = WIDTH * measure;
+    if (Double.isNaN(term.estimate())) {
+      sums[at + NULLS]++;
+      addCeiling(sums, measure, term.orZero().high());
+      return;
+    }
+    sums[at + VALUES]++;
     double below = term.estimate() - term.low();
     double above = term.high() - term.estimate();
     sums[at + ESTIMATE] += term.estimate();
@@ -57,6 +69,12 @@ final class Sums {
     }
   }
 
+  /** Allows for an amount that may or may not be there. */
+  static void addCeiling(double[] sums, int measure, double ceiling) {
+    sums[WIDTH * measure + ABOVE] += ceiling;
+    sums[WIDTH * measure + WORST_ABOVE] += ceiling;
+  }
+
   static void addAll(double[] sums, double[] more) {
     for (int i = 0; i < sums.length; i++) {
       sums[i] += more[i];
@@ -69,13 +87,26 @@ final class Sums {
     return least;
   }
 
-  static Bound bound(double[] sums, int measure) {
+  /**
+   * The total of a measure.
+   *
+   * @param exactBelow the size from which the terms, or their sum, may have been rounded
+   */
+  static Bound bound(double[] sums, int measure, double exactBelow) {
     int at = WIDTH * measure;
     double estimate = sums[at + ESTIMATE];
     double spread = Math.sqrt(sums[at + SQUARES]);
     double below = Math.min(sums[at + BELOW], sums[at + WORST_BELOW] + spread);
     double above = Math.min(sums[at + ABOVE], sums[at + WORST_ABOVE] + spread);
-    return new Bound(tidy(estimate), tidy(Math.max(0, estimate - below)), tidy(estimate + above));
+    if (sums[at + VALUES] == 0 && sums[at + NULLS] > 0) {
+      return above == 0 ? Bound.UNDEFINED : new Bound(Double.NaN, 0, tidy(above));
+    }
+    double low = Math.max(0, estimate - below);
+    double high = estimate + above;
+    return new Bound(
+        tidy(estimate),
+        tidy(estimate < exactBelow ? low : low * (1 - ROUNDING)),
+        tidy(high < exactBelow ? high : high * (1 + ROUNDING)));
   }
 
   /**

@@ -90,16 +90,16 @@ public final class Totalling {
   }
 
   double[] highs(Rows rows, int row) {
-    return bySlot(slot -> term(rows, row, slot).high());
+    return bySlot(slot -> term(rows, row, slot).orZero().high());
   }
 
   double[] widths(Rows rows, int row) {
-    return bySlot(slot -> term(rows, row, slot).high() - term(rows, row, slot).low());
+    return bySlot(slot -> term(rows, row, slot).orZero().width());
   }
 
   void addCeilings(double[] sums, double[] ceilings) {
     for (int slot = 0; slot < ceilings.length; slot++) {
-      Sums.add(sums, slot, new Bound(0, 0, ceilings[slot]), false);
+      Sums.addCeiling(sums, slot, ceilings[slot]);
     }
   }
 
@@ -136,22 +136,26 @@ public final class Totalling {
 
   private boolean offTarget(Bound bound) {
     if (Double.isNaN(bound.estimate())) {
-      return !Double.isNaN(bound.low());
+      return !bound.isNull();
     }
     double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
     return arm > query.target() * bound.estimate();
   }
 
   private Bound bound(double[] sums, Measure measure) {
-    Bound top = Sums.bound(sums, slotOf(measure.numerator()));
-    Bound total =
-        measure.denominator().map(d -> ratio(top, Sums.bound(sums, slotOf(d)))).orElse(top);
+    Bound top = sum(sums, slotOf(measure.numerator()));
+    Bound total = measure.denominator().map(d -> ratio(top, sum(sums, slotOf(d)))).orElse(top);
     double scale = measure.scale();
     return new Bound(scale * total.estimate(), scale * total.low(), scale * total.high());
   }
 
+  /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
+  private Bound sum(double[] sums, int slot) {
+    return Sums.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50);
+  }
+
   private static Bound ratio(Bound top, Bound bottom) {
-    if (bottom.high() == 0) {
+    if (bottom.high() == 0 || top.isNull() || bottom.isNull()) {
       return Bound.UNDEFINED;
     }
     return new Bound(

@@ -78,7 +78,7 @@ final class SampledHour {
   private final SplittableRandom random;
   private final Layout layout;
   private final Scanner scanner;
-  private final ResultParser parser;
+  private final Groups groups = new Groups();
   private long inputOffset;
   private long resultOffset;
 
@@ -89,7 +89,6 @@ final class SampledHour {
     layout = new Layout(job);
     var setup = new Scanner.Setup(layout, new JsonDecoder(job), seed, SHARDS, (p, o, why) -> {});
     scanner = new Scanner(setup, 0);
-    parser = new ResultParser(job, new Groups());
     store = new Store(job, SHARDS, Log.START, Long.MAX_VALUE);
     store.loaded(Cursor.start(SHARDS), 0);
     for (int nth = 0; nth < WINDOWS; nth++) {
@@ -154,6 +153,7 @@ final class SampledHour {
       var sums = new WindowSums(layout, List.of(Tiling.of(partials)), 1000);
       var doubts = new Doubts(false, List.of(new BitSet(), new BitSet()));
       var result = Answering.result(layout, windowMs, shard, sums, doubts);
+      ResultParser parser = new ResultParser(job, shard, groups);
       for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {
         parser.read(json, 0, json.length, resultOffset++);
       }

@@ -156,6 +156,36 @@ class StoreTest {
   }
 
   @Test
+  void aTotalTooLargeToBeAddedExactlyDoesNotClaimToBeExact() {
+    Log log = new Log(1);
+    Store store = log.store(Long.MAX_VALUE);
+    long each = (1L << 52) + 1;
+    for (int nth = 0; nth < 200; nth++) {
+      store.add(log.window(nth, 0).row("c1", "east", each).commit());
+    }
+
+    assertThat(spend(store, 0, 1).high()).isEqualTo(spend(store, 0, 1).low());
+    for (int windows = 3; windows <= 200; windows++) {
+      Bound total = spend(store, 0, windows);
+      assertThat(each * windows).isBetween((long) total.low(), (long) total.high());
+      assertThat(total.high() - total.low()).isPositive().isLessThan(1e-6 * total.estimate());
+    }
+  }
+
+  @Test
+  void aSumOfOnlyNullsAddsNothingAndATotalOfOnlyThoseIsNull() {
+    Log log = new Log(1);
+    Store store = log.store(Long.MAX_VALUE);
+    store.add(log.window(0, 0).row("c1", "east", Log.exact(null), 1, 0).commit());
+    store.add(log.window(1, 0).row("c1", "east", bound(null, 0, 9), 1, 0, "accuracy").commit());
+    store.add(log.window(2, 0).row("c1", "east", 5).commit());
+
+    assertThat(spend(store, 0, 1)).isEqualTo(Bound.UNDEFINED);
+    assertThat(spend(store, 0, 2)).isEqualTo(new Bound(Double.NaN, 0, 9));
+    assertThat(spend(store, 0, 3)).isEqualTo(new Bound(5, 5, 14));
+  }
+
+  @Test
   void samplingErrorsPartlyCancelButWorstCasesAddLinearly() {
     Log log = new Log(1);
     Store store = log.store(Long.MAX_VALUE);

@@ -30,6 +30,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -50,10 +51,10 @@ class GatewayIT {
     try (var results = new MadeUpResults(kafka, "markers.results", 1, 2)) {
       results.write(0);
       results.abort();
-      long startMs = System.currentTimeMillis() - WINDOW_MS;
+      long startMs = job.windowOf(System.currentTimeMillis() + 1000 - job.deadlineMs());
       results.write(startMs);
       long deadlineMs = startMs + WINDOW_MS + job.deadlineMs();
-      await().until(() -> System.currentTimeMillis() > deadlineMs);
+      await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > deadlineMs);
       results.commit();
 
       try (Gateway gateway = follow(kafka, job, 0)) {
@@ -78,26 +79,19 @@ class GatewayIT {
     KafkaSettings kafka = SharedKafka.get().settings();
     Job job = createJob(kafka, "past", "CreateTime");
     long firstMs = job.windowOf(System.currentTimeMillis()) - 500 * WINDOW_MS;
-    try (var producer = kafka.producer(Map.of("batch.size", 0, "request.timeout.ms", 30_000))) {
+    try (var producer = transactional(kafka, "past")) {
+      producer.beginTransaction();
       for (int nth = 0; nth < 500; nth++) {
         long startMs = firstMs + nth * WINDOW_MS;
         // Steps are whole minutes back from the last record, so each begins at a window record.
         long timeMs = startMs + WINDOW_MS;
-        String row =
-            """
-            {"kind":"row","query":"pacing","group":{"campaign_id":"c1","region":"eu"},
-             "measures":{"spend":{"estimate":3,"low":3,"high":3}}}""";
-        String window =
-            """
-            {"kind":"window","query":"pacing","window_start":%d,"window_end":%d,"rows":1,
-             "unlisted":{"spend":{"high":0}},"reasons":[]}"""
-                .formatted(startMs, timeMs);
-        for (String json : List.of(row, "not JSON", window)) {
+        for (String json : List.of(row(3), "not JSON", window(startMs, 0))) {
           var unused =
               producer.send(
                   new ProducerRecord<>("past.results", 0, timeMs++, null, json.getBytes(UTF_8)));
         }
       }
+      producer.commitTransaction();
     }
 
     try (Gateway gateway = follow(kafka, job, firstMs)) {
@@ -105,6 +99,47 @@ class GatewayIT {
 
       assertThat(totals.get("missing_windows").asInt()).isZero();
       assertThat(totals.at("/rows/0/measures/spend/high").asLong()).isEqualTo(1500);
+    }
+  }
+
+  @Test
+  void carriesOnPastJunkOnItsTopicsAndSoDoesTheNextGateway() throws Exception {
+    KafkaSettings kafka = SharedKafka.get().settings();
+    Job job = createJob(kafka, "junk", "LogAppendTime");
+    try (var plain = kafka.producer(Map.of("request.timeout.ms", 30_000));
+        var merger = transactional(kafka, "junk");
+        Gateway running = follow(kafka, job, 0)) {
+      send(plain, "junk.status", "{}", "null", "[", "");
+      merger.beginTransaction();
+      send(merger, "junk.results", row(1), window(0, 7), row(3), window(0, 0));
+      merger.commitTransaction();
+
+      assertThat(awaitLatestSpend(running)).isEqualTo(3);
+      try (Gateway restarted = follow(kafka, job, 0)) {
+        assertThat(awaitLatestSpend(restarted)).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  void servesNothingThatWasWrittenOutsideTheMergersTransaction() throws Exception {
+    KafkaSettings kafka = SharedKafka.get().settings();
+    Job job = createJob(kafka, "forged", "LogAppendTime");
+    try (var plain = kafka.producer(Map.of("request.timeout.ms", 30_000));
+        var stranger = transactional(kafka, "stranger");
+        var merger = transactional(kafka, "forged");
+        Gateway gateway = follow(kafka, job, 0)) {
+      send(plain, "forged.results", row(999), window(0, 0));
+      merger.beginTransaction();
+      send(merger, "forged.results", row(3));
+      send(plain, "forged.results", row(998));
+      stranger.beginTransaction();
+      send(stranger, "forged.results", row(997));
+      stranger.commitTransaction();
+      send(merger, "forged.results", window(0, 0));
+      merger.commitTransaction();
+
+      assertThat(awaitLatestSpend(gateway)).isEqualTo(3);
     }
   }
 
@@ -199,6 +234,41 @@ class GatewayIT {
       }
     }
     return spend;
+  }
+
+  private static String row(long spend) {
+    return """
+        {"kind":"row","query":"pacing","group":{"campaign_id":"c1","region":"eu"},
+         "measures":{"spend":{"estimate":%d,"low":%<d,"high":%<d}}}"""
+        .formatted(spend);
+  }
+
+  private static String window(long startMs, int shard) {
+    return """
+        {"kind":"window","query":"pacing","window_start":%d,"window_end":%d,"shard":%d,"rows":1,
+         "unlisted":{"spend":{"high":0}},"reasons":[]}"""
+        .formatted(startMs, startMs + WINDOW_MS, shard);
+  }
+
+  /** Each record gets a batch of its own. */
+  private static Producer<byte[], byte[]> transactional(KafkaSettings kafka, String id) {
+    var producer =
+        kafka.producer(
+            Map.of("transactional.id", id, "batch.size", 0, "request.timeout.ms", 30_000));
+    producer.initTransactions();
+    return producer;
+  }
+
+  private static void send(Producer<byte[], byte[]> producer, String topic, String... values)
+      throws Exception {
+    for (String value : values) {
+      producer.send(new ProducerRecord<>(topic, 0, null, value.getBytes(UTF_8))).get();
+    }
+  }
+
+  private static long awaitLatestSpend(Gateway gateway) {
+    JsonNode latest = awaitAnswer(gateway.port(), "latest", answer -> answer.has("rows"));
+    return latest.at("/rows/0/measures/spend/high").asLong();
   }
 
   private static Job createJob(KafkaSettings kafka, String namespace, String timestampType)
