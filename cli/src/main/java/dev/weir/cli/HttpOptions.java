@@ -6,6 +6,7 @@ import dev.weir.gateway.auth.Tokens;
 import dev.weir.gateway.http.Listener;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Currency;
 import java.util.Optional;
 import java.util.OptionalInt;
 import picocli.CommandLine.Mixin;
@@ -64,6 +65,12 @@ public final class HttpOptions {
       description = "Show the demo's buttons, and pass them on to URL/burst and URL/kill-node.")
   private URI demoControl;
 
+  @Option(
+      names = "--currency",
+      paramLabel = "CODE",
+      description = "Show fields named *_micros as millionths of this currency, such as USD.")
+  private Currency currency;
+
   public Gateway.Options options() {
     require(port == null || (port >= 0 && port <= 65_535), "Make --http-port 0 to 65535.");
     require(historyMb == null || historyMb > 0, "Make --history-mb at least 1.");
@@ -82,6 +89,7 @@ public final class HttpOptions {
             ? token.secretFile().map(file -> Tokens.signedWith(file, token.parties()))
             : Optional.of(Tokens.verifiedBy(jwksFile, token.parties())),
         Optional.ofNullable(demoControl),
+        Optional.ofNullable(currency),
         historyMb == null ? Gateway.Options.defaultHistoryBytes() : (long) historyMb << 20,
         rebuildCpus);
   }

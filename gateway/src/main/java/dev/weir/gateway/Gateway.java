@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Currency;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ public final class Gateway implements AutoCloseable {
    * How to listen, and how much to spend.
    *
    * @param port if empty, the first that is free from 8080; if 0, any
+   * @param currency that of which fields named {@code …_micros} are millionths
    * @param historyBytes the heap that results may take
    * @param rebuildCpus the cores that reading old results may take after a start
    */
@@ -47,6 +49,7 @@ public final class Gateway implements AutoCloseable {
       Optional<Listener.Tls> tls,
       Optional<Tokens> tokens,
       Optional<URI> demoControl,
+      Optional<Currency> currency,
       long historyBytes,
       double rebuildCpus) {
 
@@ -61,6 +64,7 @@ public final class Gateway implements AutoCloseable {
       return new Options(
           "127.0.0.1",
           OptionalInt.of(port),
+          Optional.empty(),
           Optional.empty(),
           Optional.empty(),
           Optional.empty(),
@@ -79,7 +83,7 @@ public final class Gateway implements AutoCloseable {
   private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
     this.options = options;
     this.meters = meters;
-    router = new Router(options.tokens(), options.demoControl(), meters);
+    router = new Router(options.tokens(), options.demoControl(), options.currency(), meters);
     listener = new Listener(address, options.port(), options.tls(), router);
     String host = address.isAnyLocalAddress() ? "localhost" : options.host();
     urlHost = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -87,6 +89,31 @@ class OpenApiTest {
 
         assertThat(message.replaceAll(".*takes: |\\.$", "").split(", ")).isSubsetOf(allowed);
       }
+    }
+  }
+
+  @Test
+  void everyNumberIsDeclaredWideEnoughForAGeneratedClient() {
+    assertThat(document.at("/servers/0/url").asText()).isEqualTo("/");
+    assertThat(document.findParents("type"))
+        .filteredOn(schema -> schema.get("type").toString().matches("\\[?\"(integer|number)\".*"))
+        .isNotEmpty()
+        .allMatch(schema -> schema.path("format").asText().matches("int64|double"));
+  }
+
+  @Test
+  void takesFiltersInEachWayThatGeneratedClientsWriteThem() throws Exception {
+    String path = Served.PACING + "latest?";
+    String one = served.get(path + "campaign_id=c0042").text();
+
+    for (String filter : List.of("filter[campaign_id]", "filter%5Bcampaign_id%5D")) {
+      assertThat(served.get(path + filter + "=c0042").text()).isEqualTo(one);
+    }
+    String json = URLEncoder.encode("{\"campaign_id\": \"c0042\"}", StandardCharsets.UTF_8);
+    assertThat(served.get(path + "filter=" + json).text()).isEqualTo(one);
+    assertThat(served.get(path + "filter=").text()).isEqualTo(served.get(path).text());
+    for (String wrong : List.of("filter=c0042", "filter=null", "filter=+", "filter[typo]=c0042")) {
+      assertThat(served.get(path + wrong).error()).as(wrong).isEqualTo("400 bad_request");
     }
   }
 

@@ -272,6 +272,6 @@ class SecurityTest {
 
   private static Gateway.Options options(String host, Optional<Listener.Tls> tls) {
     return new Gateway.Options(
-        host, OptionalInt.of(0), tls, Optional.empty(), Optional.empty(), 1, 1);
+        host, OptionalInt.of(0), tls, Optional.empty(), Optional.empty(), Optional.empty(), 1, 1);
   }
 }

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,7 @@ final class Served implements AutoCloseable {
         Optional.empty(),
         Optional.ofNullable(tokens),
         Optional.ofNullable(demo),
+        Optional.of(Currency.getInstance("USD")),
         Long.MAX_VALUE,
         1);
   }

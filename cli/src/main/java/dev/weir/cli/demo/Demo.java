@@ -221,7 +221,7 @@ public final class Demo implements AutoCloseable {
     Collections.addAll(
         options, "--data-dir", stage.folder().resolve(name), "--start", firstWindowMs);
     if (node == 1) {
-      Collections.addAll(options, "--demo-control", controls.url());
+      Collections.addAll(options, "--demo-control", controls.url(), "--currency", "USD");
     } else {
       Collections.addAll(options, "--http-port", 0, "--roles", "reader,merger");
     }

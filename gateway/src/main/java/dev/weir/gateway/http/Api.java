@@ -3,13 +3,15 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.Access;
 import dev.weir.gateway.store.Store;
+import java.util.Currency;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.server.Request;
 
 /** The paths under /api. openapi.json describes them. */
-record Api(Source source, Streams streams, Optional<DemoControl> demo) {
+record Api(
+    Source source, Streams streams, Optional<DemoControl> demo, Optional<Currency> currency) {
 
   private static final int TOTAL_BYTES = 300;
   private static final Pattern QUERY =
@@ -30,7 +32,7 @@ record Api(Source source, Streams streams, Optional<DemoControl> demo) {
     }
     if (path.equals("/api/job")) {
       Router.requireMethod(request, "GET");
-      return Reply.json(Overviews.job(source.store(), access, demo.isPresent()));
+      return Reply.json(Overviews.job(source.store(), access, demo.isPresent(), currency));
     }
     if (path.equals("/api/cluster")) {
       Router.requireMethod(request, "GET");

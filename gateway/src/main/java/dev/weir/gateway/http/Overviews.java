@@ -9,7 +9,9 @@ import dev.weir.gateway.store.Cluster;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Totalling;
 import dev.weir.gateway.store.Window;
+import java.util.Currency;
 import java.util.List;
+import java.util.Optional;
 
 /** What the job is and how its cluster is doing, as records that are sent as they stand. */
 final class Overviews {
@@ -23,6 +25,7 @@ final class Overviews {
       int shards,
       boolean operator,
       boolean demo,
+      String currency,
       List<QueryView> queries) {}
 
   record QueryView(
@@ -53,7 +56,7 @@ final class Overviews {
       long rowsOnTarget,
       List<String> reasons) {}
 
-  static JobView job(Store store, Access access, boolean demo) {
+  static JobView job(Store store, Access access, boolean demo, Optional<Currency> currency) {
     Job job = store.job();
     return new JobView(
         job.namespace(),
@@ -62,6 +65,7 @@ final class Overviews {
         store.shards(),
         access.operator(),
         demo && access.operator(),
+        currency.map(Currency::getCurrencyCode).orElse(null),
         job.queries().stream()
             .filter(query -> Selection.mayRead(job, query, access))
             .map(query -> query(job, query, access))

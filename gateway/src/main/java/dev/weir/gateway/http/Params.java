@@ -1,5 +1,9 @@
 package dev.weir.gateway.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.engine.kafka.Json;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -7,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.UrlEncoded;
 
@@ -22,17 +27,37 @@ final class Params {
       return;
     }
     try {
-      UrlEncoded.decodeUtf8To(
-          query,
-          0,
-          query.length(),
-          (name, value) -> left.computeIfAbsent(name, n -> new ArrayList<>()).add(value),
-          false,
-          false,
-          false);
+      UrlEncoded.decodeUtf8To(query, 0, query.length(), this::put, false, false, false);
     } catch (IllegalArgumentException e) {
       throw Problem.badRequest("Write the query string as percent-encoded UTF-8.");
     }
+  }
+
+  /** Clients that are generated from openapi.json send its object of filters in several ways. */
+  private void put(String name, String value) {
+    if (name.startsWith("filter[") && name.endsWith("]")) {
+      put("group." + name.substring("filter[".length(), name.length() - 1), value);
+    } else if (!name.equals("filter")) {
+      left.computeIfAbsent(name, n -> new ArrayList<>()).add(value);
+    } else if (!value.isEmpty()) {
+      parseFilters(value).forEach((field, wanted) -> put("group." + field, wanted));
+    }
+  }
+
+  private static Map<String, String> parseFilters(String json) {
+    Problem advice = Problem.badRequest("Write a filter as FIELD=VALUE, such as region=us-east.");
+    JsonNode object;
+    try {
+      object = Json.read(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+    } catch (UncheckedIOException e) {
+      throw advice;
+    }
+    if (!object.isObject() || !object.valueStream().allMatch(JsonNode::isTextual)) {
+      throw advice;
+    }
+    return object
+        .propertyStream()
+        .collect(Collectors.toMap(Map.Entry::getKey, field -> field.getValue().asText()));
   }
 
   List<String> all(String name) {

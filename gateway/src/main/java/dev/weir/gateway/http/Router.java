@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Currency;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ public final class Router extends Handler.Abstract {
 
   private final Guard guard;
   private final Optional<DemoControl> demo;
+  private final Optional<Currency> currency;
   private final PrometheusMeterRegistry meters;
   private final Connections connections;
   private final Workers workers = new Workers();
@@ -48,9 +50,13 @@ public final class Router extends Handler.Abstract {
   private volatile String whyNotStarted = "This node is starting.";
 
   public Router(
-      Optional<Tokens> tokens, Optional<URI> demoControl, PrometheusMeterRegistry meters) {
+      Optional<Tokens> tokens,
+      Optional<URI> demoControl,
+      Optional<Currency> currency,
+      PrometheusMeterRegistry meters) {
     this.guard = new Guard(tokens);
     this.demo = demoControl.map(DemoControl::new);
+    this.currency = currency;
     this.meters = meters;
     this.connections = new Connections(meters);
   }
@@ -65,7 +71,7 @@ public final class Router extends Handler.Abstract {
    * @param patience how long a subscriber may take over one event
    */
   public void serve(Source source, Duration patience) {
-    api = new Api(source, new Streams(source, patience, meters), demo);
+    api = new Api(source, new Streams(source, patience, meters), demo, currency);
   }
 
   /** Says why the node has not started yet. */

@@ -32,6 +32,7 @@ public final class Cluster {
   /** The reports of all live nodes, added up. Shares are weighted by events. */
   public record Sample(
       long timeMs,
+      int nodes,
       double eventsPerSecond,
       double exactCapacity,
       double scanCapacity,
@@ -94,6 +95,7 @@ public final class Cluster {
         members(nowMs).stream().filter(member -> !member.silent()).map(Member::status).toList();
     return new Sample(
         nowMs,
+        live.size(),
         sum(live, NodeStatus::eventsPerSecond),
         sum(live, NodeStatus::exactCapacity),
         sum(live, NodeStatus::scanCapacity),
