@@ -139,6 +139,7 @@ final class Founding {
             topic(topics.recountLedger(), 1, latest),
             topic(topics.recountPartials(), shards, keptFor(Duration.ofHours(1))),
             topic(topics.ledger(), shards, latest),
+            topic(topics.rescue(), 2, keptFor(Duration.ofMinutes(10))),
             topic(topics.plan(), shards, latest)));
     createBesideLedger(
         List.of(

@@ -7,6 +7,9 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.Lanes;
+import dev.weir.engine.rescue.ProgressSender;
+import dev.weir.engine.rescue.RescuePlanFollower;
+import dev.weir.engine.rescue.RescuePlanning;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -159,6 +162,14 @@ public final class Node implements AutoCloseable {
     closers.push(replicas::close);
     closers.push(context.start("group", membership)::close);
     closers.push(lanes::close);
+    if (!options.exact()) {
+      closers.push(
+          context.start("rescue-planner", new RescuePlanning(context, replicas, plans))::close);
+      if (offer.reads()) {
+        closers.push(context.start("rescue", new RescuePlanFollower(context, lanes))::close);
+        closers.push(context.start("progress", new ProgressSender(context, lanes, plans))::close);
+      }
+    }
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     Vitals vitals = new Vitals(context, roles, cpu, lanes, replicas, membership);

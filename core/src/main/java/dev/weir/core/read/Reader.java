@@ -6,6 +6,7 @@ import dev.weir.core.control.Ruling;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Rounds;
 import dev.weir.core.job.Layout;
+import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Block;
@@ -35,9 +36,9 @@ public final class Reader {
   public interface Outbox {
     /**
      * Must save the trail before any partial, and may commit the checkpoint once this and all
-     * earlier outputs of the partition are saved.
+     * earlier outputs of the partition are saved. A rescue has none.
      */
-    void send(Scanner.Output output, Checkpoint checkpoint);
+    void send(Scanner.Output output, Optional<Checkpoint> checkpoint);
   }
 
   /**
@@ -90,6 +91,7 @@ public final class Reader {
   private final Work work;
   private final Rehearsal rehearsal;
   private final Digests digests;
+  private final Rescues rescues;
   private final Cursor.Owner owner = new Owner();
   private final Map<Integer, Cursor> live = new TreeMap<>();
   private final Map<Integer, Cursor> late = new TreeMap<>();
@@ -116,6 +118,7 @@ public final class Reader {
     digests = new Digests(Rounds.of(layout.job()));
     flushes = new Flushes(schedule.windowMs());
     work = new Work(setup.cpuNs());
+    rescues = new Rescues(new RescueSchedule(schedule), this::cursor);
   }
 
   /** Takes on a partition, from where its last owner got to. */
@@ -168,19 +171,26 @@ public final class Reader {
 
   /** Whether an answer from the log that was asked for this cursor is still of use. */
   public boolean owns(Cursor cursor) {
-    return live.get(cursor.partition()) == cursor || late.get(cursor.partition()) == cursor;
+    return live.get(cursor.partition()) == cursor
+        || late.get(cursor.partition()) == cursor
+        || rescues.owns(cursor);
   }
 
   /** The live cursors to read for now. Newer windows wait while an older one has a backlog. */
   public List<Cursor> liveToRead(long nowMs) {
-    return controller.ruling().mayRead() ? oldestFirst(live.values().stream(), nowMs) : List.of();
+    Stream<Cursor> free = live.values().stream().filter(c -> !rescues.holdsBack(c, nowMs));
+    return controller.ruling().mayRead() ? oldestFirst(free, nowMs) : List.of();
+  }
+
+  public Rescues rescues() {
+    return rescues;
   }
 
   /** The late cursors to read for now: when there is CPU to spare, and now and then regardless. */
   public List<Cursor> lateToRead(long nowMs) {
     Ruling ruling = controller.ruling();
     boolean allowed = ruling.hasSpare() || nowMs - lateReadMs > LATE_TRICKLE_MS;
-    if (late.isEmpty() || !allowed || !ruling.mayRead()) {
+    if (late.isEmpty() || !allowed || !ruling.mayRead() || !rescues.toRead(nowMs).isEmpty()) {
       return List.of();
     }
     long limitMs =
@@ -211,6 +221,12 @@ public final class Reader {
       return;
     }
     Ruling ruling = controller.ruling();
+    if (rescues.owns(cursor)) {
+      long opened = work.opened();
+      deliver(cursor, blocks, rescues.budget(ruling, nowMs), nowMs);
+      rescues.scanned(work.opened() - opened, nowMs);
+      return;
+    }
     if (live.get(cursor.partition()) != cursor) {
       lateReadMs = nowMs;
       deliver(cursor, blocks, ruling.backlogBudget(), nowMs);
@@ -307,6 +323,7 @@ public final class Reader {
       keepUp(partition, nowMs);
       digests.pass(live.get(partition), nowMs);
     }
+    rescues.expire(nowMs, settledBeforeMs);
     double rate = 0;
     long backlog = 0;
     long closeMs = schedule.endMs(windowOf(nowMs));
@@ -418,7 +435,8 @@ public final class Reader {
 
     @Override
     public void report(Cursor cursor, Scanner.Output output) {
-      setup.outbox().send(output, checkpoint(live.get(cursor.partition())));
+      Cursor current = rescues.owns(cursor) ? null : live.get(cursor.partition());
+      setup.outbox().send(output, Optional.ofNullable(current).map(Reader.this::checkpoint));
     }
 
     @Override

@@ -461,7 +461,7 @@ class ReaderTest {
     Reader.Outbox outbox =
         (output, checkpoint) -> {
           partials.add(output.partials().get(0));
-          checkpoints.add(checkpoint);
+          checkpoint.ifPresent(checkpoints::add);
         };
     Controller neverSheds = new Governor(new Schedule(layout.job()), true);
     Reader made =

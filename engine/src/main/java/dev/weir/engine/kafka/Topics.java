@@ -9,6 +9,12 @@ public record Topics(String namespace) {
   /** What Weir's own topics accept: room for the largest partial. */
   public static final int LARGEST_RECORD_BYTES = 16 << 20;
 
+  /** The partition of the rescue topic that has readers' progress. */
+  public static final int RESCUE_PROGRESS = 0;
+
+  /** The partition of the rescue topic that has plans. */
+  public static final int RESCUE_PLANS = 1;
+
   /** The key of a reader's record in the decisions topic. */
   public static byte[] trailKey() {
     return "trail".getBytes(StandardCharsets.UTF_8);
@@ -69,6 +75,11 @@ public record Topics(String namespace) {
     return namespace + ".plan";
   }
 
+  /** How far each reader has got, and who is to sample what a silent or slow one has left. */
+  public String rescue() {
+    return namespace + ".rescue";
+  }
+
   /** One partition pinned to each broker. Writing to it reads that broker's clock. */
   public String clock() {
     return namespace + ".clock";
@@ -101,6 +112,7 @@ public record Topics(String namespace) {
         decisions(),
         ledger(),
         plan(),
+        rescue(),
         clock(),
         status(),
         deadLetters());

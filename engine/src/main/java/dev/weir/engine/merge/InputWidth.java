@@ -7,7 +7,7 @@ import java.util.List;
  * How many partitions the input had when the last window ended. Asking after each end matters: a
  * result that overlooked a new partition would be a tight bound over missing data.
  */
-final class InputWidth {
+public final class InputWidth {
 
   /** If the brokers cannot say by then, they are not adding partitions either. */
   private static final long PATIENCE_MS = 400;
@@ -19,14 +19,14 @@ final class InputWidth {
   private long askedWindowMs = -1;
   private long askedMs;
 
-  InputWidth(Context context) {
+  public InputWidth(Context context) {
     this.context = context;
     topic = context.layout().job().topic();
   }
 
   /** Whether {@link #partitions} can be relied on for every window that has ended. */
   @SuppressWarnings("FutureReturnValueIgnored") // No answer is an answer too slow.
-  boolean isCurrent(long nowMs) {
+  public boolean isCurrent(long nowMs) {
     long windowMs = context.layout().job().windowOf(nowMs);
     boolean overdue = confirmedWindowMs < windowMs && nowMs - askedMs > PATIENCE_MS;
     if (windowMs != askedWindowMs || (overdue && partitions == 0)) {
@@ -49,7 +49,7 @@ final class InputWidth {
     return null;
   }
 
-  int partitions() {
+  public int partitions() {
     return partitions;
   }
 }

@@ -9,6 +9,7 @@ import dev.weir.engine.kafka.Topics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -25,13 +26,13 @@ final class KafkaOutbox implements Reader.Outbox {
 
   private static final class Parcel {
     final Scanner.Output output;
-    final Checkpoint checkpoint;
+    final Optional<Checkpoint> checkpoint;
     final long bytes;
     final AtomicInteger unacknowledged = new AtomicInteger();
     volatile boolean refused;
     final List<Runnable> then = new ArrayList<>();
 
-    Parcel(Scanner.Output output, Checkpoint checkpoint) {
+    Parcel(Scanner.Output output, Optional<Checkpoint> checkpoint) {
       this.output = output;
       this.checkpoint = checkpoint;
       bytes = output.partials().stream().mapToLong(Partial::bytes).sum();
@@ -58,7 +59,7 @@ final class KafkaOutbox implements Reader.Outbox {
   }
 
   @Override
-  public void send(Scanner.Output output, Checkpoint checkpoint) {
+  public void send(Scanner.Output output, Optional<Checkpoint> checkpoint) {
     Parcel parcel = new Parcel(output, checkpoint);
     bytes += parcel.bytes;
     savingTrail.add(parcel);
@@ -87,7 +88,8 @@ final class KafkaOutbox implements Reader.Outbox {
     while (!savingPartials.isEmpty() && savingPartials.peek().unacknowledged.get() == 0) {
       Parcel parcel = savingPartials.remove();
       bytes -= parcel.bytes;
-      checkpoints.accept(parcel.output.trail().span().partition(), parcel.checkpoint);
+      int partition = parcel.output.trail().span().partition();
+      parcel.checkpoint.ifPresent(reached -> checkpoints.accept(partition, reached));
       parcel.then.forEach(Runnable::run);
     }
   }

@@ -19,6 +19,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
@@ -57,6 +58,8 @@ final class Lane implements Worker.Task {
   private final Reader reader;
   private final Feed liveFeed;
   private final Feed lateFeed;
+  private final Feed rescueFeed;
+  private final List<Feed> feeds;
   private final DigestFeed digestFeed;
   private final IdleProofs proofs;
   private final CoreMeter meter = new CoreMeter();
@@ -91,6 +94,8 @@ final class Lane implements Worker.Task {
     Fetcher fetcher = new Fetcher(brokers);
     liveFeed = new Feed(reader, brokers, fetcher, clock, context.input());
     lateFeed = new Feed(reader, brokers, fetcher, clock, context.input());
+    rescueFeed = new Feed(reader, brokers, fetcher, clock, context.input());
+    feeds = List.of(liveFeed, rescueFeed, lateFeed);
     DigestFollower follower = new DigestFollower(context, shared.digests(), reader, brokers);
     digestFeed = new DigestFeed(reader, follower, brokers, context, shared.outboxBytes());
     proofs = new IdleProofs(reader, brokers, fetcher, clock);
@@ -109,6 +114,16 @@ final class Lane implements Worker.Task {
 
   void release(int partition) {
     inbox.add(() -> reader.release(partition));
+    wakeUp();
+  }
+
+  /** See {@link dev.weir.core.read.Rescues#take}. */
+  void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished, double cores) {
+    inbox.add(
+        () -> {
+          reader.room(shared.room().getAsInt());
+          reader.rescues().take(tasks, unfinished, cores, clock.nowMs());
+        });
     wakeUp();
   }
 
@@ -139,17 +154,19 @@ final class Lane implements Worker.Task {
     attend();
     long nowMs = clock.nowMs();
     long nextMs = ask(nowMs);
-    boolean hasWork = liveFeed.hasArrivals() || lateFeed.hasArrivals();
-    if (hasWork) { // What arrived in the last step is scanned once the next request is on its way.
+    if (hasArrivals()) { // They are scanned once the next request is on its way.
       brokers.exchange(0);
-      liveFeed.scan(this::attend);
-      lateFeed.scan(this::attend);
+      feeds.forEach(feed -> feed.scan(this::attend));
     } else {
       meter.waitIn(() -> brokers.exchange(Math.max(0, nextMs - nowMs)));
     }
-    if (!liveFeed.hasArrivals() && !lateFeed.hasArrivals()) {
+    if (!hasArrivals()) {
       brokers.recycle();
     }
+  }
+
+  private boolean hasArrivals() {
+    return feeds.stream().anyMatch(Feed::hasArrivals);
   }
 
   /** Does what must not wait behind a scan. */
@@ -166,6 +183,7 @@ final class Lane implements Worker.Task {
     long nextMs = tickedMs + Reader.TICK_MS;
     if (!outbox.isFull()) {
       nextMs = Math.min(nextMs, serve(liveFeed, reader.liveToRead(nowMs), nowMs));
+      nextMs = Math.min(nextMs, serve(rescueFeed, reader.rescues().toRead(nowMs), nowMs));
       nextMs = Math.min(nextMs, serve(lateFeed, reader.lateToRead(nowMs), nowMs));
     }
     return nextMs;

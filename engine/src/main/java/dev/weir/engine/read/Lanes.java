@@ -8,6 +8,8 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
+import dev.weir.core.rescue.Progress;
+import dev.weir.core.rescue.RescuePlan;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.Worker;
@@ -48,6 +50,11 @@ public final class Lanes implements AutoCloseable {
   private final List<Worker> workers = new ArrayList<>();
   private final Map<Integer, Lane> laneOf = new TreeMap<>();
   private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
+  private final Map<Integer, Checkpoint> saved = new HashMap<>();
+
+  /** For each partition being rescued, its turn in the deal among lanes. */
+  private final Map<Integer, Integer> rescuerOf = new HashMap<>();
+
   private final Balance balance = new Balance();
   private final Map<Integer, Object> moving = new HashMap<>();
   private volatile int room;
@@ -71,16 +78,50 @@ public final class Lanes implements AutoCloseable {
 
   public synchronized void assign(int partition, Checkpoint checkpoint) {
     if (lanes.size() < mostLanes && lanes.stream().allMatch(laneOf::containsValue)) {
-      Lane lane = new Lane(context, shared);
-      workers.add(context.start("lane-" + lanes.size(), lane));
-      lanes.add(lane);
+      addLane();
     }
     Lane emptiest =
         Collections.min(
             lanes, Comparator.comparingInt(lane -> Collections.frequency(laneOf.values(), lane)));
     laneOf.put(partition, emptiest);
     room = roomFor(context.layout(), laneOf.size());
+    saved.put(partition, checkpoint);
     emptiest.assign(partition, checkpoint);
+  }
+
+  private void addLane() {
+    Lane lane = new Lane(context, shared);
+    workers.add(context.start("lane-" + lanes.size(), lane));
+    lanes.add(lane);
+  }
+
+  /** How far it has read, and what it can do for others. It makes a lane ready for that. */
+  public synchronized Progress progress() {
+    if (lanes.isEmpty()) {
+      addLane();
+    }
+    return new Progress(context.node(), rescueCpus(), Map.copyOf(saved));
+  }
+
+  private double rescueCpus() {
+    return Math.min(lanes.size(), shared.cpu().cpus());
+  }
+
+  /** Deals the node's part of a plan out to its lanes. */
+  public synchronized void rescue(RescuePlan plan) {
+    Map<Integer, Checkpoint> own = plan.tasksOf(context.node());
+    rescuerOf.keySet().retainAll(plan.tasks().keySet());
+    if (!rescuerOf.keySet().containsAll(own.keySet())) {
+      LOG.info("Rescuing partitions {}, whose readers are silent or slow", own.keySet());
+      room = roomFor(context.layout(), laneOf.size() + own.size());
+    }
+    double cores = Math.min(1, shared.cpu().forLanes().cores() / Math.max(1, lanes.size()));
+    own.keySet().forEach(p -> rescuerOf.putIfAbsent(p, rescuerOf.size()));
+    for (Lane lane : lanes) {
+      Map<Integer, Checkpoint> its = new TreeMap<>(own);
+      its.keySet().removeIf(p -> lanes.get(rescuerOf.get(p) % lanes.size()) != lane);
+      lane.rescue(its, plan.tasks().keySet(), cores);
+    }
   }
 
   private static int roomFor(Layout layout, int partitions) {
@@ -93,6 +134,7 @@ public final class Lanes implements AutoCloseable {
 
   public synchronized void release(int partition) {
     moving.remove(partition);
+    saved.remove(partition);
     laneOf.remove(partition).release(partition);
   }
 
@@ -137,6 +179,7 @@ public final class Lanes implements AutoCloseable {
 
   private synchronized void reached(int partition, Checkpoint checkpoint) {
     checkpoints.put(partition, checkpoint);
+    saved.replace(partition, checkpoint);
   }
 
   /** The checkpoints reached since the last call. */

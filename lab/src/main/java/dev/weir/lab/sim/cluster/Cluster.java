@@ -39,6 +39,7 @@ public final class Cluster {
   private final List<Partition> partitions;
   private final List<Shard> shards;
   private final List<Node> nodes = new ArrayList<>();
+  private final RescueTopic rescueTopic = new RescueTopic(broker(2));
   private final Group group = new Group(this);
   private final Invariants invariants = new Invariants(this);
   private final Witness witness;
@@ -168,7 +169,10 @@ public final class Cluster {
   void reached(int partition, Checkpoint checkpoint) {
     group.commit(partition, checkpoint);
     if (!blueprint.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
-      partitions.get(partition).forgetBefore(checkpoint.offset());
+      // A rescuer may be reading the same offsets.
+      after(
+          blueprint.job().deadlineMs(),
+          () -> partition(partition).forgetBefore(checkpoint.offset()));
     }
   }
 
@@ -206,6 +210,10 @@ public final class Cluster {
 
   Group group() {
     return group;
+  }
+
+  RescueTopic rescueTopic() {
+    return rescueTopic;
   }
 
   List<Node> nodes() {

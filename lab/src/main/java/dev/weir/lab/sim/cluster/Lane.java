@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 
@@ -33,11 +34,11 @@ final class Lane {
   /** A finished span on its way to Kafka. */
   private static final class Parcel {
     final Scanner.Output output;
-    final Checkpoint checkpoint;
+    final Optional<Checkpoint> checkpoint;
     final long dueMs;
     boolean landed;
 
-    Parcel(Scanner.Output output, Checkpoint checkpoint, long dueMs) {
+    Parcel(Scanner.Output output, Optional<Checkpoint> checkpoint, long dueMs) {
       this.output = output;
       this.checkpoint = checkpoint;
       this.dueMs = dueMs;
@@ -51,6 +52,7 @@ final class Lane {
   private final Reader reader;
   private final Queue<Parcel> outbox = new ArrayDeque<>();
   private final Map<Integer, Cursor> live = new HashMap<>();
+  private final Map<Integer, Checkpoint> saved = new HashMap<>();
   private long chargedNs;
   private double grantedNs;
   private long tickedMs;
@@ -78,6 +80,11 @@ final class Lane {
     return reader;
   }
 
+  /** The last saved checkpoint of each of its partitions. */
+  Map<Integer, Checkpoint> saved() {
+    return Map.copyOf(saved);
+  }
+
   long cpuNs() {
     return chargedNs + decoder.decodes() * prices.decodeNs();
   }
@@ -96,9 +103,11 @@ final class Lane {
 
   void take(List<Integer> partitions) {
     reader.partitions().stream().filter(p -> !partitions.contains(p)).forEach(reader::release);
+    saved.keySet().retainAll(partitions);
     for (int partition : partitions) {
       if (!reader.partitions().contains(partition)) {
-        reader.assign(partition, cluster.group().checkpoint(partition));
+        saved.put(partition, cluster.group().checkpoint(partition));
+        reader.assign(partition, saved.get(partition));
         tickedMs = 0;
       }
     }
@@ -135,6 +144,7 @@ final class Lane {
   private boolean fetch(long nowMs) {
     List<Cursor> open = new ArrayList<>(reader.liveToRead(nowMs));
     open.forEach(cursor -> live.put(cursor.partition(), cursor));
+    open.addAll(reader.rescues().toRead(nowMs));
     open.addAll(reader.lateToRead(nowMs));
     open.removeIf(cursor -> !cluster.partition(cursor.partition()).leader().isUp(nowMs));
     open.forEach(cursor -> place(cursor, nowMs));
@@ -177,7 +187,7 @@ final class Lane {
     return cursor.position() > position;
   }
 
-  private void post(Scanner.Output output, Checkpoint checkpoint) {
+  private void post(Scanner.Output output, Optional<Checkpoint> checkpoint) {
     chargedNs += output.partials().stream().mapToLong(Partial::strata).sum() * prices.cellNs();
     long busyMs = (long) (Math.max(0, cpuNs() - grantedNs) / node.cores() / 1e6);
     outbox.add(
@@ -192,14 +202,18 @@ final class Lane {
       boolean owns = node.isCurrent() && reader.partitions().contains(partition);
       if (!parcel.landed || node.hears()) {
         cluster.save(parcel.output, !node.isCurrent());
+        if (parcel.checkpoint.isEmpty()) {
+          cluster.mark(Mark.PARTIAL_FROM_A_RESCUER);
+        }
         parcel.landed = true;
       }
       if (!node.hears()) {
         return;
       }
       outbox.remove();
+      parcel.checkpoint.ifPresent(reached -> saved.replace(partition, reached));
       if (owns) {
-        cluster.reached(partition, parcel.checkpoint);
+        parcel.checkpoint.ifPresent(reached -> cluster.reached(partition, reached));
       }
     }
   }

@@ -4,6 +4,7 @@ package dev.weir.lab.sim.cluster;
 public enum Mark {
   REBALANCE,
   PARTIAL_FROM_A_ZOMBIE,
+  PARTIAL_FROM_A_RESCUER,
   PARTIAL_REPEATED,
   PARTIAL_CORRUPT,
   PARTIALS_OVERLAPPED,

@@ -25,6 +25,7 @@ final class Node {
   private final Machine machine;
   private final long startedMs;
   private final Lane lane;
+  private final Rescuer rescuer;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Moment, Runnable> traps = new EnumMap<>(Moment.class);
   private final Plan[] planOfShard;
@@ -51,6 +52,7 @@ final class Node {
     planOfShard = new Plan[cluster.blueprint().shards()];
     plans = new Plans(cluster.layout(), planOfShard.length);
     lane = new Lane(cluster, this, random);
+    rescuer = new Rescuer(cluster, this);
   }
 
   /** The part of a step that is safe to run beside other nodes. */
@@ -62,7 +64,7 @@ final class Node {
       cluster.group().shareOf(this).ifPresent(this::take);
     }
     replicas.values().forEach(replica -> replica.work(nowMs));
-    if (!lane.reader().partitions().isEmpty()) {
+    if (!lane.reader().partitions().isEmpty() || !lane.reader().rescues().toRead(nowMs).isEmpty()) {
       boolean merging = replicas.values().stream().anyMatch(replica -> replica.isBusy(nowMs));
       lane.work(nowMs, merging ? cores() / 2 : cores());
     }
@@ -77,6 +79,7 @@ final class Node {
       cluster.group().heartbeat(this);
     }
     lane.send(nowMs);
+    rescuer.step(nowMs, replicas.containsKey(0));
     replicas.values().forEach(replica -> replica.send(nowMs));
   }
 

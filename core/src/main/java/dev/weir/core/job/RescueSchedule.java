@@ -1,0 +1,58 @@
+package dev.weir.core.job;
+
+/**
+ * When other nodes sample the offsets that a reader has left unreported. Times are counted back
+ * from the cutoff, in rounds of 0.1 s, or less if the deadline is under 2 s. With a 2 s deadline:
+ *
+ * <pre>
+ *   -0.3 s  nodes start to report their progress in every round
+ *    0 s    from now on, the partitions of a silent node, or of no node, are rescued
+ *    0.8 s  so is every partition that is still unfinished
+ *    1.0 s  rescuers mean to be done
+ *    1.3 s  cutoff
+ * </pre>
+ *
+ * <p>A longer deadline leaves the consumer group time to move a dead node's partitions, so there a
+ * rescue takes no longer, and is only the last resort.
+ */
+public record RescueSchedule(Schedule schedule) {
+
+  private static final long LONGEST_ROUND_MS = 100;
+
+  public RescueSchedule(Job job) {
+    this(new Schedule(job));
+  }
+
+  public long roundMs() {
+    return Math.max(1, Math.min(LONGEST_ROUND_MS, schedule.deadlineMs() / 20));
+  }
+
+  /** The oldest window whose cutoff has not come. It is the only one that is rescued. */
+  public long window(long nowMs) {
+    long live = schedule.liveWindow(nowMs);
+    while (schedule.cutoffMs(live) <= nowMs) {
+      live = schedule.endMs(live);
+    }
+    return live;
+  }
+
+  public long watchFromMs(long window) {
+    return beforeCutoff(window, 16);
+  }
+
+  public long rescueFromMs(long window) {
+    return beforeCutoff(window, 13);
+  }
+
+  public long slowFromMs(long window) {
+    return beforeCutoff(window, 5);
+  }
+
+  public long dueMs(long window) {
+    return beforeCutoff(window, 3);
+  }
+
+  private long beforeCutoff(long window, int rounds) {
+    return schedule.cutoffMs(window) - rounds * roundMs();
+  }
+}

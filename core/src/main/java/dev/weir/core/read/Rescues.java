@@ -1,0 +1,140 @@
+package dev.weir.core.read;
+
+import dev.weir.core.control.Ruling;
+import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.sample.Budget;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/**
+ * A reader's extra cursors, each of which finishes one window of a partition whose own reader is
+ * dead, cut off or slow. They are read ahead of the next window, which has seconds to catch up, and
+ * at whatever keep probability gets them done in time.
+ *
+ * <p>That probability follows the speed that the rescue has had so far, by the clock. So it allows
+ * for a CPU quota, cold code, a slow broker and the reader's own unfinished work alike.
+ */
+public final class Rescues {
+
+  /** The speed that costs predict counts for as much as this long a measurement. */
+  private static final double PRIOR_MS = 100;
+
+  /** An event's cost on a node that has yet to read any. */
+  private static final double UNKNOWN_NS = 2000;
+
+  private static final long BUDGET_LASTS_MS = 40;
+
+  /** A cursor that has got nothing for this long waits for a broker, and holds nothing back. */
+  private static final long STUCK_MS = 300;
+
+  private final RescueSchedule times;
+  private final BiFunction<Integer, Checkpoint, Cursor> newCursor;
+  private final Map<Integer, Cursor> cursors = new TreeMap<>();
+
+  private long windowMs = -1;
+  private long settledBeforeMs;
+  private double cores;
+  private long progressMs;
+  private long firstReadMs;
+  private long opened;
+  private Budget budget;
+  private long budgetedMs;
+
+  Rescues(RescueSchedule times, BiFunction<Integer, Checkpoint, Cursor> newCursor) {
+    this.times = times;
+    this.newCursor = newCursor;
+  }
+
+  /**
+   * Takes on partitions to rescue. Those that it has already carry on where they are.
+   *
+   * @param tasks where to start in each; all are in one window
+   * @param unfinished the partitions that any node is to rescue. It drops the others.
+   * @param coresGiven the CPU that this reader may use for them
+   */
+  public void take(
+      Map<Integer, Checkpoint> tasks, Set<Integer> unfinished, double coresGiven, long nowMs) {
+    cores = coresGiven;
+    cursors.keySet().retainAll(unfinished);
+    tasks.forEach(
+        (partition, from) -> {
+          if (from.windowMs() != windowMs) {
+            windowMs = from.windowMs();
+            cursors.clear();
+          }
+          if (!cursors.containsKey(partition)) {
+            add(partition, from, nowMs);
+          }
+        });
+    expire(nowMs, settledBeforeMs);
+  }
+
+  private void add(int partition, Checkpoint from, long nowMs) {
+    if (toRead(nowMs).isEmpty()) {
+      firstReadMs = opened = 0;
+    }
+    Cursor cursor = newCursor.apply(partition, from);
+    cursor.stopAt(cursor.windowEndMs());
+    cursors.put(partition, cursor);
+    progressMs = nowMs;
+    budget = null;
+  }
+
+  /** The cursors that have yet to finish. */
+  public List<Cursor> toRead(long nowMs) {
+    return cursors.isEmpty()
+        ? List.of()
+        : cursors.values().stream().filter(c -> !c.isDone() && !c.isParked(nowMs)).toList();
+  }
+
+  boolean owns(Cursor cursor) {
+    return cursors.get(cursor.partition()) == cursor;
+  }
+
+  /** Whether one of the reader's own cursors should wait for the rescue. */
+  boolean holdsBack(Cursor own, long nowMs) {
+    return own.windowMs() > windowMs && nowMs - progressMs < STUCK_MS && !toRead(nowMs).isEmpty();
+  }
+
+  /** Drops the cursors once their window is published or past its cutoff. */
+  void expire(long nowMs, long newSettledBeforeMs) {
+    settledBeforeMs = newSettledBeforeMs;
+    if (windowMs < settledBeforeMs || nowMs >= times.schedule().cutoffMs(windowMs)) {
+      cursors.clear();
+    }
+  }
+
+  /** Notes that the cursors have scanned so many more events. */
+  void scanned(long events, long nowMs) {
+    opened += events;
+    progressMs = nowMs;
+  }
+
+  /** What the next block may cost. */
+  Budget budget(Ruling ruling, long nowMs) {
+    firstReadMs = firstReadMs == 0 ? nowMs : firstReadMs;
+    if (budget == null || nowMs - budgetedMs >= BUDGET_LASTS_MS) {
+      budgetedMs = nowMs;
+      budget = choose(ruling, nowMs);
+    }
+    return budget;
+  }
+
+  private Budget choose(Ruling ruling, long nowMs) {
+    double left = 1 + toRead(nowMs).stream().mapToLong(Cursor::backlog).sum();
+    long leftMs = Math.max(times.roundMs() / 2, times.dueMs(windowMs) - nowMs);
+    double priorEvents = PRIOR_MS * 1e6 * cores / known(ruling.sampledNs());
+    double affordable = (priorEvents + opened) * leftMs / (PRIOR_MS + (nowMs - firstReadMs));
+    if (affordable * known(ruling.sampledNs()) >= left * known(ruling.exactNs())) {
+      return Budget.EXACT;
+    }
+    return new Budget(Math.min(1, affordable / left), Math.min(1, ruling.budget().effort()));
+  }
+
+  private static double known(double costNs) {
+    return costNs > 0 ? costNs : UNKNOWN_NS;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.weir.core.rescue;
+
+import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.rescue.RescuePlan.Task;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Reads all nodes' {@link Progress}, notices partitions that will not be reported by the cutoff,
+ * and gives them to other nodes. One thread owns an instance.
+ *
+ * <p>It has no clock: time is what the log stamped on the reports. So two planners that read the
+ * same reports make the same plans, and either may die. A node's silence is counted in rounds in
+ * which others were heard, so a stalled broker makes nobody look dead.
+ *
+ * <p>No promise rests on a plan. A rescue starts at a checkpoint, so its partials tile with those
+ * before it, and if the reader reports the same offsets after all, mergers use each offset once.
+ */
+public final class RescuePlanner {
+
+  /** Under a CPU quota a healthy node often misses one round. */
+  private static final int SILENT_ROUNDS = 2;
+
+  /** A partition of a node's own costs it about this much of a rescued one, near a close. */
+  private static final double OWN_PARTITION_WEIGHT = 0.25;
+
+  private static final long FORGET_AFTER_MS = 60_000;
+
+  private record Heard(Progress progress, long round, long atMs) {}
+
+  /** A node that may be asked, and how many partitions it has been given. */
+  private record Candidate(Progress progress, int tasks) {
+    double strain() {
+      return (tasks + 1 + OWN_PARTITION_WEIGHT * progress.checkpoints().size()) / progress.cpus();
+    }
+  }
+
+  private final RescueSchedule times;
+  private final Map<String, Heard> nodes = new TreeMap<>();
+  private Map<Integer, Task> tasks = Map.of();
+  private int partitions;
+  private long round;
+  private long roundEndMs;
+
+  public RescuePlanner(RescueSchedule times) {
+    this.times = times;
+  }
+
+  /** Tells it how many partitions the input has now, since a new one is in nobody's report. */
+  public void inputHas(int partitionCount) {
+    partitions = partitionCount;
+  }
+
+  /**
+   * Takes the next report in the log, and gives a plan if there is a new one.
+   *
+   * @param loggedMs the log's stamp on the report
+   */
+  public Optional<RescuePlan> hear(Progress progress, long loggedMs) {
+    boolean startsRound = loggedMs >= roundEndMs || loggedMs < roundEndMs - 2 * times.roundMs();
+    if (startsRound) {
+      round++;
+      roundEndMs = loggedMs - loggedMs % times.roundMs() + times.roundMs();
+      nodes.values().removeIf(heard -> Math.abs(loggedMs - heard.atMs()) > FORGET_AFTER_MS);
+    }
+    nodes.put(progress.node(), new Heard(progress, round, loggedMs));
+    return startsRound ? plan(loggedMs) : Optional.empty();
+  }
+
+  private Optional<RescuePlan> plan(long nowMs) {
+    long window = times.window(nowMs);
+    if (nowMs < times.rescueFromMs(window)) {
+      tasks = Map.of();
+      return Optional.empty();
+    }
+    boolean rescuesSlow = nowMs >= times.slowFromMs(window);
+    Set<Integer> beingRead = new HashSet<>();
+    alive().forEach(node -> beingRead.addAll(node.checkpoints().keySet()));
+    Map<Integer, Task> next = new TreeMap<>();
+    Map<Integer, Checkpoint> needy = new TreeMap<>();
+    unfinished(window)
+        .forEach(
+            (partition, from) -> {
+              Task task = tasks.get(partition);
+              if (task != null && task.from().windowMs() == window && isAlive(task.node())) {
+                next.put(partition, task);
+              } else if (rescuesSlow || !beingRead.contains(partition)) {
+                needy.put(partition, from);
+              }
+            });
+    // A node that is slow itself can help nobody.
+    share(
+        needy, alive().stream().filter(n -> !rescuesSlow || n.hasFinished(window)).toList(), next);
+    boolean changed = !next.equals(tasks);
+    tasks = next;
+    return changed ? Optional.of(new RescuePlan(nowMs, next)) : Optional.empty();
+  }
+
+  /** The furthest checkpoint in the window of each partition that nobody has read past it. */
+  private Map<Integer, Checkpoint> unfinished(long window) {
+    Map<Integer, Checkpoint> furthest = new TreeMap<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      furthest.put(partition, Checkpoint.startOf(window));
+    }
+    for (Heard heard : nodes.values()) {
+      heard
+          .progress()
+          .checkpoints()
+          .forEach(
+              (partition, at) -> {
+                Checkpoint best = furthest.getOrDefault(partition, Checkpoint.startOf(window));
+                furthest.put(partition, isFurther(at, best) ? at : best);
+              });
+    }
+    furthest.values().removeIf(at -> at.windowMs() > window);
+    return furthest;
+  }
+
+  private static boolean isFurther(Checkpoint one, Checkpoint other) {
+    return one.windowMs() == other.windowMs()
+        ? one.offset() > other.offset()
+        : one.windowMs() > other.windowMs();
+  }
+
+  /** Gives each partition to the node with least to do, so that those without any come first. */
+  private static void share(
+      Map<Integer, Checkpoint> needy, List<Progress> able, Map<Integer, Task> into) {
+    Map<String, Integer> given = new HashMap<>();
+    into.values().forEach(task -> given.merge(task.node(), 1, Integer::sum));
+    PriorityQueue<Candidate> candidates =
+        new PriorityQueue<>(
+            Comparator.comparingDouble(Candidate::strain).thenComparing(c -> c.progress().node()));
+    for (Progress node : able) {
+      if (node.cpus() > 0) {
+        candidates.add(new Candidate(node, given.getOrDefault(node.node(), 0)));
+      }
+    }
+    for (var entry : needy.entrySet()) {
+      Candidate freest = candidates.poll();
+      if (freest != null) {
+        into.put(entry.getKey(), new Task(freest.progress().node(), entry.getValue()));
+        candidates.add(new Candidate(freest.progress(), freest.tasks() + 1));
+      }
+    }
+  }
+
+  private List<Progress> alive() {
+    return nodes.values().stream().map(Heard::progress).filter(n -> isAlive(n.node())).toList();
+  }
+
+  /** The round that has just begun is not yet missed. */
+  private boolean isAlive(String node) {
+    Heard heard = nodes.get(node);
+    return heard != null && round - heard.round() <= SILENT_ROUNDS;
+  }
+}

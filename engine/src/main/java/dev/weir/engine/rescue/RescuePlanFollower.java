@@ -1,0 +1,66 @@
+package dev.weir.engine.rescue;
+
+import dev.weir.core.rescue.RescuePlan;
+import dev.weir.engine.Context;
+import dev.weir.engine.Worker;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.read.Lanes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.WakeupException;
+
+/** Hands each new rescue plan to a node's lanes. Without faults there are none. */
+public final class RescuePlanFollower implements Worker.Task {
+
+  /** For a consumer of either partition of the rescue topic, where old records are of no use. */
+  static final Map<String, Object> SETTINGS =
+      Map.of(
+          "auto.offset.reset", "latest",
+          "check.crcs", false,
+          "fetch.max.wait.ms", 3000,
+          "request.timeout.ms", 5000,
+          "max.poll.records", 5000);
+
+  private final Lanes lanes;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private RescuePlan followed = RescuePlan.NONE;
+
+  public RescuePlanFollower(Context context, Lanes lanes) {
+    this.lanes = lanes;
+    consumer = context.kafka().consumer(SETTINGS);
+    consumer.assign(List.of(new TopicPartition(context.topics().rescue(), Topics.RESCUE_PLANS)));
+  }
+
+  @Override
+  public void step() {
+    try {
+      for (var record : consumer.poll(Duration.ofSeconds(5))) {
+        RescuePlan.parse(record.value()).ifPresent(this::follow);
+      }
+    } catch (RetriableException | WakeupException e) {
+      // The next step tries again.
+    }
+  }
+
+  private void follow(RescuePlan plan) {
+    if (plan.replaces(followed)) {
+      followed = plan;
+      lanes.rescue(plan);
+    }
+  }
+
+  @Override
+  public void wakeUp() {
+    consumer.wakeup();
+  }
+
+  @Override
+  public void finish() {
+    KafkaSettings.closeNow(consumer);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.rescue.Progress;
+import dev.weir.core.rescue.RescuePlan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What Kafka holds of readers' progress and of rescue plans. Both go through their wire form. */
+final class RescueTopic {
+
+  record Report(Progress progress, long loggedMs) {}
+
+  private final Broker leader;
+  private final List<Report> reports = new ArrayList<>();
+  private RescuePlan plan = RescuePlan.NONE;
+
+  RescueTopic(Broker leader) {
+    this.leader = leader;
+  }
+
+  boolean isUp(long nowMs) {
+    return leader.isUp(nowMs);
+  }
+
+  void append(Progress progress) {
+    reports.add(new Report(Progress.parse(progress.toBytes()).orElseThrow(), leader.clockMs()));
+  }
+
+  void append(RescuePlan newPlan) {
+    RescuePlan parsed = RescuePlan.parse(newPlan.toBytes()).orElseThrow();
+    plan = parsed.replaces(plan) ? parsed : plan;
+  }
+
+  List<Report> reports() {
+    return reports;
+  }
+
+  RescuePlan plan() {
+    return plan;
+  }
+}

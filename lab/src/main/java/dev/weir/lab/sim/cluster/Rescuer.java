@@ -1,0 +1,83 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.rescue.Progress;
+import dev.weir.core.rescue.ProgressReporter;
+import dev.weir.core.rescue.RescuePlan;
+import dev.weir.core.rescue.RescuePlanner;
+import java.util.List;
+
+/** A node's part in rescues: it reports its progress, follows plans, and may make them. */
+final class Rescuer {
+
+  private final Cluster cluster;
+  private final Node node;
+  private final RescueTopic topic;
+  private final RescueSchedule times;
+  private final ProgressReporter reporter;
+  private RescuePlanner planner;
+  private int reportsRead;
+  private RescuePlan followed = RescuePlan.NONE;
+
+  Rescuer(Cluster cluster, Node node) {
+    this.cluster = cluster;
+    this.node = node;
+    topic = cluster.rescueTopic();
+    times = new RescueSchedule(cluster.blueprint().job());
+    reporter = new ProgressReporter(times);
+  }
+
+  /** Does a step's reading and writing. */
+  void step(long nowMs, boolean plans) {
+    if (!topic.isUp(nowMs)) {
+      return;
+    }
+    if (node.machine().reads()) {
+      report(nowMs);
+      follow(nowMs);
+    }
+    if (!plans) {
+      planner = null;
+    } else if (node.hears()) {
+      plan(nowMs);
+    }
+  }
+
+  private void report(long nowMs) {
+    if (nowMs >= reporter.nextMs(nowMs, node.plans().settledBeforeMs())) {
+      reporter.reported(nowMs);
+      var progress = new Progress(node.name(), node.machine().cores(), node.lane().saved());
+      cluster.after(node.delayMs(), () -> topic.append(progress));
+    }
+  }
+
+  private void follow(long nowMs) {
+    RescuePlan plan = topic.plan();
+    if (node.hears() && !plan.equals(followed)) {
+      followed = plan;
+      node.lane()
+          .reader()
+          .rescues()
+          .take(plan.tasksOf(node.name()), plan.tasks().keySet(), node.cores(), nowMs);
+    }
+  }
+
+  private void plan(long nowMs) {
+    List<RescueTopic.Report> reports = topic.reports();
+    if (planner == null) {
+      planner = new RescuePlanner(times);
+      planner.inputHas(cluster.blueprint().partitions());
+      long sinceMs = nowMs - times.schedule().windowMs();
+      reportsRead = reports.size();
+      while (reportsRead > 0 && reports.get(reportsRead - 1).loggedMs() >= sinceMs) {
+        reportsRead--;
+      }
+    }
+    for (RescueTopic.Report report : reports.subList(reportsRead, reports.size())) {
+      planner
+          .hear(report.progress(), report.loggedMs())
+          .ifPresent(plan -> cluster.after(2 * node.delayMs(), () -> topic.append(plan)));
+    }
+    reportsRead = reports.size();
+  }
+}
