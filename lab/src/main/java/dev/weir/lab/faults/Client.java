@@ -55,7 +55,8 @@ final class Client implements AutoCloseable {
                   part.shard(),
                   nowMs - json.path("window_end").asLong(),
                   json.path("late").asBoolean(),
-                  reasons));
+                  reasons,
+                  json.path("events_missing").isNull()));
     } else {
       Rows rows = new Rows(json.path("query").asText(), part.windowMs());
       rowsHashes.merge(rows, hashOfRow(json), Long::sum);

@@ -8,6 +8,7 @@ import dev.weir.lab.faults.rig.Roles;
 import dev.weir.lab.faults.rig.Wait;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -71,6 +72,7 @@ final class Effects {
       case ROLLING_NODES -> roll(rig.nodes());
       case ROLLING_BROKERS -> roll(rig.brokers());
       case RETENTION -> retention(step.holdMs(), dice);
+      case TENTH_OF_NODES_DOWN -> killTenth(step.holdMs(), dice);
       case ALL_NODES_DOWN -> outage(List.of(), step.holdMs());
       case BLACKOUT -> outage(rig.brokers(), step.holdMs());
       default -> throw new IllegalArgumentException(step.fault() + " is for one host");
@@ -191,6 +193,16 @@ final class Effects {
     } finally {
       rig.nodes().forEach(Host::start);
     }
+  }
+
+  private String killTenth(long holdMs, Random dice) {
+    List<Host> nodes = new ArrayList<>(rig.nodes());
+    Collections.shuffle(nodes, dice);
+    List<Host> victims = nodes.subList(0, Math.max(2, (nodes.size() + 9) / 10));
+    victims.parallelStream().forEach(Effects::kill);
+    Wait.millis(holdMs);
+    victims.forEach(Host::start);
+    return victims + " killed";
   }
 
   private String outage(List<Host> brokers, long holdMs) {

@@ -60,6 +60,8 @@ public enum Fault {
   ROLLING_BROKERS(0, 0),
   /** Every node is down, and some of the input of that time is deleted before they return. */
   RETENTION(25_000, 30_000),
+  /** A tenth of the nodes, and at least two, are killed at once. */
+  TENTH_OF_NODES_DOWN(2000, 8000),
   /** Every node is killed, while input keeps coming. */
   ALL_NODES_DOWN(120_000, 130_000),
   /** Every node and every broker is killed. */

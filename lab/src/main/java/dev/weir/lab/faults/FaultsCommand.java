@@ -88,6 +88,9 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Hold each node to --cpus by a cgroup too, once it has started. Needs root.")
   private boolean quota;
 
+  @Option(names = "--exact", description = "As for run, to measure what exact answers cost.")
+  private boolean exact;
+
   @Option(
       names = "--job",
       paramLabel = "FILE",
@@ -197,6 +200,7 @@ public final class FaultsCommand implements Callable<Integer> {
             nodes,
             cpus,
             quota,
+            exact,
             profile == Profile.STOCK,
             inNamespace,
             fakeClocks));

@@ -27,6 +27,7 @@ import static dev.weir.lab.faults.Fault.ROLLING_NODES;
 import static dev.weir.lab.faults.Fault.SCALE_OUT;
 import static dev.weir.lab.faults.Fault.SPLIT;
 import static dev.weir.lab.faults.Fault.STOP;
+import static dev.weir.lab.faults.Fault.TENTH_OF_NODES_DOWN;
 
 import dev.weir.lab.faults.judge.Goal;
 import java.util.List;
@@ -46,6 +47,18 @@ enum Profile {
       Traffic.PEAK,
       List.of(Goal.SHEDS_HALF, Goal.NODE_FAULTS_ON_TIME),
       Track.of(Targets.NODES, KILL, FREEZE)),
+
+  /** One node at a time dies, freezes or is cut off, at peak and near a close. */
+  CLOSES(
+      Traffic.PEAK,
+      List.of(Goal.NODE_FAULTS_COST_NO_ANSWER),
+      Track.of(Targets.NODES, KILL, FREEZE, CUT_OFF).aimedAtCloses()),
+
+  /** A tenth of the nodes die together, at peak and near a close. */
+  TENTH(
+      Traffic.PEAK,
+      List.of(Goal.ON_TIME_AND_FINITE),
+      Track.of(Targets.CLUSTER, TENTH_OF_NODES_DOWN).aimedAtCloses()),
 
   /** One broker at a time dies, freezes, or is cut off from all or from one other, at peak. */
   BROKERS(

@@ -94,7 +94,7 @@ final class Striker {
 
   private List<Host> victimsOf(Fault fault) {
     return switch (fault) {
-      case RETENTION, ALL_NODES_DOWN -> rig.nodes();
+      case RETENTION, TENTH_OF_NODES_DOWN, ALL_NODES_DOWN -> rig.nodes();
       case BLACKOUT -> Stream.concat(rig.nodes().stream(), rig.brokers().stream()).toList();
       default -> List.of();
     };

@@ -10,8 +10,10 @@ import java.util.stream.Stream;
 /**
  * Faults that come one after another, each once the last one's victim is back. Faults overlap when
  * tracks run side by side. The cards are dealt like a deck, so all come up before any comes twice.
+ *
+ * @param aimsAtCloses whether all strike between 3 s before a close and 1 s after it
  */
-record Track(List<Card> cards) {
+record Track(List<Card> cards, boolean aimsAtCloses) {
 
   static final long WINDOW_MS = 10_000;
 
@@ -29,15 +31,20 @@ record Track(List<Card> cards) {
   /** Every one of the faults for every one of the targets. */
   static Track of(List<Target> targets, Fault... faults) {
     return new Track(
-        Stream.of(faults).flatMap(f -> targets.stream().map(t -> new Card(f, t))).toList());
+        Stream.of(faults).flatMap(f -> targets.stream().map(t -> new Card(f, t))).toList(), false);
   }
 
   Track and(Track other) {
-    return new Track(Stream.concat(cards.stream(), other.cards.stream()).toList());
+    return new Track(Stream.concat(cards.stream(), other.cards.stream()).toList(), aimsAtCloses);
   }
 
   Track only(Predicate<Fault> wanted) {
-    return new Track(cards.stream().filter(card -> wanted.test(card.fault())).toList());
+    return new Track(
+        cards.stream().filter(card -> wanted.test(card.fault())).toList(), aimsAtCloses);
+  }
+
+  Track aimedAtCloses() {
+    return new Track(cards, true);
   }
 
   /** One pass through the deck. */
@@ -50,7 +57,7 @@ record Track(List<Card> cards) {
                 new Step(
                     c.fault(),
                     c.target(),
-                    phaseMs(random),
+                    aimsAtCloses ? random.nextLong(-3000, 1000) : phaseMs(random),
                     holdMs(c.fault(), random),
                     random.nextLong()))
         .toList();

@@ -226,6 +226,7 @@ final class Trial implements AutoCloseable {
                     verified.get(startMs).events(),
                     verified.get(startMs).eventsDecoded(),
                     verified.get(startMs).delayMs(),
+                    verified.get(startMs).medianArms().get("spend"),
                     client.recordsPerWindow(),
                     client.arrivals(startMs),
                     bookkeeper.replayed(startMs)))

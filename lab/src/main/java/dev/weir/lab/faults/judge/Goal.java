@@ -12,6 +12,8 @@ import java.util.function.ToLongFunction;
 public enum Goal {
   SHEDS_HALF,
   NODE_FAULTS_ON_TIME,
+  NODE_FAULTS_COST_NO_ANSWER,
+  ON_TIME_AND_FINITE,
   BROKER_FAULTS_COST_ONE_WINDOW,
   STEADY;
 
@@ -24,6 +26,8 @@ public enum Goal {
     return switch (this) {
       case SHEDS_HALF -> List.of(shedsHalf(runs));
       case NODE_FAULTS_ON_TIME -> List.of(onTime(runs), littleIsMissing(runs));
+      case NODE_FAULTS_COST_NO_ANSWER -> new StruckCloses(runs).costNoAnswer(onTime(runs));
+      case ON_TIME_AND_FINITE -> new StruckCloses(runs).onTimeAndFinite();
       case BROKER_FAULTS_COST_ONE_WINDOW -> List.of(costsOneWindow(runs));
       case STEADY -> runs.stream().flatMap(run -> steady(run).stream()).toList();
     };
@@ -159,7 +163,7 @@ public enum Goal {
     return runs.stream().mapToInt(run -> run.strikes().size()).sum();
   }
 
-  private static String blame(Logbook run, Strike strike, List<Window> windows) {
+  static String blame(Logbook run, Strike strike, List<Window> windows) {
     return "%s: %s after %s"
         .formatted(run.name(), windows.stream().map(Window::toText).toList(), strike.toText());
   }

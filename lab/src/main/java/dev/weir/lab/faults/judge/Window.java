@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param events the log's count
  * @param committedMs from its end to its last shard's commit, by the log's clock; null if absent
+ * @param spendArm the median over groups of the relative bound on spend; null if that is open
  * @param recordsOwed the {@code window} records in a complete result
  */
 public record Window(
@@ -14,6 +15,7 @@ public record Window(
     long events,
     long eventsDecoded,
     Long committedMs,
+    Double spendArm,
     int recordsOwed,
     List<Arrival> arrivals,
     Replayed replayed) {
@@ -46,6 +48,10 @@ public record Window(
     return arrivals.stream().anyMatch(arrival -> arrival.reasons().contains("missing_input"));
   }
 
+  boolean wasOpen() {
+    return arrivals.stream().anyMatch(Arrival::open);
+  }
+
   boolean wasDegraded() {
     return arrivals.stream().anyMatch(arrival -> !arrival.reasons().isEmpty());
   }
@@ -56,6 +62,8 @@ public record Window(
             endMs,
             delayMs(),
             wasLateUnmarked() ? ", late and unmarked" : wasLate() ? ", late" : "",
-            missesInput() ? ", missing input" : wasDegraded() ? ", degraded" : "");
+            wasOpen()
+                ? ", open"
+                : missesInput() ? ", missing input" : wasDegraded() ? ", degraded" : "");
   }
 }

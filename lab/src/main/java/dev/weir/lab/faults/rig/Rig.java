@@ -42,6 +42,7 @@ public final class Rig implements AutoCloseable {
       int nodes,
       double cpus,
       boolean quota,
+      boolean exact,
       boolean stock,
       boolean linked,
       boolean fakeClocks) {}
@@ -114,6 +115,9 @@ public final class Rig implements AutoCloseable {
     List<String> command = new ArrayList<>(fittings.prefix());
     command.addAll(Home.weir("run", "--bootstrap", kafka.bootstrap(), "--data-dir", dataDir));
     command.addAll(List.of("--job", spec.job().toString(), "--cpus", Double.toString(spec.cpus())));
+    if (spec.exact()) {
+      command.add("--exact");
+    }
     httpPorts.put(name, Ports.free());
     command.addAll(List.of("--http-port", httpPorts.get(name).toString()));
     Path logFile = spec.folder().resolve(name + ".log");

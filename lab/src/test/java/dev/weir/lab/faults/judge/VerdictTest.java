@@ -17,10 +17,10 @@ import org.junit.jupiter.api.Test;
 class VerdictTest {
 
   private static final long BURST_EVENTS = 2_000_000;
-  private static final Arrival GOOD = new Arrival("pacing", 0, 300, false, List.of());
-  private static final Arrival LATE = new Arrival("pacing", 0, 2500, true, List.of());
+  private static final Arrival GOOD = new Arrival("pacing", 0, 300, false, List.of(), false);
+  private static final Arrival LATE = new Arrival("pacing", 0, 2500, true, List.of(), false);
   private static final Arrival MISSING =
-      new Arrival("pacing", 0, 1400, false, List.of("missing_input"));
+      new Arrival("pacing", 0, 1400, false, List.of("missing_input"), false);
 
   private final List<Window> windows =
       new ArrayList<>(
@@ -51,7 +51,7 @@ class VerdictTest {
 
   @Test
   void aReplayThatDiffersBreaksTheSecondPromise() {
-    set(new Window(20_000, BURST_EVENTS, 0, 300L, 1, List.of(GOOD), Replayed.DIFFERENT));
+    set(new Window(20_000, BURST_EVENTS, 0, 300L, 0.01, 1, List.of(GOOD), Replayed.DIFFERENT));
     assertThat(broken()).singleElement().asString().startsWith("2. Replay");
   }
 
@@ -90,7 +90,7 @@ class VerdictTest {
     strikes.add(new Strike(Fault.CLOCK_AHEAD, Target.BROKER, "broker-0", 0, 1, 2, true, ""));
     violations.add(new Report.Violation(Breach.UNMARKED_LATE, 1, List.of()));
     assertThat(broken()).isEmpty();
-    set(window(20_000, new Arrival("pacing", 0, 2001, false, List.of())));
+    set(window(20_000, new Arrival("pacing", 0, 2001, false, List.of(), false)));
     assertThat(broken()).singleElement().asString().startsWith("3.");
   }
 
@@ -111,7 +111,7 @@ class VerdictTest {
 
   @Test
   void aGatewayMustServeAWindowAsLateIfItsCommitWas() {
-    set(new Window(20_000, BURST_EVENTS, 0, 2001L, 1, List.of(GOOD), Replayed.SAME));
+    set(new Window(20_000, BURST_EVENTS, 0, 2001L, 0.01, 1, List.of(GOOD), Replayed.SAME));
     assertThat(broken()).singleElement().asString().startsWith("A stream");
   }
 
@@ -146,9 +146,24 @@ class VerdictTest {
 
   @Test
   void aResultThatReachesTheClientLateCountsAsLateThoughItIsNotMarked() {
-    set(window(20_000, new Arrival("pacing", 0, 2001, false, List.of())));
+    set(window(20_000, new Arrival("pacing", 0, 2001, false, List.of(), false)));
     strikes.add(kill(20_100, 25_000));
     assertThat(broken(Goal.NODE_FAULTS_ON_TIME)).singleElement().asString().contains("on time");
+  }
+
+  @Test
+  void aStruckCloseMayNotMissInputNorBeMuchWiderThanItsNeighbours() {
+    strikes.add(kill(19_500, 45_000));
+    assertThat(broken(Goal.NODE_FAULTS_COST_NO_ANSWER)).isEmpty();
+    set(new Window(20_000, BURST_EVENTS, 0, 300L, 0.016, 1, List.of(MISSING), Replayed.SAME));
+    assertThat(broken(Goal.NODE_FAULTS_COST_NO_ANSWER)).hasSize(2);
+  }
+
+  @Test
+  void anOpenBoundInAnyWindowCountsAgainstRescue() {
+    strikes.add(kill(19_500, 25_000));
+    set(window(50_000, new Arrival("pacing", 0, 1400, false, List.of("missing_input"), true)));
+    assertThat(broken(Goal.ON_TIME_AND_FINITE)).singleElement().asString().contains("open");
   }
 
   @Test
@@ -164,7 +179,9 @@ class VerdictTest {
   void aRunThatHadCpuToSpareDoesNotCount() {
     assertThat(broken(Goal.SHEDS_HALF)).isEmpty();
     windows.replaceAll(
-        w -> new Window(w.endMs(), w.events(), w.events(), 300L, 1, w.arrivals(), w.replayed()));
+        w ->
+            new Window(
+                w.endMs(), w.events(), w.events(), 300L, 0.01, 1, w.arrivals(), w.replayed()));
     assertThat(broken(Goal.SHEDS_HALF)).hasSize(1);
   }
 
@@ -190,7 +207,7 @@ class VerdictTest {
 
   private static Window window(long endMs, Arrival... arrivals) {
     return new Window(
-        endMs, BURST_EVENTS, BURST_EVENTS / 10, 300L, 1, List.of(arrivals), Replayed.SAME);
+        endMs, BURST_EVENTS, BURST_EVENTS / 10, 300L, 0.01, 1, List.of(arrivals), Replayed.SAME);
   }
 
   private static Strike kill(long startMs, long backMs) {
