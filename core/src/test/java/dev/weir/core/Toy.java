@@ -49,7 +49,8 @@ public final class Toy {
             16,
             16,
             true,
-            Job.Recounts.ALL));
+            Job.Recounts.ALL,
+            Job.Bounds.LEARNED));
   }
 
   /** The start of the job's nth window. */

@@ -61,7 +61,8 @@ public final class JobFile {
         "labels_per_stratum",
         "rows_per_stratum",
         "peek",
-        "recounts");
+        "recounts",
+        "bounds");
     String topic = topicName(file.require("topic", "impressions"));
     Schema schema = new Schema(topic, fields(file.require("fields", "{region: {type: text}}")));
 
@@ -93,7 +94,8 @@ public final class JobFile {
             file.find("labels_per_stratum").map(labels -> labels.count(1_000_000)).orElse(256),
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
             file.find("peek").map(Setting::flag).orElse(true),
-            file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL));
+            file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL),
+            file.find("bounds").map(JobFile::bounds).orElse(Job.Bounds.LEARNED));
     for (int field : job.summedFields()) {
       if (job.strata().contains(field)) {
         throw file.wrong(
@@ -102,6 +104,14 @@ public final class JobFile {
       }
     }
     return job;
+  }
+
+  private static Job.Bounds bounds(Setting setting) {
+    return switch (setting.text()) {
+      case "learned" -> Job.Bounds.LEARNED;
+      case "worst-case" -> Job.Bounds.WORST_CASE;
+      default -> throw setting.wrong("use learned or worst-case.");
+    };
   }
 
   private static Job.Recounts recounts(Setting setting) {

@@ -61,7 +61,8 @@ class JobFileTest {
                 256,
                 256,
                 true,
-                Job.Recounts.ALL));
+                Job.Recounts.ALL,
+                Job.Bounds.LEARNED));
   }
 
   @Test

@@ -1,6 +1,6 @@
 package dev.weir.core.estimate;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -10,10 +10,27 @@ import java.util.Map;
  */
 public final class RowTally {
 
+  /** The rows of a block that might have been skipped. */
+  private static final class InBlock {
+    final double keep;
+    double worth;
+
+    InBlock(double keep) {
+      this.keep = keep;
+    }
+  }
+
   private double value;
   private double estimate;
+
+  /** From decoding and from the sampling of rows. */
   private double variance;
-  private Map<Long, Double> blockWorth = Map.of();
+
+  /** The part of that which differences between blocks do not show. */
+  private double varianceWithinBlocks;
+
+  private Map<Long, InBlock> blocks = Map.of();
+  private double blockSquares;
 
   /**
    * Adds a row.
@@ -26,13 +43,14 @@ public final class RowTally {
     value += x;
     estimate += worth;
     variance += ownVariance;
+    varianceWithinBlocks += blockKeep * ownVariance;
     if (blockKeep < 1) {
-      if (blockWorth.isEmpty()) {
-        blockWorth = new HashMap<>();
+      if (blocks.isEmpty()) {
+        blocks = new LinkedHashMap<>();
       }
-      double before = blockWorth.getOrDefault(block, 0.0);
-      blockWorth.put(block, before + worth);
-      variance += (1 - blockKeep) * worth * (2 * before + worth);
+      InBlock rows = blocks.computeIfAbsent(block, first -> new InBlock(blockKeep));
+      blockSquares += (1 - blockKeep) * worth * (2 * rows.worth + worth);
+      rows.worth += worth;
     }
   }
 
@@ -52,14 +70,39 @@ public final class RowTally {
   }
 
   /**
-   * The bound from sampling alone.
+   * The arms when no block was skipped.
    *
-   * @param reach the most that one shed event or block could stand for
-   * @param unassigned the most that all events without a row can add up to
+   * @param reach the most that one shed event could stand for
    */
-  public Bound bound(Confidence confidence, double reach, double unassigned) {
-    double below = confidence.arm(variance, 0);
-    double above = confidence.arm(variance, 0) + confidence.arm(0, reach);
-    return Tally.within(estimate, below, above, value, value + unassigned);
+  public Arms arms(Confidence confidence, double reach) {
+    double arm = confidence.arm(varianceWithinBlocks + blockSquares, 0);
+    return new Arms(estimate, arm, arm + confidence.arm(0, reach));
+  }
+
+  /**
+   * The arms when blocks were skipped. The rows then give only this sum's share of its group, whose
+   * total is known far better than they could tell it.
+   *
+   * @param all the rows of the whole group
+   * @param group the group's own estimate
+   * @param reach the most that one shed event, or one skipped block of the group, could stand for
+   */
+  public Arms asShareOf(RowTally all, Arms group, Confidence confidence, double reach) {
+    double share = all.estimate == 0 ? 0 : estimate / all.estimate;
+    double scale = all.estimate == 0 ? 0 : group.estimate() / all.estimate;
+    double between = blockSquares + share * share * all.blockSquares;
+    double largestResidual = 0;
+    for (var entry : blocks.entrySet()) {
+      InBlock own = entry.getValue();
+      double expected = share * all.blocks.get(entry.getKey()).worth;
+      between -= 2 * (1 - own.keep) * own.worth * expected;
+      largestResidual = Math.max(largestResidual, (own.worth - expected) * (1 - own.keep / 2));
+    }
+    double arm = scale * confidence.arm(Math.max(variance, varianceWithinBlocks + between), 0);
+    double phantoms = confidence.arm(0, Math.max(reach, scale * largestResidual));
+    Arms arms =
+        new Arms(share * group.estimate(), share * group.below(), share * group.above())
+            .plus(new Arms(0, arm, arm));
+    return new Arms(arms.estimate(), arms.below(), arms.above() + phantoms);
   }
 }

@@ -15,10 +15,9 @@ import dev.weir.core.wire.Out;
  * <i>phantoms</i>: a few events as far from r·g as their sizes permit, none of which was drawn. It
  * is that part which keeps the bound honest when the sample looks perfectly regular.
  *
- * <p>When whole blocks are shed too, each opened block stands for 1/q blocks, and the variance is
- * taken between blocks, because events come in clumps. A block's worth is d + r·e, with d the
- * weighted sum of its decoded values and e what that sum missed of its sizes; r is not known until
- * the merge, so d and e travel apart. {@code docs/bounds.md} has the formulas.
+ * <p>A tally knows only of the blocks that were opened. It tells what each of those added to it, as
+ * a {@link BlockWorth}, and an {@link Extrapolation} stands in for the rest. {@code docs/bounds.md}
+ * has the formulas.
  */
 public final class Tally {
 
@@ -27,7 +26,6 @@ public final class Tally {
   private static final int SHED = 2;
   private static final int DRAWN = 4;
   private static final int ROUGH = 8;
-  private static final int THINNED = 16;
 
   private double value; // Σx over decoded events
   private double decodedSize; // Σg over decoded events
@@ -45,16 +43,10 @@ public final class Tally {
   private double aaxg;
   private double aagg;
 
-  // Over opened blocks: d and e weighted by 1/q − 1, then second moments weighted by (1−q)/q².
-  private double bd;
-  private double be;
-  private double bdd;
-  private double bde;
-  private double bee;
-
-  // Where the running totals of d and e stood when the current block began. Not sent.
-  private double markD;
-  private double markE;
+  // Where Σg, Σg/p and Σx/p stood when the current block began. Not sent.
+  private double markSize;
+  private double markWeightedSize;
+  private double markWeightedValue;
 
   /**
    * What one phantom is worth. If k things of a size are each kept with probability p, all escape
@@ -102,57 +94,42 @@ public final class Tally {
 
   /** Call before adding the first event of a block that might have been shed. */
   public void beginBlock() {
-    markD = value + ax;
-    markE = shedSize - ag;
+    markSize = size();
+    markWeightedSize = decodedSize + ag;
+    markWeightedValue = value + ax;
   }
 
-  public void endBlock(double blockKeep) {
-    double d = value + ax - markD;
-    double e = shedSize - ag - markE;
-    double odds = 1 / blockKeep - 1;
-    double weight = odds / blockKeep;
-    bd += odds * d;
-    be += odds * e;
-    bdd += weight * d * d;
-    bde += weight * d * e;
-    bee += weight * e * e;
+  /** Writes the {@link BlockWorth} of all that was added since the block began. */
+  public void endBlock(Out out) {
+    BlockWorth.write(
+        out,
+        size() - markSize,
+        decodedSize + ag - markWeightedSize,
+        value + ax - markWeightedValue);
+  }
+
+  /** The bound from sampling alone, when no block was skipped. */
+  public Bound bound(Confidence confidence) {
+    return shedSize == 0 ? Bound.exact(value) : arms(confidence, 1).within(value, most());
   }
 
   /**
-   * The bound from sampling alone.
+   * The estimate for the opened blocks, and the error from decoding only some of their events.
    *
-   * @param cap the most that one event can add
+   * @param scale how many events each one that was scanned stands for. The variance takes it only
+   *     once, because the differences between blocks hold the rest.
    */
-  public Bound bound(Confidence confidence, Unopened blocks, double cap) {
-    if (shedSize == 0 && blocks.events() == 0) {
-      return Bound.exact(value);
-    }
+  public Arms arms(Confidence confidence, double scale) {
     double r = ratio();
-    double estimate = value + r * shedSize;
-    double below = r * shedSize;
-    double above = (1 - r) * shedSize;
+    double below = scale * r * shedSize;
+    double above = scale * (1 - r) * shedSize;
     if (ag > 0) {
       double w = shedSize / ag;
       double variance = w * w * residual(aaxx, aaxg, aagg, -r) + w * residual(axx, axg, agg, -r);
-      below = Math.min(below, confidence.arm(variance, reach * r));
-      above = Math.min(above, confidence.arm(variance, reach * (1 - r)));
+      below = Math.min(below, confidence.arm(scale * variance, scale * reach * r));
+      above = Math.min(above, confidence.arm(scale * variance, scale * reach * (1 - r)));
     }
-    if (blocks.events() > 0) {
-      double variance = residual(bdd, bde, bee, r);
-      estimate += bd + r * be;
-      // A shed block can only hide value, so phantom blocks are on the upper arm alone.
-      below = below / blocks.leastKeep() + confidence.arm(variance, 0);
-      above = above / blocks.leastKeep() + confidence.arm(variance, blocks.reach() * cap);
-    }
-    return within(estimate, below, above, value, most() + blocks.events() * cap);
-  }
-
-  /** Cuts an interval down to what is possible. It is never a point unless the truth is known. */
-  static Bound within(double estimate, double below, double above, double least, double most) {
-    double centre = Math.min(most, Math.max(least, estimate));
-    double low = Math.max(least, Math.min(centre, estimate - below));
-    double high = Math.min(most, Math.max(centre, estimate + above));
-    return low < high ? new Bound(centre, low, high) : new Bound(centre, least, most);
+    return new Arms(value + r * shedSize, below, above);
   }
 
   /** The second moment of u + k·v, from those of u and v. */
@@ -235,17 +212,11 @@ public final class Tally {
     aaxx += other.aaxx;
     aaxg += other.aaxg;
     aagg += other.aagg;
-    bd += other.bd;
-    be += other.be;
-    bdd += other.bdd;
-    bde += other.bde;
-    bee += other.bee;
   }
 
   public void clear() {
     value = decodedSize = shedSize = reach = slack = 0;
     ax = ag = axx = axg = agg = aaxx = aaxg = aagg = 0;
-    bd = be = bdd = bde = bee = 0;
   }
 
   /**
@@ -259,8 +230,7 @@ public final class Tally {
         (decodedSize != value ? SHORTFALL : 0)
             | (shedSize > 0 || reach > 0 ? SHED : 0)
             | (ag > 0 ? DRAWN : 0)
-            | (rough ? ROUGH : 0)
-            | (bdd > 0 || bee > 0 ? THINNED : 0);
+            | (rough ? ROUGH : 0);
     out.number(parts).number((long) value);
     if ((parts & SHORTFALL) != 0) {
       out.number((long) (decodedSize - value));
@@ -273,9 +243,6 @@ public final class Tally {
     }
     if (rough) {
       out.real(slack).real(ax).real(axx).real(axg).real(aaxx).real(aaxg);
-    }
-    if ((parts & THINNED) != 0) {
-      out.real(bd).real(be).real(bdd).real(bde).real(bee);
     }
   }
 
@@ -291,13 +258,6 @@ public final class Tally {
     }
     if ((parts & (DRAWN | ROUGH)) != 0) {
       addMoments(in, (parts & DRAWN) != 0, (parts & ROUGH) != 0);
-    }
-    if ((parts & THINNED) != 0) {
-      bd += in.real();
-      be += in.real();
-      bdd += in.real();
-      bde += in.real();
-      bee += in.real();
     }
   }
 

@@ -30,7 +30,16 @@ public record Job(
     int labelsPerStratum,
     int rowsPerStratum,
     boolean peek,
-    Recounts recounts) {
+    Recounts recounts,
+    Bounds bounds) {
+
+  /** What a bound assumes of the offsets that were skipped. */
+  public enum Bounds {
+    /** That they resemble what was read. */
+    LEARNED,
+    /** Nothing: any skipped block may be all one group's, at the cap. */
+    WORST_CASE
+  }
 
   /** Which windows are computed again exactly, when there is CPU to spare. */
   public enum Recounts {

@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Turns a window's sums into one query's rows, bounds and flags. */
@@ -23,6 +24,11 @@ public final class Answering {
   /** A row's bound on one of the query's sources, from sampling alone. */
   private interface Sampled {
     Bound bound(int source, Confidence confidence);
+
+    /** A bound on a measure's ratio, if it has a better one than its sums' bounds would give. */
+    default Optional<Bound> ratio(Formula formula) {
+      return Optional.empty();
+    }
   }
 
   /**
@@ -31,8 +37,9 @@ public final class Answering {
    * @param values counts the values in the top; negative if that cannot be null
    * @param bottom negative if it is no ratio
    */
-  private record Formula(int top, int values, int bottom, Scale scale) {}
+  private record Formula(int measure, int top, int values, int bottom, Scale scale) {}
 
+  private final Layout layout;
   private final Layout.Output output;
   private final Query query;
   private final WindowSums sums;
@@ -51,6 +58,7 @@ public final class Answering {
   private boolean anyRowOffTarget;
 
   private Answering(Layout layout, Layout.Output output, WindowSums sums, Set<Reason> ofWindow) {
+    this.layout = layout;
     this.output = output;
     this.sums = sums;
     this.ofWindow = ofWindow;
@@ -67,6 +75,7 @@ public final class Answering {
 
   private Formula formula(Layout layout, Measure measure) {
     return new Formula(
+        query.measures().indexOf(measure),
         output.sourceOf().get(measure.numerator()),
         layout.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
@@ -85,8 +94,7 @@ public final class Answering {
     }
     List<Result.Answer> answers = new ArrayList<>();
     for (Layout.Output output : layout.outputs()) {
-      BitSet tooSmall = doubts.plannedTooSmall().get(answers.size());
-      answers.add(new Answering(layout, output, sums, reasons).answer(tooSmall));
+      answers.add(new Answering(layout, output, sums, reasons).answer(doubts, answers.size()));
     }
     return new Result(
         windowMs,
@@ -99,11 +107,16 @@ public final class Answering {
         answers);
   }
 
-  private Result.Answer answer(BitSet plannedTooSmall) {
-    if (output.breakdown()) {
-      sums.breakdown(output).parts().forEach(p -> addRow(p.key(), p::bound, plannedTooSmall));
+  private Result.Answer answer(Doubts doubts, int number) {
+    BitSet tooSmall = doubts.plannedTooSmall().get(number);
+    if (sums.skipsAny()) {
+      addRows(new SkippedBounds(layout, output, sums, doubts.histories().get(number)), tooSmall);
+    } else if (output.breakdown()) {
+      sums.breakdown(output).parts().forEach(part -> addRow(part.key(), part::bound, tooSmall));
     } else {
-      sums.groups(output).forEach(g -> addRow(g.key(), new OfGroup(g), plannedTooSmall));
+      for (Group group : sums.groups(output)) {
+        addRow(group.key(), (source, sure) -> group.tally(source).bound(sure), tooSmall);
+      }
     }
     boolean offTarget = anyRowOffTarget || (!output.breakdown() && unseen(0) > 0);
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
@@ -114,6 +127,16 @@ public final class Answering {
       }
     }
     return new Result.Answer(query, rows, unlisted, offTarget ? ofRowOffTarget : ofWindow);
+  }
+
+  private void addRows(SkippedBounds skipped, BitSet tooSmall) {
+    if (output.breakdown()) {
+      for (Breakdown.Part part : sums.breakdown(output).parts()) {
+        addRow(part.key(), (source, sure) -> part.bound(source, sure, skipped), tooSmall);
+      }
+    } else {
+      sums.groups(output).forEach(g -> addRow(g.key(), new Extrapolated(g, skipped), tooSmall));
+    }
   }
 
   private Result.Unlisted unlisted(int source, Scale scale) {
@@ -156,6 +179,10 @@ public final class Answering {
   }
 
   private Bound bound(Formula formula, Sampled sampled) {
+    Optional<Bound> ratio = formula.bottom() < 0 ? Optional.empty() : sampled.ratio(formula);
+    if (ratio.isPresent()) {
+      return ratio.get().times(formula.scale());
+    }
     Bound top = sampled.bound(formula.top(), alone);
     if (formula.bottom() < 0) {
       return numerator(top, formula, sampled).times(formula.scale());
@@ -181,16 +208,25 @@ public final class Answering {
     return sampled.allowingForRounding().plusAtMost(worstCases[source]);
   }
 
-  private final class OfGroup implements Sampled {
+  private final class Extrapolated implements Sampled {
     private final Group group;
+    private final SkippedBounds skipped;
 
-    OfGroup(Group group) {
+    Extrapolated(Group group, SkippedBounds skipped) {
       this.group = group;
+      this.skipped = skipped;
     }
 
     @Override
     public Bound bound(int source, Confidence confidence) {
-      return group.tally(source).bound(confidence, unopened, caps[source]);
+      return skipped.bound(group, source, confidence);
+    }
+
+    @Override
+    public Optional<Bound> ratio(Formula formula) {
+      return worstCases[formula.top()] > 0 || worstCases[formula.bottom()] > 0
+          ? Optional.empty()
+          : skipped.ratio(group, formula.measure(), formula.top(), formula.bottom(), alone);
     }
   }
 }

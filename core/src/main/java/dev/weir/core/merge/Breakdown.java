@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.Arms;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.Confidence;
 import dev.weir.core.estimate.RowTally;
@@ -20,10 +21,11 @@ final class Breakdown {
   /**
    * What the rows of a group leave unknown about one source.
    *
-   * @param reach the most that one shed event or block could stand for
+   * @param reach the most that one shed event could stand for
    * @param rowless the most that the events without a row can add up to
+   * @param all the rows of all its parts; added up only if blocks were skipped
    */
-  private record Shed(double reach, double rowless) {}
+  private record Shed(double reach, double rowless, RowTally all) {}
 
   /** The events of a group that share all labels. */
   static final class Part {
@@ -44,13 +46,28 @@ final class Breakdown {
       return key;
     }
 
+    /** When no block was skipped. */
     Bound bound(int source, Confidence confidence) {
-      return tallies[source].bound(confidence, shed[source].reach(), shed[source].rowless());
+      return possible(tallies[source].arms(confidence, shed[source].reach()), source);
+    }
+
+    Bound bound(int source, Confidence confidence, SkippedBounds skipped) {
+      Arms whole = skipped.arms(group, source, confidence);
+      double reach = Math.max(shed[source].reach(), skipped.reach(group, source));
+      return possible(
+          tallies[source].asShareOf(shed[source].all(), whole, confidence, reach), source);
+    }
+
+    private Bound possible(Arms arms, int source) {
+      double seen = tallies[source].value();
+      return arms.within(seen, seen + shed[source].rowless());
     }
 
     /** Its share of its group, as the rows have it. */
     double share(int source) {
-      return whole(source) == 0 ? 0 : tallies[source].estimate() / whole(source);
+      double all =
+          shed[source].all().estimate() > 0 ? shed[source].all().estimate() : whole(source);
+      return all == 0 ? 0 : tallies[source].estimate() / all;
     }
 
     /** Whether a part with a given share of the group can expect a bound within a target. */
@@ -61,7 +78,7 @@ final class Breakdown {
     }
 
     private double whole(int source) {
-      return group.tally(source).scannedEstimate();
+      return group.estimate(source);
     }
   }
 
@@ -122,8 +139,9 @@ final class Breakdown {
     Tally whole = group.tally(s);
     double cap = layout.cap(source.channel());
     // A shed event's own size is not its whole reach here, since nothing stands in for it.
-    double reach =
-        Math.max(2 * whole.largestReach() / unopened.leastKeep(), unopened.reach() * cap);
+    double scale = unopened.events() > 0 ? group.scale(s) : 1 / unopened.leastKeep();
+    double reach = 2 * whole.largestReach() * scale;
+    RowTally all = new RowTally();
     RowTally unnamed = new RowTally();
     Function<List<String>, RowTally> tallyOf =
         labels -> labels.isEmpty() ? unnamed : byLabels.computeIfAbsent(labels, newPart).tallies[s];
@@ -132,6 +150,9 @@ final class Breakdown {
         RowReservoir reservoir = stratum.rows(source.division());
         reach = Math.max(reach, reservoir.threshold());
         reservoir.addTo(tallyOf);
+        if (unopened.events() > 0) {
+          reservoir.addTo(labels -> all);
+        }
       }
     }
     double kept = unnamed.value();
@@ -140,14 +161,15 @@ final class Breakdown {
     }
     double rowless = Math.max(0, whole.most() - kept);
     unassigned[s] += unnamed.value() + rowless;
+    double worstReach = Math.max(reach, 2 * whole.largestReach() / unopened.leastKeep());
     double escaped =
-        unnamed.value() > 0 ? rowless : Math.min(rowless, mostToEscape(rowless, reach));
+        unnamed.value() > 0 ? rowless : Math.min(rowless, mostToEscape(rowless, worstReach));
     largestUnlisted[s] = Math.max(largestUnlisted[s], unnamed.value() + escaped);
     if (s == 0) {
       eventsDecoded += whole.decodedValue();
       eventsKept += kept;
     }
-    return new Shed(reach, rowless + unopened.events() * cap);
+    return new Shed(reach, rowless + unopened.events() * cap, all);
   }
 
   /**

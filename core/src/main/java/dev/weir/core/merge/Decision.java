@@ -10,12 +10,26 @@ import java.util.Optional;
  * What a merger chose for one result. With the readers' trails and the input log, it gives the same
  * result again.
  *
+ * @param method the {@link #METHOD} that made the result. Of a decision by another, only the window
+ *     and the shard can be read.
  * @param used for each partition, the partials that were added; in the order of adding
  * @param room how many strata the merger had room for
  * @param late for each query, whether its answer is marked late
  */
 public record Decision(
-    long windowMs, int shard, List<Used> used, int room, Doubts doubts, List<Boolean> late) {
+    long windowMs,
+    int shard,
+    int method,
+    List<Used> used,
+    int room,
+    Doubts doubts,
+    List<Boolean> late) {
+
+  /**
+   * The version of the way from partials to a result. Raise it with any change that could move a
+   * digit, so that replay declines older windows instead of giving other rows for them.
+   */
+  public static final int METHOD = 2;
 
   /** The ids of a partition's spans, in log order. */
   public record Used(int partition, List<Long> spans, boolean lossy) {
@@ -27,11 +41,12 @@ public record Decision(
   }
 
   Decision withLate(List<Boolean> marks) {
-    return new Decision(windowMs, shard, used, room, doubts, marks);
+    return new Decision(windowMs, shard, method, used, room, doubts, marks);
   }
 
   public byte[] toBytes() {
-    Out out = new Out().number(windowMs).number(shard).number(room).number(used.size());
+    Out out =
+        new Out().number(windowMs).number(shard).number(method).number(room).number(used.size());
     for (Used each : used) {
       out.number(each.partition()).number(each.spans().size());
       each.spans().forEach(out::word);
@@ -49,6 +64,11 @@ public record Decision(
   private static Decision read(In in) {
     long windowMs = in.number();
     int shard = in.integer();
+    int method = in.integer();
+    if (method != METHOD) {
+      Doubts none = new Doubts(false, List.of(), List.of());
+      return new Decision(windowMs, shard, method, List.of(), 0, none, List.of());
+    }
     int room = in.integer();
     List<Used> used = new ArrayList<>();
     for (int partitions = in.integer(); partitions > 0; partitions--) {
@@ -62,6 +82,6 @@ public record Decision(
     Doubts doubts = Doubts.read(in);
     List<Boolean> late = new ArrayList<>();
     doubts.plannedTooSmall().forEach(query -> late.add(in.flag()));
-    return new Decision(windowMs, shard, used, room, doubts, late);
+    return new Decision(windowMs, shard, method, used, room, doubts, late);
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.Extrapolation;
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.job.Layout;
 import java.util.ArrayList;
@@ -17,6 +18,11 @@ final class Group {
   private final int query;
   private final List<StratumSums> strata = new ArrayList<>(2);
   private Tally[] tallies;
+  private int number;
+
+  // Only if the window skipped some offsets.
+  private Extrapolation[] extrapolations;
+  private double[] covariances;
 
   Group(GroupKey key, int query) {
     this.key = key;
@@ -70,5 +76,63 @@ final class Group {
   /** The total of one of the query's sources, which the caller must not change. */
   Tally tally(int source) {
     return tallies[source];
+  }
+
+  int sources() {
+    return tallies.length;
+  }
+
+  void numbered(int place) {
+    number = place;
+  }
+
+  /** Its place among its query's groups in this window. */
+  int number() {
+    return number;
+  }
+
+  /** How many of its strata add to a source. */
+  int strataIn(int source) {
+    int count = 0;
+    for (StratumSums stratum : strata) {
+      count += addsTo(stratum, source) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** The events that those strata have in opened blocks. */
+  double events(int source) {
+    double events = 0;
+    for (StratumSums stratum : strata) {
+      events += addsTo(stratum, source) ? stratum.events() : 0;
+    }
+    return events;
+  }
+
+  /** Takes an extrapolation for each source, and a covariance for each measure. */
+  void extrapolated(Extrapolation[] bySource, double[] byMeasure) {
+    extrapolations = bySource;
+    covariances = byMeasure;
+  }
+
+  Extrapolation extrapolation(int source) {
+    return extrapolations[source];
+  }
+
+  /** Between the extrapolations of a ratio's two sums. */
+  double covariance(int measure) {
+    return covariances[measure];
+  }
+
+  /** The estimate for all blocks, opened or not. */
+  double estimate(int source) {
+    double skipped = extrapolations == null ? 0 : extrapolations[source].amount();
+    return tallies[source].scannedEstimate() + skipped;
+  }
+
+  /** How much each value that was scanned stands for. */
+  double scale(int source) {
+    double scanned = tallies[source].scannedEstimate();
+    return scanned > 0 ? estimate(source) / scanned : 1 + extrapolations[source].reachOf(1);
   }
 }

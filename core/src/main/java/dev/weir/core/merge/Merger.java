@@ -222,7 +222,13 @@ public final class Merger {
           new Draft(
               Answering.result(layout, windowMs, settings.shard(), sums, doubts),
               new Decision(
-                  windowMs, settings.shard(), all.used(), settings.room(), doubts, List.of()),
+                  windowMs,
+                  settings.shard(),
+                  Decision.METHOD,
+                  all.used(),
+                  settings.room(),
+                  doubts,
+                  List.of()),
               sums,
               window.isFinished(partitions));
     }

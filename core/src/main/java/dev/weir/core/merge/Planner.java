@@ -3,7 +3,6 @@ package dev.weir.core.merge;
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.core.job.Layout;
-import dev.weir.core.sample.Counts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +46,7 @@ public final class Planner {
   private final List<Roughness> roughness;
   private final List<PastShares> shares;
 
+  private final OutlierMemory outliers = new OutlierMemory();
   private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
 
   public Planner(Layout layout) {
@@ -60,14 +60,19 @@ public final class Planner {
   /** What earlier windows say against this one. Changes nothing. */
   public Doubts doubts(WindowSums sums) {
     List<BitSet> tooSmall = new ArrayList<>();
+    List<History> histories = new ArrayList<>();
     for (int q = 0; q < layout.outputs().size(); q++) {
       Layout.Output output = layout.outputs().get(q);
       tooSmall.add(
           output.breakdown()
               ? shares.get(q).tooSmall(sums.breakdown(output))
               : roughness.get(q).tooSmall(sums.groups(output)));
+      if (sums.skipsAny()) {
+        List<Group> groups = sums.groups(output);
+        histories.add(new History(roughness.get(q).newGroups(groups), outliers.recall(q, groups)));
+      }
     }
-    return new Doubts(windowsSinceInvalid < INVALID_MEMORY_WINDOWS, tooSmall);
+    return new Doubts(windowsSinceInvalid < INVALID_MEMORY_WINDOWS, tooSmall, histories);
   }
 
   /** Remembers a published window and plans the ones after it. */
@@ -82,12 +87,15 @@ public final class Planner {
     for (int q = 0; q < layout.outputs().size(); q++) {
       Layout.Output output = layout.outputs().get(q);
       roughness.get(q).learn(sums.groups(output), invalidShare, raising(claims, output));
-      if (output.breakdown() && sums.unopened().events() == 0) {
+      if (sums.skipsAny()) {
+        outliers.learn(q, sums.groups(output));
+      }
+      if (output.breakdown()) {
         shares.get(q).learn(sums.breakdown(output));
       }
     }
     rank(claims);
-    List<Plan.Entry> entries = claims.stream().map(claim -> entry(claim, sums.counts())).toList();
+    List<Plan.Entry> entries = claims.stream().map(Planner::entry).toList();
     return Plan.of(sums.partitionEvents(), layout.channels(), entries);
   }
 
@@ -123,12 +131,13 @@ public final class Planner {
   }
 
   private double spend(Claim claim) {
-    return claim.sums.tally(spendChannel).scannedEstimate();
+    StratumSums sums = claim.sums;
+    return sums.tally(spendChannel).scannedEstimate() * sums.estimatedEvents() / sums.events();
   }
 
   private void price(Claim claim, double worth) {
     double events = claim.sums.events();
-    double most = Math.max(unplannedCapacity, MOST_GROWTH * events);
+    double most = Math.max(unplannedCapacity, MOST_GROWTH * claim.sums.estimatedEvents());
     for (int channel = 0; channel < claim.capacities.length; channel++) {
       claim.capacities[channel] = Math.max(1, Math.min(most, claim.capacities[channel]));
     }
@@ -137,7 +146,7 @@ public final class Planner {
     claim.decodesPerWorth = claim.decodes / worth;
   }
 
-  private static Plan.Entry entry(Claim claim, Counts counts) {
+  private static Plan.Entry entry(Claim claim) {
     StratumSums sums = claim.sums;
     double[] needs = claim.capacities;
     float[] capacities = new float[needs.length];
@@ -147,8 +156,7 @@ public final class Planner {
       capacities[channel] = (float) (needs[channel] * sums.largestShare());
       meanSizes[channel] = size == 0 ? Float.POSITIVE_INFINITY : (float) (size / sums.events());
     }
-    double openedShare = 1 - (double) counts.unopened().events() / (double) counts.events();
-    float mostEvents = (float) (sums.events() * sums.largestShare() / openedShare);
+    float mostEvents = (float) sums.mostEventsInPartition();
     float boost = (float) Math.max(1, Math.min(MOST_BOOST, claim.boost));
     return new Plan.Entry(sums.stratum(), capacities, meanSizes, boost, mostEvents);
   }

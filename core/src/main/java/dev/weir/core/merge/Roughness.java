@@ -78,6 +78,13 @@ final class Roughness {
     return flagged;
   }
 
+  /** The groups that had no row in the last window. */
+  BitSet newGroups(List<Group> groups) {
+    BitSet fresh = new BitSet();
+    groups.forEach(group -> fresh.set(group.number(), !byGroup.containsKey(group.key())));
+    return fresh;
+  }
+
   private boolean isTooSmall(Group group) {
     for (Demand demand : demands) {
       Tally tally = group.tally(demand.source());

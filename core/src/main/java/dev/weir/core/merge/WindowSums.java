@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.PartitionSample;
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Layout;
@@ -38,10 +39,12 @@ public final class WindowSums {
   private final StratumSums overflow;
   private final int room;
   private final Map<Integer, Long> partitionEvents = new HashMap<>();
+  private final BlockSamples samples = new BlockSamples();
   private int partitions;
   private Counts counts = Counts.NONE;
   private long invalidHere;
   private long gaps;
+  private long unread;
   private boolean gapsAreAll = true;
   private long roomUsed;
   private long rowsHeld;
@@ -73,28 +76,40 @@ public final class WindowSums {
     partitions++;
     gaps += tiling.gaps();
     gapsAreAll &= tiling.bounded() && !tiling.lossy();
-    tiling.partials().forEach(this::add);
-  }
-
-  private void add(Partial partial) {
-    int partition = partial.span().partition();
-    counts = counts.plus(partial.counts());
-    invalidHere += partial.invalidHere();
-    partitionEvents.merge(partition, partial.counts().events(), Long::sum);
-    In in = partial.sums();
-    for (int i = 0; i < partial.strata(); i++) {
-      addCell(in, partition);
+    List<Partial> partials = tiling.partials();
+    Counts all = partials.stream().map(Partial::counts).reduce(Counts.NONE, Counts::plus);
+    long skipped = all.unopened().events();
+    boolean readAny =
+        all.events() > skipped || partials.stream().anyMatch(each -> !each.opened().isEmpty());
+    // With nothing to extrapolate from, skipped offsets are as good as missing.
+    counts = counts.plus(readAny ? all : new Counts(all.events(), 0, 0, Unopened.NONE));
+    unread += readAny ? 0 : skipped;
+    PartitionSample sample = readAny && skipped > 0 ? samples.add(partials) : null;
+    int slot = sample == null ? 0 : sample.firstSlot();
+    for (Partial partial : partials) {
+      int opened = partial.opened().size();
+      add(partial, new StratumSums.Origin(partial.span().partition(), sample, slot, opened));
+      slot += opened + 1;
     }
   }
 
-  private void addCell(In cell, int partition) {
+  private void add(Partial partial, StratumSums.Origin origin) {
+    invalidHere += partial.invalidHere();
+    partitionEvents.merge(origin.partition(), partial.counts().events(), Long::sum);
+    In in = partial.sums();
+    for (int i = 0; i < partial.strata(); i++) {
+      addCell(in, origin);
+    }
+  }
+
+  private void addCell(In cell, StratumSums.Origin origin) {
     Stratum stratum = new Stratum(cell.bytes());
     StratumSums sums = strata.get(stratum);
     if (sums == null) {
       sums = admit(stratum, cell);
     }
     rowsHeld -= sums.rowsHeld();
-    sums.add(cell, partition);
+    sums.add(cell, origin);
     rowsHeld += sums.rowsHeld();
     while (hasTooManyRows() && !rowCapacity.equals(Capacity.LEAST)) {
       halveReservoirs();
@@ -162,7 +177,38 @@ public final class WindowSums {
           group.add(sums);
         });
     all.removeIf(group -> !group.total(output.sources()));
+    for (int number = 0; number < all.size(); number++) {
+      all.get(number).numbered(number);
+    }
+    if (skipsAny()) {
+      new Extrapolator(layout, output, this).extrapolate(all);
+    }
     return all;
+  }
+
+  /** Whether some offsets were skipped, and answers are extrapolated to them. */
+  boolean skipsAny() {
+    return unopened().events() > 0;
+  }
+
+  BlockSamples samples() {
+    return samples;
+  }
+
+  /**
+   * The share of the events that were outside their stratum's fullest partition: 0 if keys are
+   * hashed. A stratum with one event says nothing, and with no other keys count as spread.
+   */
+  double strayShare() {
+    double events = 0;
+    double inFullest = 0;
+    for (StratumSums stratum : strata.values()) {
+      if (stratum.events() > 1) {
+        events += stratum.estimatedEvents();
+        inFullest += stratum.mostEventsInPartition();
+      }
+    }
+    return events == 0 ? 1 : 1 - inFullest / events;
   }
 
   public Collection<StratumSums> strata() {
@@ -192,14 +238,16 @@ public final class WindowSums {
     return counts.events() + gaps;
   }
 
-  /** The events that no partial accounts for; empty if even their number is unknown. */
+  /**
+   * The events that are neither read nor extrapolated to; empty if even their number is unknown.
+   */
   OptionalLong missing() {
-    return gapsAreAll ? OptionalLong.of(gaps) : OptionalLong.empty();
+    return gapsAreAll ? OptionalLong.of(gaps + unread) : OptionalLong.empty();
   }
 
   /** The most that missing events, and those that overflowed, can add to a channel of any group. */
   double worstCase(int channel) {
-    double missing = gapsAreAll ? gaps * layout.cap(channel) : Double.POSITIVE_INFINITY;
+    double missing = gapsAreAll ? (gaps + unread) * layout.cap(channel) : Double.POSITIVE_INFINITY;
     return missing + overflow.tally(channel).most() / unopened().leastKeep();
   }
 

@@ -10,6 +10,8 @@ import java.util.List;
 /** What one scanner knows of one stratum's keyed events, or of its unkeyed ones. */
 final class Cell {
 
+  private static final int FIRST_BLOCK_BYTES = 32;
+
   final Stratum stratum;
   final int shard;
   final boolean keyed;
@@ -27,6 +29,9 @@ final class Cell {
 
   /** Whether it has events in the current block; kept only while blocks are being shed. */
   boolean inBlock;
+
+  /** For each block of the partial in which it had events: its number, and what each term got. */
+  private Out blocks;
 
   long windowMs;
   long invalid;
@@ -94,14 +99,38 @@ final class Cell {
     }
   }
 
+  void beginBlock() {
+    inBlock = true;
+    for (Tally tally : tallies) {
+      tally.beginBlock();
+    }
+  }
+
+  /** Gives the bytes that the block took. */
+  int endBlock(int number) {
+    inBlock = false;
+    blocks = blocks == null ? new Out(FIRST_BLOCK_BYTES) : blocks;
+    int before = blocks.size();
+    blocks.number(number);
+    for (Tally tally : tallies) {
+      tally.endBlock(blocks);
+    }
+    return blocks.size() - before;
+  }
+
   /** Writes its share of a partial, as the merger's {@code StratumSums} reads it. */
-  void write(Out out) {
+  void write(Out out, boolean withBlocks) {
     out.bytes(stratum.name());
     for (Tally tally : tallies) {
       tally.write(out);
     }
     for (RowReservoir reservoir : rows) {
       reservoir.write(out);
+    }
+    if (withBlocks && blocks == null) {
+      out.number(0);
+    } else if (withBlocks) {
+      out.number(blocks.size()).append(blocks);
     }
   }
 
@@ -110,6 +139,10 @@ final class Cell {
       tally.clear();
     }
     Arrays.fill(rows, null);
+    if (blocks != null) {
+      blocks.cutTo(0);
+    }
+    inBlock = false;
     inPartial = false;
     invalid = 0;
   }

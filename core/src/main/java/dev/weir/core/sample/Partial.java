@@ -1,28 +1,39 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.estimate.OpenedBlock;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * One shard's share of a span: sums for each of its strata. Its size follows the number of strata,
- * not of events. Every shard gets a partial of every span, so that each can tile the window alone.
+ * One shard's share of a span: sums for each of its strata. Its size follows the number of strata
+ * and of opened blocks, not of events. Every shard gets a partial of every span, so that each can
+ * tile the window alone.
  */
 public final class Partial {
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private final Span span;
   private final Counts counts;
+  private final List<OpenedBlock> opened;
   private final long invalidHere;
   private final int strata;
   private final byte[] sums;
 
-  Partial(Span span, Counts counts, long invalidHere, int strata, byte[] sums) {
+  Partial(
+      Span span,
+      Counts counts,
+      List<OpenedBlock> opened,
+      long invalidHere,
+      int strata,
+      byte[] sums) {
     this.span = span;
     this.counts = counts;
+    this.opened = opened;
     this.invalidHere = invalidHere;
     this.strata = strata;
     this.sums = sums;
@@ -34,13 +45,29 @@ public final class Partial {
         .filter(in -> in.number() == VERSION)
         .map(
             in ->
-                new Partial(Span.read(in), Counts.read(in), in.number(), in.integer(), in.bytes()));
+                new Partial(
+                    Span.read(in),
+                    Counts.read(in),
+                    opened(in),
+                    in.number(),
+                    in.integer(),
+                    in.bytes()));
+  }
+
+  private static List<OpenedBlock> opened(In in) {
+    List<OpenedBlock> opened = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      opened.add(OpenedBlock.read(in));
+    }
+    return opened;
   }
 
   public byte[] toBytes() {
     Out out = new Out().number(VERSION);
     span.write(out);
     counts.write(out);
+    out.number(opened.size());
+    opened.forEach(block -> block.write(out));
     return out.number(invalidHere).number(strata).bytes(sums).seal();
   }
 
@@ -64,6 +91,11 @@ public final class Partial {
     return counts;
   }
 
+  /** The blocks that might have been skipped and were not, in log order. */
+  public List<OpenedBlock> opened() {
+    return opened;
+  }
+
   /** The invalid events that are this shard's to count. */
   public long invalidHere() {
     return invalidHere;
@@ -73,13 +105,16 @@ public final class Partial {
     return strata;
   }
 
-  /** For each stratum: its name, a tally for each term, and rows for each division. */
+  /**
+   * For each stratum: its name, a tally for each term, rows for each division and, if any block was
+   * {@link #opened}, what each of those added.
+   */
   public In sums() {
     return new In(sums);
   }
 
   /** About how much memory it takes. */
   public int bytes() {
-    return sums.length + 256;
+    return sums.length + 256 + 48 * opened.size();
   }
 }

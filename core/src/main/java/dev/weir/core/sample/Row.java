@@ -40,7 +40,7 @@ final class Row {
     double worth = value / Stage.keep(value, weight, threshold);
     double survival = weight / worth;
     double withinBlock = worth * worth * (1 - survival) + variance / survival;
-    tally.add(value, worth, blockKeep * withinBlock, block, blockKeep);
+    tally.add(value, worth, withinBlock, block, blockKeep);
   }
 
   Row copy() {

@@ -1,13 +1,12 @@
 package dev.weir.core.sample;
 
 import dev.weir.core.digest.Digest;
-import dev.weir.core.estimate.Tally;
+import dev.weir.core.estimate.OpenedBlock;
 import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
 import dev.weir.core.wire.In;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -42,7 +41,7 @@ public final class Scanner {
   private final Strata strata;
   private final RowSampler rows;
   private final BlockDraw blockDraw = new BlockDraw();
-  private final List<Cell> inBlock = new ArrayList<>();
+  private final OpenedBlocks opened = new OpenedBlocks();
   private final Layout.Term[] terms;
   private final int[] fieldOfChannel;
   private final boolean testsFields;
@@ -112,6 +111,7 @@ public final class Scanner {
     unopened = Unopened.NONE;
     blockDraw.reset();
     rows.reset();
+    opened.reset();
   }
 
   /** Accounts for a block, and says whether it was opened. */
@@ -141,7 +141,7 @@ public final class Scanner {
       sample(block.open(), allowed.effort(), keep < 1);
     }
     if (keep < 1) {
-      endBlock(keep);
+      endBlock(block.events(), keep);
     }
     return true;
   }
@@ -270,7 +270,7 @@ public final class Scanner {
   private void draw(Block.Events at, boolean keyed, double rank, double effort, boolean thinned) {
     Cell cell = keyed ? cellOfKey(at) : strata.ofFields(event);
     if (thinned) {
-      enterBlock(cell);
+      opened.enter(cell);
     }
     if (cell.sheds(sizes, rank, effort)) {
       cell.shed(sizes, keyed, effort);
@@ -305,7 +305,7 @@ public final class Scanner {
     }
     Cell cell = ofKey != null ? ofKey : strata.ofFields(event);
     if (thinned) {
-      enterBlock(cell);
+      opened.enter(cell);
     }
     for (int channel = 1; channel < sizes.length; channel++) {
       if (!layout.job().peek()) {
@@ -358,26 +358,9 @@ public final class Scanner {
     return channel == 0 ? 1 : (double) event.number(fieldOfChannel[channel]);
   }
 
-  private void enterBlock(Cell cell) {
-    if (!cell.inBlock) {
-      cell.inBlock = true;
-      inBlock.add(cell);
-      for (Tally tally : cell.tallies) {
-        tally.beginBlock();
-      }
-    }
-  }
-
-  private void endBlock(double keep) {
+  private void endBlock(long length, double keep) {
     strata.closeGates();
-    for (int i = 0; i < inBlock.size(); i++) {
-      Cell cell = inBlock.get(i);
-      cell.inBlock = false;
-      for (Tally tally : cell.tallies) {
-        tally.endBlock(keep);
-      }
-    }
-    inBlock.clear();
+    opened.end(new OpenedBlock(length, keep, unopened.events()));
   }
 
   public long events() {
@@ -396,14 +379,15 @@ public final class Scanner {
     return strata.entered();
   }
 
-  /** About how many bytes of rows the partial holds. */
+  /** About how many bytes of rows and of blocks the partial holds. */
   public long rowBytes() {
-    return rows.bytes();
+    return rows.bytes() + opened.bytes();
   }
 
   /** Ends the partial. Call {@code begin} before offering more. */
   public Output finish(Span span) {
-    List<Partial> partials = strata.partials(span, new Counts(events, decoded, invalid, unopened));
+    List<Partial> partials =
+        strata.partials(span, new Counts(events, decoded, invalid, unopened), opened.all());
     // Reservoirs decide draws, and the size of an invalid event. They are as long as the partials.
     boolean mattered = invalid > 0 || !budgets.values().stream().allMatch(Budget::decodesAll);
     byte[] reservoirs = mattered ? strata.record() : new byte[0];

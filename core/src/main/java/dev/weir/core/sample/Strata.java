@@ -1,5 +1,6 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.estimate.OpenedBlock;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
@@ -223,7 +224,7 @@ final class Strata {
   }
 
   /** Each shard's share of the cells, in the order of their first events. All get the overflow. */
-  List<Partial> partials(Span span, Counts counts) {
+  List<Partial> partials(Span span, Counts counts, List<OpenedBlock> opened) {
     closeGates();
     Out[] sums = IntStream.range(0, shards).mapToObj(shard -> new Out()).toArray(Out[]::new);
     int[] cells = new int[shards];
@@ -234,12 +235,13 @@ final class Strata {
       invalid[cell.shard] += cell.invalid;
       int last = isOverflow(cell) ? shards - 1 : cell.shard;
       for (int shard = cell.shard; shard <= last; shard++) {
-        cell.write(sums[shard]);
+        cell.write(sums[shard], !opened.isEmpty());
         cells[shard]++;
       }
     }
     return IntStream.range(0, shards)
-        .mapToObj(at -> new Partial(span, counts, invalid[at], cells[at], sums[at].toBytes()))
+        .mapToObj(
+            at -> new Partial(span, counts, opened, invalid[at], cells[at], sums[at].toBytes()))
         .toList();
   }
 

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 class CalibrationTest {
 
   private static final Confidence SURE = Confidence.stated(0.95);
-  private static final double CAP = 1_000;
 
   /** The worked example in docs/bounds.md. */
   @Test
@@ -22,7 +21,7 @@ class CalibrationTest {
         tally.addShed(100, Tally.reach(100, 0.05));
       }
     }
-    Bound bound = tally.bound(SURE, Unopened.NONE, CAP);
+    Bound bound = tally.bound(SURE);
     assertThat(bound.estimate()).isEqualTo(1_000_000);
     assertThat(bound.high()).isEqualTo(1_000_000);
     assertThat(bound.low()).isCloseTo(993_162, within(1.0));
@@ -45,31 +44,11 @@ class CalibrationTest {
           tally.addShed(100, Tally.reach(100, keep));
         }
       }
-      Bound bound = tally.bound(SURE, Unopened.NONE, CAP);
+      Bound bound = tally.bound(SURE);
       held += bound.low() <= 150_000 && 150_000 <= bound.high() ? 1 : 0;
       estimates += bound.estimate();
     }
     assertThat(held).isGreaterThan(runs * 95 / 100);
     assertThat(estimates / runs).isCloseTo(150_000, within(750.0));
-  }
-
-  @Test
-  void takesTheVarianceOfShedBlocksBetweenBlocksAndNotEvents() {
-    Tally clumped = blocks(4, 100);
-    Tally even = blocks(400, 1);
-    Unopened unopened = Unopened.block(400, 0.5, false);
-    assertThat(clumped.bound(SURE, unopened, 1).low()).isEqualTo(400);
-    assertThat(even.bound(SURE, unopened, 1).low())
-        .isCloseTo(800 - 2.17 * Math.sqrt(800), within(0.1));
-  }
-
-  private static Tally blocks(int count, int eventsEach) {
-    Tally tally = new Tally();
-    for (int block = 0; block < count; block++) {
-      tally.beginBlock();
-      tally.addKnown(eventsEach);
-      tally.endBlock(0.5);
-    }
-    return tally;
   }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TallyTest {
 
   private static final Confidence SURE = Confidence.stated(0.95);
-  private static final double CAP = 1000;
 
   private final Tally tally = new Tally();
 
@@ -61,17 +60,10 @@ class TallyTest {
     assertThat(bound().high() - bound().low()).isGreaterThan(0.5 * tally.size());
   }
 
-  @Test
-  void aShedBlockMayHideAnEventOfAnyGroup() {
-    Bound bound = tally.bound(SURE, Unopened.block(10, 0.5, false), CAP);
-
-    assertThat(bound).isEqualTo(new Bound(0, 0, 10 * CAP));
-  }
-
   @Property
   void aBoundStaysWithinWhatIsPossibleAndIsAPointOnlyIfNothingIsHidden(@ForAll long seed) {
     Sample sample = Sample.draw(new Random(seed), new Tally());
-    Bound bound = sample.tally().bound(SURE, sample.unopened(), CAP);
+    Bound bound = sample.tally().bound(SURE);
 
     assertThat(bound.low()).isBetween(sample.seen(), bound.estimate());
     assertThat(bound.high()).isBetween(bound.estimate(), sample.seen() + sample.hidden());
@@ -84,18 +76,17 @@ class TallyTest {
     Tally inMemory = new Tally();
     Tally overWire = new Tally();
     Tally reused = new Tally();
-    Unopened unopened = Unopened.NONE;
     for (int part = 0; part < 3; part++) {
       long partSeed = random.nextLong();
       inMemory.add(Sample.draw(new Random(partSeed), new Tally()).tally());
       reused.clear();
-      unopened = unopened.plus(Sample.draw(new Random(partSeed), reused).unopened());
+      Sample.draw(new Random(partSeed), reused);
       Out out = new Out();
       reused.write(out);
       overWire.add(new In(out.toBytes()));
     }
 
-    assertThat(overWire.bound(SURE, unopened, CAP)).isEqualTo(inMemory.bound(SURE, unopened, CAP));
+    assertThat(overWire.bound(SURE)).isEqualTo(inMemory.bound(SURE));
     assertThat(overWire.roughness()).isEqualTo(inMemory.roughness());
   }
 
@@ -118,13 +109,13 @@ class TallyTest {
     RowTally rows = new RowTally();
     rows.add(10, 20, 200, 0, 1);
 
-    assertThat(rows.bound(SURE, 20, 0)).isEqualTo(Bound.exact(10));
-    assertThat(rows.bound(SURE, 20, 1).isExact()).isFalse();
+    assertThat(rows.arms(SURE, 20).within(10, 10)).isEqualTo(Bound.exact(10));
+    assertThat(rows.arms(SURE, 20).within(10, 11).isExact()).isFalse();
   }
 
   @Test
   void aSubgroupWithNoRowsMayStillHaveEvents() {
-    Bound bound = new RowTally().bound(SURE, 50, 10_000);
+    Bound bound = new RowTally().arms(SURE, 50).within(0, 10_000);
 
     assertThat(bound.low()).isZero();
     assertThat(bound.high()).isBetween(3 * 50.0, 10_000.0);
@@ -139,46 +130,33 @@ class TallyTest {
       spread.add(1, 10, 0, row, 0.1);
     }
 
-    assertThat(clumped.bound(SURE, 0, 1e6).high() - 1000)
-        .isCloseTo(10 * (spread.bound(SURE, 0, 1e6).high() - 1000), withinPercentage(1));
+    assertThat(clumped.arms(SURE, 0).above())
+        .isCloseTo(10 * spread.arms(SURE, 0).above(), withinPercentage(1));
   }
 
   private Bound bound() {
-    return tally.bound(SURE, Unopened.NONE, CAP);
+    return tally.bound(SURE);
   }
 
-  /** A few tiny blocks: the value that was decoded, and the most that the rest can be worth. */
-  private record Sample(Tally tally, Unopened unopened, double seen, double hidden) {
+  /** A few events: the value that was decoded, and the most that the rest can be worth. */
+  private record Sample(Tally tally, double seen, double hidden) {
 
     static Sample draw(Random random, Tally tally) {
-      Unopened unopened = Unopened.NONE;
       double seen = 0;
       double hidden = 0;
-      for (int blocks = random.nextInt(4); blocks > 0; blocks--) {
-        int events = 1 + random.nextInt(4);
-        double blockKeep = random.nextBoolean() ? 1 : 0.6;
-        boolean opened = random.nextDouble() < blockKeep;
-        unopened = unopened.plus(Unopened.block(events, blockKeep, opened));
-        if (!opened) {
-          hidden += events * CAP;
-          continue;
+      for (int events = random.nextInt(10); events > 0; events--) {
+        int size = random.nextInt(3) * random.nextInt(500);
+        int value = random.nextBoolean() ? size : random.nextInt(size + 1);
+        double keep = new double[] {1e-6, 0.5, 0.999, 1}[random.nextInt(4)];
+        if (keep == 1 || random.nextBoolean()) {
+          tally.addDecoded(value, size, keep);
+          seen += value;
+        } else {
+          tally.addShed(size, Tally.reach(size, keep));
+          hidden += size;
         }
-        tally.beginBlock();
-        for (; events > 0; events--) {
-          int size = random.nextInt(3) * random.nextInt(500);
-          int value = random.nextBoolean() ? size : random.nextInt(size + 1);
-          double keep = new double[] {1e-6, 0.5, 0.999, 1}[random.nextInt(4)];
-          if (keep == 1 || random.nextBoolean()) {
-            tally.addDecoded(value, size, keep);
-            seen += value;
-          } else {
-            tally.addShed(size, Tally.reach(size, keep));
-            hidden += size;
-          }
-        }
-        tally.endBlock(blockKeep);
       }
-      return new Sample(tally, unopened, seen, hidden);
+      return new Sample(tally, seen, hidden);
     }
   }
 }

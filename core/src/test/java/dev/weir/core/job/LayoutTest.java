@@ -120,6 +120,7 @@ class LayoutTest {
             16,
             16,
             true,
-            Job.Recounts.ALL));
+            Job.Recounts.ALL,
+            Job.Bounds.LEARNED));
   }
 }

@@ -35,7 +35,8 @@ class StratumTest {
             1,
             1,
             true,
-            Job.Recounts.OFF);
+            Job.Recounts.OFF,
+            Job.Bounds.LEARNED);
 
     stratum(2, 0).copyTo(job, copy);
 

@@ -24,7 +24,6 @@ import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
 import dev.weir.core.sample.Trail;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -508,8 +507,7 @@ class ReaderTest {
 
   private Result result(int n) {
     WindowSums sums = new WindowSums(Toy.LAYOUT, List.of(tiling(n)), 10);
-    return Answering.result(
-        Toy.LAYOUT, window(n), 0, sums, new Doubts(false, List.of(new BitSet())));
+    return Answering.result(Toy.LAYOUT, window(n), 0, sums, Doubts.none(Toy.LAYOUT));
   }
 
   private void assertExact(int n, long from, long to) {

@@ -90,7 +90,7 @@ class SieveTest {
   private static byte[] written(List<Cell> cells) {
     Out out = new Out();
     for (Cell cell : cells) {
-      cell.write(out);
+      cell.write(out, false);
       cell.reservoirs[0].write(out);
       cell.reservoirs[1].write(out);
     }

@@ -74,6 +74,10 @@ public final class Replay implements AutoCloseable {
 
   private void replay(List<Decision> shards, Map<Long, Trail> trails, Listener listener) {
     long windowMs = shards.get(0).windowMs();
+    if (shards.stream().anyMatch(decision -> decision.method() != Decision.METHOD)) {
+      listener.impossible(windowMs, "its bounds were computed by another version of Weir");
+      return;
+    }
     List<Long> spans = DecisionLog.spansOf(shards);
     if (!spans.stream().allMatch(trails::containsKey)) {
       listener.impossible(windowMs, "some of its readers' decisions have been deleted");

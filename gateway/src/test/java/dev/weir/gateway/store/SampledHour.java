@@ -21,7 +21,6 @@ import dev.weir.query.JsonDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +150,7 @@ final class SampledHour {
         partials.add(third.get(shard));
       }
       var sums = new WindowSums(layout, List.of(Tiling.of(partials)), 1000);
-      var doubts = new Doubts(false, List.of(new BitSet(), new BitSet()));
+      var doubts = Doubts.none(layout);
       var result = Answering.result(layout, windowMs, shard, sums, doubts);
       ResultParser parser = new ResultParser(job, shard, groups);
       for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {

@@ -6,8 +6,8 @@ import java.util.Locale;
 /** A wrong line for one of core's sources, and the study that must notice it. */
 enum Mutation {
   INTAKE_WEIGHT_DROPPED(
-      "estimate/Tally",
-      "estimate += bd + r * be;",
+      "estimate/Extrapolation",
+      "amount += more;",
       "",
       "coverage --scenario steady --stages intake --confidence 95 --windows 40"),
   DECODE_WEIGHT_DROPPED(

@@ -1,0 +1,167 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.BlockWorth;
+import dev.weir.core.estimate.Confidence;
+import dev.weir.core.estimate.Extrapolation;
+import dev.weir.core.estimate.PartitionSample;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Measure;
+import dev.weir.core.wire.In;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Extrapolates one query's groups to the offsets that a window skipped, from that window alone.
+ *
+ * <p>It also decides where a group could be without having been seen. If keys are spread, that is
+ * everywhere. If they are hashed, so that nearly all events are in their stratum's fullest
+ * partition, it is only in those partitions; unless the group has fewer strata than others do,
+ * since a stratum that was never seen could be anywhere.
+ */
+final class Extrapolator {
+
+  /** With more of the events outside their stratum's fullest partition, keys count as spread. */
+  private static final double MOST_STRAYS = 0.01;
+
+  /** Even if none was seen, this share of a group's events may be in other partitions. */
+  private static final double UNSEEN_STRAYS = 0.001;
+
+  private final Layout.Output output;
+  private final Confidence confidence;
+  private final BlockSamples samples;
+  private final double windowOdds;
+  private final double strayShare;
+  private final double skippedShare;
+  private final int[] termOf;
+
+  // By source, over all groups.
+  private final double[] typicalEvent;
+  private final int[] mostStrata;
+
+  // For the group in hand.
+  private final BlockWorth[] worths;
+  private final double[][] slots;
+  private final BitSet[] seenIn;
+  private final double[] ratios;
+
+  Extrapolator(Layout layout, Layout.Output output, WindowSums sums) {
+    this.output = output;
+    confidence = Confidence.stated(output.query().confidence());
+    samples = sums.samples();
+    windowOdds = samples.odds();
+    strayShare = sums.strayShare();
+    skippedShare = sums.unopened().events() / (double) sums.counts().events();
+    termOf = output.sources().stream().mapToInt(Layout.Source::term).toArray();
+    typicalEvent = new double[termOf.length];
+    mostStrata = new int[termOf.length];
+    worths = new BlockWorth[layout.terms().size()];
+    Arrays.setAll(worths, term -> new BlockWorth());
+    slots = new double[termOf.length][samples.slots()];
+    seenIn = new BitSet[termOf.length];
+    Arrays.setAll(seenIn, source -> new BitSet());
+    ratios = new double[termOf.length];
+  }
+
+  void extrapolate(List<Group> groups) {
+    for (int source = 0; source < termOf.length; source++) {
+      double value = 0;
+      double events = 0;
+      for (Group group : groups) {
+        value += group.tally(source).scannedEstimate();
+        events += group.events(source);
+        mostStrata[source] = Math.max(mostStrata[source], group.strataIn(source));
+      }
+      typicalEvent[source] = value / Math.max(1, events);
+    }
+    groups.forEach(this::extrapolate);
+  }
+
+  private void extrapolate(Group group) {
+    Arrays.setAll(ratios, source -> group.tally(source).ratio());
+    group.strata().forEach(stratum -> fillSlots(group, stratum));
+    Extrapolation[] extrapolations = new Extrapolation[termOf.length];
+    for (int source = 0; source < termOf.length; source++) {
+      Extrapolation sum = new Extrapolation();
+      for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
+        samples.get(p).extrapolate(slots[source], sum);
+      }
+      double value = group.tally(source).scannedEstimate();
+      sum.describeEvents(value, group.events(source), typicalEvent[source]);
+      allowForTheUnseen(group, source, sum);
+      extrapolations[source] = sum;
+    }
+    double[] covariances =
+        output.query().measures().stream().mapToDouble(this::covariance).toArray();
+    group.extrapolated(extrapolations, covariances);
+    for (int source = 0; source < termOf.length; source++) {
+      for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
+        Arrays.fill(slots[source], samples.get(p).firstSlot(), samples.get(p).endSlot(), 0);
+      }
+      seenIn[source].clear();
+    }
+  }
+
+  /** Reads what {@link StratumSums} has kept of its blocks. */
+  private void fillSlots(Group group, StratumSums stratum) {
+    for (In in = stratum.blocks(); in.remaining() > 0; ) {
+      int firstSlot = in.integer();
+      int length = in.integer();
+      int partition = samples.ownerOf(firstSlot);
+      for (int end = in.remaining() - length; in.remaining() > end; ) {
+        int slot = firstSlot + in.integer();
+        for (BlockWorth worth : worths) {
+          worth.read(in);
+        }
+        for (int source = 0; source < termOf.length; source++) {
+          if (group.addsTo(stratum, source)) {
+            slots[source][slot] += worths[termOf[source]].at(ratios[source]);
+            seenIn[source].set(partition);
+          }
+        }
+      }
+    }
+  }
+
+  /** Of a ratio's two sums. A thin sample's is left out, as its variances have another source. */
+  private double covariance(Measure measure) {
+    if (measure.denominator().isEmpty()) {
+      return 0;
+    }
+    int top = output.sourceOf().get(measure.numerator());
+    int bottom = output.sourceOf().get(measure.denominator().get());
+    double sum = 0;
+    for (int p = seenIn[top].nextSetBit(0); p >= 0; p = seenIn[top].nextSetBit(p + 1)) {
+      PartitionSample sample = samples.get(p);
+      double its = sample.covariance(slots[top], slots[bottom]);
+      sum += sample.isThin() ? Math.min(0, its) : its;
+    }
+    return sum;
+  }
+
+  private void allowForTheUnseen(Group group, int source, Extrapolation sum) {
+    double events = 0;
+    double strays = 0;
+    for (StratumSums stratum : group.strata()) {
+      if (group.addsTo(stratum, source)) {
+        events += stratum.estimatedEvents();
+        strays += stratum.estimatedEvents() - stratum.mostEventsInPartition();
+        stratum.fullestPartition().ifPresent(home -> sum.allowForEvents(home.odds()));
+      }
+    }
+    if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
+      sum.allowForBlocks(windowOdds);
+    } else if (group.strataIn(source) < Math.max(1, mostStrata[source])) {
+      sum.allowForEvents(windowOdds);
+    } else {
+      double expected = strayShare * skippedShare * events;
+      sum.allowForStrays(Math.max(UNSEEN_STRAYS * events, poissonLimit(expected)), confidence);
+    }
+  }
+
+  /** A count that a Poisson variable exceeds no more often than an arm may miss. */
+  private double poissonLimit(double mean) {
+    boolean rare = mean < StrictMath.exp(-confidence.phantoms()) / 2;
+    return rare ? 0 : mean + confidence.z() * Math.sqrt(mean) + 2;
+  }
+}
