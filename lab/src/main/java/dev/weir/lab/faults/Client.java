@@ -111,6 +111,12 @@ final class Client implements AutoCloseable {
     return arrivals(windowMs).size() >= recordsPerWindow;
   }
 
+  /** Whether it has a window in full, with no input missing. */
+  boolean hasWhole(long windowMs) {
+    return has(windowMs)
+        && arrivals(windowMs).stream().noneMatch(a -> a.reasons().contains("missing_input"));
+  }
+
   /** Whether these are, byte for byte and in order, all that it got of a shard's result. */
   synchronized boolean got(long windowMs, int shard, List<byte[]> records) {
     long checksum = 0;

@@ -214,14 +214,14 @@ final class Effects {
     return all.size() + " killed";
   }
 
-  private static String expect(Object wanted, Object found, String what) {
+  static String expect(Object wanted, Object found, String what) {
     if (!wanted.equals(found)) {
       throw new IllegalStateException(what + " " + found + ", not " + wanted);
     }
     return what + " " + found;
   }
 
-  private static String some(long count, String what) {
+  static String some(long count, String what) {
     if (count <= 0) {
       throw new IllegalStateException("no " + what);
     }

@@ -65,13 +65,54 @@ public enum Fault {
   /** Every node is killed, while input keeps coming. */
   ALL_NODES_DOWN(120_000, 130_000),
   /** Every node and every broker is killed. */
-  BLACKOUT(120_000, 130_000);
+  BLACKOUT(120_000, 130_000),
+
+  /** The input topic is deleted, and created again as it was. */
+  INPUT_RECREATED(2000, 25_000, Need.OPERATOR),
+  /** The same, with three more partitions. */
+  INPUT_RECREATED_WIDER(2000, 25_000, Need.OPERATOR),
+  /** The same, with half as many. */
+  INPUT_RECREATED_NARROWER(2000, 25_000, Need.OPERATOR),
+  /** The same as it was, and filled at once to beyond the offsets that it had. */
+  INPUT_REFILLED(0, 0, Need.OPERATOR),
+  /** It is deleted, and comes back by a producer's request, with Kafka's defaults. */
+  INPUT_AUTO_CREATED(3000, 25_000, Need.OPERATOR),
+  /** It keeps its producers' stamps, which are up to half an hour off. */
+  INPUT_CREATE_TIME(1000, 25_000, Need.OPERATOR),
+  /** All its records are deleted. */
+  INPUT_TRUNCATED(2000, 25_000, Need.OPERATOR),
+  /** Its retention is one second. */
+  INPUT_EXPIRED(8000, 25_000, Need.OPERATOR),
+  /** It is compacted. */
+  INPUT_COMPACTED(8000, 25_000, Need.OPERATOR),
+  /** Every broker is killed, and loses the input that came during the hold. */
+  INPUT_TAIL_LOST(13_000, 25_000, Need.OPERATOR),
+  /** It gets two more partitions. */
+  INPUT_GROWN(3000, 15_000, Need.OPERATOR),
+  /** Each of its partitions is taken off its leader, and put back. */
+  INPUT_REASSIGNED(3000, 20_000, Need.OPERATOR),
+  /** Each partition of the clock topic moves to the next broker. */
+  CLOCK_REASSIGNED(12_000, 25_000, Need.OPERATOR),
+  /** Each gets a second replica, which leads it. */
+  CLOCK_REPLICATED(12_000, 25_000, Need.OPERATOR),
+  /** The clock topic keeps its producers' stamps. */
+  CLOCK_CREATE_TIME(12_000, 25_000, Need.OPERATOR),
+  /** It is deleted, and created again with Kafka's defaults. */
+  CLOCK_MADE_BY_HAND(12_000, 25_000, Need.OPERATOR),
+  /** Each partition of the job's other topics is taken off its leader, and put back. */
+  OWN_TOPICS_REASSIGNED(3000, 20_000, Need.OPERATOR),
+  /** All partials, statuses, clock readings and dead letters are deleted. */
+  OWN_TOPICS_TRUNCATED(0, 0, Need.OPERATOR),
+  /** Each of the job's topics is sent records that mean nothing. */
+  JUNK_RECORDS(0, 0, Need.OPERATOR);
 
   /** What a fault needs that not every machine has. */
   enum Need {
     NOTHING(""),
     LINKS("root, nftables and iproute2"),
-    CLOCKS("libfaketime");
+    CLOCKS("libfaketime"),
+    /** Not a tool, but a rig that is set up for an {@link Operator}. */
+    OPERATOR("");
 
     final String what;
 
@@ -92,5 +133,10 @@ public enum Fault {
     this.shortestHoldMs = shortestHoldMs;
     this.longestHoldMs = longestHoldMs;
     this.need = need;
+  }
+
+  /** Whether it is something that an operator does to Kafka, which may destroy input. */
+  public boolean isOperators() {
+    return need == Need.OPERATOR;
   }
 }

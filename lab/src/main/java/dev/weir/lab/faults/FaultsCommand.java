@@ -19,6 +19,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -59,8 +60,10 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Leave out the profile's other faults.")
   private Set<Fault> only = EnumSet.allOf(Fault.class);
 
-  @Option(names = "--scale", description = "As for generate. Default: ${DEFAULT-VALUE}.")
-  private double scale = 0.005;
+  @Option(
+      names = "--scale",
+      description = "As for generate. Default: 0.005, or 0.0005 for OPERATORS.")
+  private Double scale;
 
   @Option(names = "--scenario", paramLabel = "NAMES", description = "As for generate.")
   private String scenario = "reference";
@@ -172,7 +175,11 @@ public final class FaultsCommand implements Callable<Integer> {
       throw new SetupException(
           "Faults are aimed for a 10 s window and a 2 s deadline. Give a --job that has those.");
     }
-    boolean fakeClocks = needs(Fault.Need.CLOCKS) && FakeClock.isPossible();
+    boolean operated = needs(Fault.Need.OPERATOR);
+    boolean fakeClocks = (operated || needs(Fault.Need.CLOCKS)) && FakeClock.isPossible();
+    if (operated && !fakeClocks) {
+      say("Without libfaketime all clocks agree, so it cannot matter whose is read");
+    }
     Set<Fault> possible = EnumSet.copyOf(only);
     skipUnless(inNamespace, Fault.Need.LINKS, possible);
     skipUnless(fakeClocks, Fault.Need.CLOCKS, possible);
@@ -191,7 +198,7 @@ public final class FaultsCommand implements Callable<Integer> {
             .filter(track -> !track.cards().isEmpty())
             .toList(),
         traffic,
-        scale,
+        scale == null ? profile.usualScale() : scale,
         partitions,
         job,
         new Rig.Spec(
@@ -203,7 +210,8 @@ public final class FaultsCommand implements Callable<Integer> {
             exact,
             profile == Profile.STOCK,
             inNamespace,
-            fakeClocks));
+            fakeClocks,
+            operated ? Operator.BROKER_SETTINGS : Map.of()));
   }
 
   private void skipUnless(boolean available, Fault.Need need, Set<Fault> faults) {

@@ -1,15 +1,20 @@
 package dev.weir.lab.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.lab.faults.rig.Subscription;
 import dev.weir.lab.faults.rig.Wait;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -32,6 +37,7 @@ final class Forgeries {
   private final TopicPartition input;
   private final TopicPartition partials;
   private final TopicPartition digests;
+  private final Map<String, Integer> junkByTopic = new HashMap<>();
 
   Forgeries(KafkaSettings kafka, String inputTopic, Topics topics) {
     this.kafka = kafka;
@@ -58,6 +64,38 @@ final class Forgeries {
 
   int corruptDigests(Random dice) {
     return corrupt(digests, DIGESTS, dice);
+  }
+
+  /** Writes junk under a key of its own, and under each that the topic's latest records have. */
+  synchronized int junk(String topic, Random dice) {
+    TopicPartition in = new TopicPartition(topic, 0);
+    Map<String, byte[]> latestByKey = new HashMap<>(Map.of(Subscription.JUNK, new byte[1]));
+    latest(in, DIGESTS, Duration.ZERO).stream()
+        .filter(record -> record.value() != null && record.value().length > 0)
+        .forEach(
+            r -> latestByKey.put(r.key() == null ? "" : new String(r.key(), UTF_8), r.value()));
+    List<ProducerRecord<byte[], byte[]>> junk = new ArrayList<>();
+    latestByKey.forEach(
+        (key, real) -> {
+          byte[] noise = new byte[1 + dice.nextInt(200)];
+          dice.nextBytes(noise);
+          Stream.concat(
+                  Stream.of("", "{}", "null", "[1]").map(text -> text.getBytes(UTF_8)),
+                  Stream.of(noise, Arrays.copyOf(real, dice.nextInt(real.length)), null))
+              .forEach(
+                  v ->
+                      junk.add(
+                          new ProducerRecord<>(
+                              topic, 0, key.isEmpty() ? null : key.getBytes(UTF_8), v)));
+        });
+    junk.forEach(record -> record.headers().add(Subscription.JUNK, new byte[0]));
+    int written = write(junk);
+    junkByTopic.merge(topic, written, Integer::sum);
+    return written;
+  }
+
+  synchronized int junkIn(String topic) {
+    return junkByTopic.getOrDefault(topic, 0);
   }
 
   /** Says how many digests got into a partition all the same, once brokers had the new limit. */
@@ -110,12 +148,17 @@ final class Forgeries {
   }
 
   private List<ProducerRecord<byte[], byte[]>> latest(TopicPartition from, int count) {
+    return latest(from, count, Effects.RECOVERY_PATIENCE);
+  }
+
+  private List<ProducerRecord<byte[], byte[]>> latest(
+      TopicPartition from, int count, Duration patience) {
     List<ProducerRecord<byte[], byte[]>> copies = new ArrayList<>();
     try (var consumer = kafka.consumer(Map.of("max.poll.records", count))) {
       consumer.assign(List.of(from));
       consumer.seek(from, Math.max(0, consumer.endOffsets(List.of(from)).get(from) - count));
       Wait.until(
-          Effects.RECOVERY_PATIENCE,
+          patience,
           () -> {
             for (ConsumerRecord<byte[], byte[]> r : consumer.poll(Duration.ofSeconds(1))) {
               copies.add(new ProducerRecord<>(r.topic(), r.partition(), r.key(), r.value()));

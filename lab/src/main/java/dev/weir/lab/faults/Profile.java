@@ -31,6 +31,7 @@ import static dev.weir.lab.faults.Fault.TENTH_OF_NODES_DOWN;
 
 import dev.weir.lab.faults.judge.Goal;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A kind of run: its traffic, its faults, and what it must show besides the promises. */
 enum Profile {
@@ -108,6 +109,14 @@ enum Profile {
       Track.of(Targets.CLUSTER, REPEATED_DIGESTS, CORRUPT_DIGESTS, ALL_TAPS_DOWN),
       Track.of(Targets.NODES, KILL, FREEZE).and(Track.of(List.of(Target.BROKER), KILL, FREEZE))),
 
+  /** Topics are re-created, reconfigured, truncated, grown, reassigned and compacted. */
+  OPERATORS(
+      Traffic.LIGHT_BURSTS,
+      List.of(),
+      Track.of(
+          Targets.CLUSTER,
+          Stream.of(Fault.values()).filter(Fault::isOperators).toArray(Fault[]::new))),
+
   /** Flapping load, and no fault. */
   SOAK(Traffic.FLAPPING, List.of(Goal.STEADY));
 
@@ -117,6 +126,7 @@ enum Profile {
     TAPPED_PEAK("--burst-start 20 --burst-length 1000000 --tap --threads 2"),
     BURSTS("--burst-start 20 --burst-length 40 --burst-every 65"),
     SHORT_BURSTS("--burst-start 20 --burst-length 20 --burst-every 85"),
+    LIGHT_BURSTS("--burst-start 20 --burst-length 20 --burst-every 85 --campaigns 41"),
     SILENCES(
         "--burst-start 20 --burst-length 25 --burst-every 42 --scenario silence,idle-partitions"),
     FLAPPING("--scenario flapping");
@@ -177,6 +187,11 @@ enum Profile {
 
   List<String> trafficOptions() {
     return List.of(traffic.options.split(" "));
+  }
+
+  /** The operators' profile keeps all its input until an action destroys it. */
+  double usualScale() {
+    return this == OPERATORS ? 0.0005 : 0.005;
   }
 
   List<Goal> goals() {

@@ -32,13 +32,20 @@ final class Striker {
   private final Rig rig;
   private final Roles roles;
   private final Effects effects;
+  private final Optional<Operator> operator;
   private final FirstAnswers firstAnswers;
   private final Set<Host> inTrouble = ConcurrentHashMap.newKeySet();
 
-  Striker(Rig rig, Roles roles, Effects effects, FirstAnswers firstAnswers) {
+  Striker(
+      Rig rig,
+      Roles roles,
+      Effects effects,
+      Optional<Operator> operator,
+      FirstAnswers firstAnswers) {
     this.rig = rig;
     this.roles = roles;
     this.effects = effects;
+    this.operator = operator;
     this.firstAnswers = firstAnswers;
   }
 
@@ -67,7 +74,7 @@ final class Striker {
     boolean fired = true;
     String evidence;
     try {
-      evidence = victim.isPresent() ? effects.onHost(step, victim.get()) : effects.onCluster(step);
+      evidence = victim.isPresent() ? effects.onHost(step, victim.get()) : onCluster(step);
     } catch (RuntimeException e) {
       fired = false;
       evidence = e.toString();
@@ -77,7 +84,8 @@ final class Striker {
       victim.filter(host -> !host.isBroker()).ifPresent(firstAnswers::await);
     }
     boolean back =
-        effects.awaitBack(undoneMs, victim.map(List::of).orElseGet(() -> victimsOf(step.fault())));
+        effects.awaitBack(undoneMs, victim.map(List::of).orElseGet(() -> victimsOf(step.fault())))
+            && operator.map(o -> o.awaitWholeWindow(undoneMs)).orElse(true);
     if (!back) {
       evidence += roles.underReplicated().map(list -> "; under-replicated: " + list).orElse("");
     }
@@ -90,6 +98,10 @@ final class Striker {
         back ? System.currentTimeMillis() : Strike.NEVER,
         fired,
         evidence);
+  }
+
+  private String onCluster(Step step) {
+    return step.fault().isOperators() ? operator.orElseThrow().act(step) : effects.onCluster(step);
   }
 
   private List<Host> victimsOf(Fault fault) {

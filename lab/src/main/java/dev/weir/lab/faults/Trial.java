@@ -2,8 +2,6 @@ package dev.weir.lab.faults;
 
 import static dev.weir.lab.faults.Track.WINDOW_MS;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
@@ -18,13 +16,14 @@ import dev.weir.lab.faults.rig.Rig;
 import dev.weir.lab.faults.rig.Roles;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.lab.generate.InputTopic;
+import dev.weir.lab.verify.audit.Breach;
 import dev.weir.lab.verify.audit.Report;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,7 +37,7 @@ import java.util.stream.LongStream;
 /** One run: starts a cluster, loads it, breaks it, lets it heal, and writes down what happened. */
 final class Trial implements AutoCloseable {
 
-  private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+  static final Duration START_PATIENCE = Duration.ofMinutes(3);
   private static final long WARM_UP_MS = 20_000;
   private static final long REST_MS = 2000;
   private static final long VITALS_EVERY_MS = 60_000;
@@ -58,7 +57,15 @@ final class Trial implements AutoCloseable {
       double scale,
       int partitions,
       Job job,
-      Rig.Spec rig) {}
+      Rig.Spec rig) {
+
+    /** All that describes the traffic, which is endless. */
+    List<String> trafficOptions() {
+      List<String> options = new ArrayList<>(traffic);
+      options.addAll(List.of("--scale", "" + scale, "--seed", "" + seed, "--duration", "0"));
+      return options;
+    }
+  }
 
   private final Plan plan;
   private final Consumer<String> news;
@@ -78,38 +85,57 @@ final class Trial implements AutoCloseable {
   }
 
   Logbook run() throws InterruptedException {
+    Optional<RecordingProducer> recording = Optional.empty();
+    if (plan.profile() == Profile.OPERATORS) {
+      recording =
+          Optional.of(new RecordingProducer(rig.kafka(), plan.job(), plan.trafficOptions()));
+      if (plan.rig().fakeClocks()) {
+        rig.brokers().get(Operator.SLOW_BROKER).clock().shift(-Operator.SLOW_BY_SECONDS);
+      }
+    }
     rig.startBrokers();
     new InputTopic(plan.job().topic(), plan.partitions(), 0, 0).ensure(rig.kafka());
     rig.shrinkSegments(plan.job().topic());
     rig.nodes().forEach(Host::start);
     every(1000, rig::reviveCrashed);
     every(1000, cpuMeter::read);
-    Charter charter = awaitCharter();
+    return run(awaitCharter(), recording);
+  }
+
+  /** With a producer that keeps the truth itself, the log is left to an operator. */
+  private Logbook run(Charter charter, Optional<RecordingProducer> recording)
+      throws InterruptedException {
+    LoadSource load =
+        recording.isPresent() ? recording.get() : new GeneratorProcess(rig.kafka(), plan);
+    Forgeries forgeries = new Forgeries(rig.kafka(), plan.job().topic(), topics);
     try (Roles roles = new Roles(rig, topics, charter.shards());
         Client client = new Client(rig.kafka(), plan.job(), charter.shards())) {
-      Path acks = plan.rig().folder().resolve("acks.txt");
-      Bookkeeper bookkeeper = new Bookkeeper(rig.kafka(), plan.job(), charter, client, acks);
-      Effects effects =
-          new Effects(
-              rig, roles, new Forgeries(rig.kafka(), plan.job().topic(), topics), bookkeeper);
+      Bookkeeper bookkeeper = new Bookkeeper(rig.kafka(), plan.job(), charter, client, load);
+      Effects effects = new Effects(rig, roles, forgeries, bookkeeper);
+      Optional<Operator> operator =
+          recording.map(p -> new Operator(rig, plan.job(), p, client, bookkeeper, forgeries));
       effects.awaitBack(rig.nodes());
-      Child generator = generate(acks);
+      load.start();
       long loadedMs = System.currentTimeMillis();
-      every(WINDOW_MS, bookkeeper::keepUp);
+      every(
+          WINDOW_MS,
+          () -> {
+            bookkeeper.keepUp();
+            if (operator.isEmpty()) {
+              bookkeeper.freeDisk();
+            }
+          });
       GatewayClient gateways = new GatewayClient(rig, plan.job());
       every(100, gateways::stream);
       every(1000, gateways::ask);
       Wait.untilTime(loadedMs + WARM_UP_MS);
       news.accept("The cluster is up and under load");
       FirstAnswers firstAnswers = new FirstAnswers(rig, client, plan.job());
-      inflict(new Striker(rig, roles, effects, firstAnswers), roles);
+      inflict(new Striker(rig, roles, effects, operator, firstAnswers), roles);
+      operator.ifPresent(Operator::close);
 
       Wait.millis(REST_MS);
-      List<String> crashes = new ArrayList<>();
-      if (!generator.isAlive()) {
-        crashes.add("The generator stopped early:\n" + generator.lastLines(5));
-      }
-      generator.stop(Duration.ofSeconds(30));
+      List<String> crashes = new ArrayList<>(load.stop());
       long toMs = plan.job().windowOf(System.currentTimeMillis()) + WINDOW_MS;
       long[] owed =
           LongStream.iterate(charter.firstWindowMs(), w -> w < toMs, w -> w + WINDOW_MS).toArray();
@@ -118,11 +144,18 @@ final class Trial implements AutoCloseable {
       Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
       chores.shutdown();
       Report report = bookkeeper.finish(toMs);
+      try {
+        bookkeeper.replay(toMs);
+        operator.ifPresent(unused -> bookkeeper.replayAgain());
+      } catch (RuntimeException e) {
+        crashes.add("Replay failed: " + e);
+      }
       crashes.addAll(rig.crashes());
       return logbook(
           loadedMs,
           windows(owed, report, client, bookkeeper),
           report,
+          apartFromJunk(report, forgeries),
           crashes,
           firstAnswers.all(),
           gateways.served(client, bookkeeper.truth(), toMs));
@@ -137,19 +170,12 @@ final class Trial implements AutoCloseable {
         .orElseThrow(() -> new SetupException("The nodes did not start. " + rig.crashes()));
   }
 
-  private Child generate(Path acks) {
-    List<String> command =
-        Home.weir("generate", "--bootstrap", rig.kafka().bootstrap(), "--acks", acks);
-    command.addAll(
-        List.of("--scale", Double.toString(plan.scale()), "--seed", Long.toString(plan.seed())));
-    // It must outlast any outage, and then sends all that fell due.
-    command.addAll(List.of("--topic", plan.job().topic(), "--duration", "0", "--max-lag", "600"));
-    command.addAll(plan.traffic());
-    Child generator = Child.start(command, plan.rig().folder().resolve("generate.log"));
-    if (!Wait.until(START_PATIENCE, () -> generator.output().contains("\"start\""))) {
-      throw new IllegalStateException("The generator did not start:\n" + generator.lastLines(10));
-    }
-    return generator;
+  /** Verify must find the harness's own junk among the results, and no other. */
+  private List<Report.Violation> apartFromJunk(Report report, Forgeries forgeries) {
+    return report.violations().stream()
+        .filter(
+            v -> v.breach() != Breach.MALFORMED || v.count() != forgeries.junkIn(topics.results()))
+        .toList();
   }
 
   private void inflict(Striker striker, Roles roles) {
@@ -237,6 +263,7 @@ final class Trial implements AutoCloseable {
       long loadedMs,
       List<Window> windows,
       Report report,
+      List<Report.Violation> violations,
       List<String> crashes,
       List<Logbook.FirstAnswer> firstAnswers,
       Served served) {
@@ -253,7 +280,7 @@ final class Trial implements AutoCloseable {
         loadedMs + WARM_UP_MS,
         strikes.stream().sorted(Comparator.comparingLong(Strike::startMs)).toList(),
         windows,
-        report.violations(),
+        violations,
         report.coverage(),
         report.acks(),
         crashes,

@@ -94,6 +94,11 @@ public record Logbook(
         .anyMatch(strike -> strike.victim().startsWith("broker"));
   }
 
+  /** If so, acknowledged events were destroyed on purpose. */
+  boolean hadOperator() {
+    return strikes.stream().anyMatch(strike -> strike.fault().isOperators());
+  }
+
   List<Window> touchedBy(Strike strike) {
     return windows.stream().filter(strike::touches).toList();
   }

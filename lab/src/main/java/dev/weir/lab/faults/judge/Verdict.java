@@ -21,8 +21,11 @@ public final class Verdict {
 
   public Verdict(List<Logbook> runs) {
     this.runs = runs;
-    findings.addAll(
-        List.of(fired(), bounds(), saved(), replayed(), once(), flagged(), caughtUp(), survived()));
+    findings.addAll(List.of(fired(), bounds()));
+    if (!runs.stream().allMatch(Logbook::hadOperator)) {
+      findings.add(saved());
+    }
+    findings.addAll(List.of(replayed(), once(), flagged(), caughtUp(), survived()));
     findings.addAll(List.of(streamed(), fresh(), totalled()));
     for (Goal goal : Goal.values()) {
       List<Logbook> aiming =

@@ -37,7 +37,8 @@ public final class FakeClock {
         "FAKETIME_FORCE_MONOTONIC_FIX=0");
   }
 
-  public void shift(int seconds) {
-    Shell.run("printf '%+d\\n' $2 >\"$1.new\"; mv \"$1.new\" \"$1\"", file, seconds);
+  public void shift(double seconds) {
+    Shell.run(
+        "echo $2 >\"$1.new\"; mv \"$1.new\" \"$1\"", file, (seconds < 0 ? "" : "+") + seconds);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /** A broker or a node, with all that can be done to the machine under it. For any thread. */
 public final class Host {
@@ -105,14 +106,26 @@ public final class Host {
 
   /** Sends SIGSTOP and, after a time, SIGCONT. Gives the state in which the kernel had it. */
   public String freeze(long holdMs) {
-    Child frozen = process;
-    frozen.signal("STOP");
+    pause();
     try {
       Wait.millis(holdMs);
-      return Shell.run("ps -o state= -p $1", frozen.pid()).strip();
+      return Shell.run("ps -o state= -p $1", process.pid()).strip();
     } finally {
-      frozen.signal("CONT");
+      resume();
     }
+  }
+
+  public void pause() {
+    process.signal("STOP");
+  }
+
+  public void resume() {
+    process.signal("CONT");
+  }
+
+  /** Has a broker that is not running lose its copy of a partition from an offset on. */
+  public void cutLog(TopicPartition partition, long offset) {
+    LogFiles.cutAt(dataDir.resolve(partition.toString()), offset);
   }
 
   /**

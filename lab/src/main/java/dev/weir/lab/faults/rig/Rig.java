@@ -6,7 +6,6 @@ import dev.weir.cli.local.Home;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.local.Ports;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Replies;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,10 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
 
 /** The cluster under test: three brokers, some nodes and a spare, each a process of its own. */
 public final class Rig implements AutoCloseable {
@@ -35,6 +30,7 @@ public final class Rig implements AutoCloseable {
    * @param linked whether each host is behind a {@link Link}; this process must be in a new network
    *     namespace
    * @param fakeClocks whether each host has a {@link FakeClock}
+   * @param brokerSettings more settings for every broker
    */
   public record Spec(
       Path folder,
@@ -45,7 +41,8 @@ public final class Rig implements AutoCloseable {
       boolean exact,
       boolean stock,
       boolean linked,
-      boolean fakeClocks) {}
+      boolean fakeClocks,
+      Map<String, String> brokerSettings) {}
 
   private final Spec spec;
   private final LocalKafka kafka;
@@ -78,6 +75,7 @@ public final class Rig implements AutoCloseable {
             // The harness frees the disk behind it, and these only make that prompt.
             .set("log.retention.check.interval.ms", 2000)
             .set("log.initial.task.delay.ms", 2000)
+            .configure((address, settings) -> settings.putAll(spec.brokerSettings()))
             .build();
     brokers = kafka.brokers().stream().map(b -> broker(b, fittings.get(b.id()))).toList();
     nodes = IntStream.range(0, spec.nodes()).mapToObj(this::node).toList();
@@ -137,16 +135,13 @@ public final class Rig implements AutoCloseable {
 
   /** Kafka frees the disk only a segment at a time, and must delete nothing by itself. */
   public void shrinkSegments(String topic) {
-    List<AlterConfigOp> changes =
-        Map.of("segment.bytes", 16 << 20, "file.delete.delay.ms", 1000, "retention.bytes", -1)
-            .entrySet()
-            .stream()
-            .map(each -> new ConfigEntry(each.getKey(), each.getValue().toString()))
-            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
-            .toList();
-    try (Admin admin = kafka().admin()) {
-      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-      Replies.await(admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
+    try (TopicAdmin admin = new TopicAdmin(kafka())) {
+      admin.set(
+          topic,
+          Map.of(
+              "segment.bytes", Integer.toString(16 << 20),
+              "file.delete.delay.ms", "1000",
+              "retention.bytes", "-1"));
     }
   }
 

@@ -10,8 +10,14 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 
-/** A thread that follows a topic from its start with a stock {@code read_committed} consumer. */
+/**
+ * A thread that follows a topic from its start with a stock {@code read_committed} consumer. It
+ * passes over the junk that the harness itself has written.
+ */
 public final class Subscription implements AutoCloseable {
+
+  /** The header on such junk. */
+  public static final String JUNK = "junk";
 
   private final KafkaConsumer<byte[], byte[]> consumer;
 
@@ -31,7 +37,11 @@ public final class Subscription implements AutoCloseable {
   private void follow(Consumer<ConsumerRecord<byte[], byte[]>> listener) {
     try {
       while (true) {
-        consumer.poll(Duration.ofSeconds(1)).forEach(listener);
+        for (var record : consumer.poll(Duration.ofSeconds(1))) {
+          if (record.headers().lastHeader(JUNK) == null) {
+            listener.accept(record);
+          }
+        }
       }
     } catch (WakeupException closed) {
       KafkaSettings.closeNow(consumer);
