@@ -32,6 +32,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,8 @@ final class Founding {
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
+  private static final String TRANSACTION_LOG = "__transaction_state";
+  private static final int TRANSACTION_LOG_ATTEMPTS = 20;
   private static final int MOST_REPLICAS = 3;
   private static final int PARTITIONS_PER_SHARD = 25;
   private static final int SESSION_TIMEOUT_MS = 1500;
@@ -134,15 +137,15 @@ final class Founding {
         Map.of("cleanup.policy", "compact", "segment.ms", "600000", "segment.bytes", "16777216");
     create(
         List.of(
-            topic(topics.partials(), shards, keptFor(Duration.ofHours(6))),
             topic(topics.recounts(), shards, keptFor(Duration.ofDays(7))),
             topic(topics.recountLedger(), 1, latest),
-            topic(topics.recountPartials(), shards, keptFor(Duration.ofHours(1))),
-            topic(topics.ledger(), shards, latest),
             topic(topics.rescue(), 2, keptFor(Duration.ofMinutes(10))),
-            topic(topics.plan(), shards, latest)));
+            topic(topics.recountPartials(), shards, keptFor(Duration.ofHours(1)))));
+    createOn(coordinatorReplicas(shards), List.of(topic(topics.ledger(), shards, latest)));
     createBesideLedger(
         List.of(
+            topic(topics.partials(), shards, keptFor(Duration.ofHours(6))),
+            topic(topics.plan(), shards, latest),
             topic(topics.results(), shards, keptFor(Duration.ofDays(7))),
             topic(topics.decisions(), shards, keptFor(Duration.ofDays(7)))));
     int found = persist(() -> partitionsOf(topics.results())).size();
@@ -160,12 +163,48 @@ final class Founding {
   private void createBesideLedger(List<NewTopic> wanted) {
     Map<Integer, List<Integer>> homes = new HashMap<>();
     for (TopicPartitionInfo partition : persist(() -> partitionsOf(topics.ledger()))) {
-      homes.put(partition.partition(), partition.replicas().stream().map(r -> r.id()).toList());
+      homes.put(partition.partition(), replicasOf(partition));
+    }
+    createOn(homes, wanted);
+  }
+
+  /**
+   * The replicas of the transaction log's partition for each shard, or none if they are hidden or
+   * too few. A ledger on the same replicas is led by the broker that coordinates its transactions,
+   * so a split between two brokers cannot come between them.
+   */
+  private Map<Integer, List<Integer>> coordinatorReplicas(int shards) {
+    for (int attempt = 0; attempt < TRANSACTION_LOG_ATTEMPTS; attempt++) {
+      try {
+        List<TopicPartitionInfo> log = partitionsOf(TRANSACTION_LOG);
+        Map<Integer, List<Integer>> homes = new HashMap<>();
+        for (int shard = 0; shard < shards; shard++) {
+          int partition = Utils.abs(topics.transactionalId(shard).hashCode()) % log.size();
+          homes.put(shard, replicasOf(log.get(partition)));
+        }
+        return homes.get(0).size() == replicas ? homes : Map.of();
+      } catch (UnknownTopicOrPartitionException notMadeYet) {
+        Worker.rest(50);
+      } catch (ApiException refused) {
+        break;
+      }
+    }
+    return Map.of();
+  }
+
+  private static List<Integer> replicasOf(TopicPartitionInfo partition) {
+    return partition.replicas().stream().map(replica -> replica.id()).toList();
+  }
+
+  private void createOn(Map<Integer, List<Integer>> homes, List<NewTopic> wanted) {
+    if (homes.isEmpty()) {
+      create(wanted);
+      return;
     }
     try {
       create(wanted.stream().map(t -> new NewTopic(t.name(), homes).configs(t.configs())).toList());
     } catch (ApiException refused) { // Some hosted clusters let nobody choose replicas.
-      LOG.debug("Leaving it to Kafka to place the results", refused);
+      LOG.debug("Leaving it to Kafka to choose replicas", refused);
       create(wanted);
     }
   }

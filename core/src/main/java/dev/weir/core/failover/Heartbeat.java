@@ -1,12 +1,13 @@
 package dev.weir.core.failover;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 import java.util.Optional;
 
 /**
- * A replica's sign of life, written among its shard's partials while a result is owed. Whoever
- * reads one has also read every partial that was saved before it was sent.
+ * A replica's sign of life, written among its shard's partials. Whoever reads one has also read
+ * every partial that was saved before it was sent.
  *
  * @param leading whether the replica holds the shard's claim, or is taking it
  */
@@ -14,14 +15,21 @@ public record Heartbeat(String node, boolean leading, long sentMs) {
 
   private static final long PERIOD_MS = 100;
   private static final long PERIOD_WHEN_LATE_MS = 500;
+  private static final long PERIOD_WHEN_IDLE_MS = 1000;
 
   /**
-   * When a replica that owes a result should next send one.
+   * When a replica should next send one. They are frequent only while a result is owed. The rest
+   * show the replica which broker leads the shard, before a close depends on that.
    *
-   * @param sinceCloseMs the time since any window last ended
+   * @param owedSinceMs the end of the oldest window that is not published
    */
-  public static long untilNextMs(long sinceCloseMs, long deadlineMs) {
-    long periodMs = sinceCloseMs < deadlineMs ? PERIOD_MS : PERIOD_WHEN_LATE_MS;
+  public static long untilNextMs(Job job, long nowMs, long owedSinceMs) {
+    long sinceCloseMs = nowMs - job.windowOf(nowMs);
+    if (nowMs < owedSinceMs) {
+      long untilIdleMs = PERIOD_WHEN_IDLE_MS - sinceCloseMs % PERIOD_WHEN_IDLE_MS;
+      return Math.min(untilIdleMs, owedSinceMs - nowMs);
+    }
+    long periodMs = sinceCloseMs < job.deadlineMs() ? PERIOD_MS : PERIOD_WHEN_LATE_MS;
     return periodMs - sinceCloseMs % periodMs;
   }
 

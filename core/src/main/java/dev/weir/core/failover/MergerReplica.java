@@ -177,6 +177,10 @@ public final class MergerReplica {
     if (state == BACKING_OFF && backoff.isOver(nowMs)) {
       become(STANDBY);
     }
+    if (state == LEADER && !log.holdsClaim()) {
+      claim();
+      return;
+    }
     if (state == STANDBY
         && (detector.leaderIsSilent() || (inherits() && !detector.hasRival(nowMs)))) {
       claim();
@@ -331,16 +335,13 @@ public final class MergerReplica {
     return state;
   }
 
-  /** The end of the oldest window that is not published. Heartbeats are sent from then on. */
-  public long owedSinceMs() {
-    return owedSinceMs;
+  public long untilHeartbeatMs(long nowMs) {
+    return Heartbeat.untilNextMs(setup.layout().job(), nowMs, owedSinceMs);
   }
 
-  /** The heartbeat to write among the shard's partials now, if a result is owed. */
-  public Optional<Heartbeat> heartbeat(long nowMs) {
-    return nowMs >= owedSinceMs
-        ? Optional.of(new Heartbeat(setup.node(), state.leads(), nowMs))
-        : Optional.empty();
+  /** What to write among the shard's partials now. */
+  public Heartbeat heartbeat(long nowMs) {
+    return new Heartbeat(setup.node(), state.leads(), nowMs);
   }
 
   public double rowsKeptShare() {

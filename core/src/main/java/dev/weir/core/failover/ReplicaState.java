@@ -24,7 +24,7 @@ public enum ReplicaState {
       case CATCHING_UP -> next == STANDBY;
       case STANDBY -> next == CLAIMING || next == BACKING_OFF;
       case CLAIMING, COMMITTING, ABORTING -> next == LEADER || next == BACKING_OFF;
-      case LEADER -> next == WRITING || next == BACKING_OFF;
+      case LEADER -> next == WRITING || next == CLAIMING || next == BACKING_OFF;
       case WRITING -> next == COMMITTING || next == ABORTING || next == BACKING_OFF;
       case BACKING_OFF -> next == STANDBY || next == BACKING_OFF;
     };

@@ -70,6 +70,12 @@ public interface ShardLog {
    */
   Reply claim(String node);
 
+  /**
+   * False once it has dropped the last claim of its own accord. It does so when another broker
+   * comes to lead the shard, since a new claim is quicker than an old client's timeouts.
+   */
+  boolean holdsClaim();
+
   /** Serializes a result ahead of {@link #write}. Doing so again for the same decision is free. */
   void render(Result result, Decision decision);
 

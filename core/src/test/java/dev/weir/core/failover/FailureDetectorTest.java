@@ -2,6 +2,7 @@ package dev.weir.core.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.Toy;
 import dev.weir.core.job.Schedule;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +17,7 @@ class FailureDetectorTest {
   void aLeaderThatDiedBeforeTheCloseIsFoundLongBeforeTheCutoff() {
     long sinceCloseMs = 0;
     while (!detector.leaderIsSilent()) {
-      sinceCloseMs += Heartbeat.untilNextMs(sinceCloseMs, SCHEDULE.deadlineMs());
+      sinceCloseMs += Heartbeat.untilNextMs(Toy.LAYOUT.job(), CLOSE_MS + sinceCloseMs, CLOSE_MS);
       hear("standby", false, CLOSE_MS + sinceCloseMs);
     }
     assertThat(CLOSE_MS + sinceCloseMs).isLessThan(SCHEDULE.cutoffMs(0) - 700);

@@ -113,7 +113,7 @@ class MergerReplicaTest {
     for (long atMs = 100; atMs <= 500; atMs += 100) {
       runUntil(atMs);
       assertThat(replica.state()).isEqualTo(ReplicaState.STANDBY);
-      hear(replica.heartbeat(END_MS + atMs).orElseThrow());
+      hear(replica.heartbeat(END_MS + atMs));
     }
     runUntil(600);
     assertThat(log.visible).containsExactly("on time");
@@ -125,6 +125,13 @@ class MergerReplicaTest {
     assertThat(publishAt(300)).containsExactly("on time");
     assertThat(states).containsSequence(ReplicaState.COMMITTING, ReplicaState.BACKING_OFF);
     assertThat(replica.state()).isEqualTo(ReplicaState.LEADER);
+  }
+
+  @Test
+  void aLeaderWhoseBrokerIsReplacedClaimsAgainWithoutBackingOff() {
+    log.holdsClaim = false;
+    assertThat(publishAt(1800)).containsExactly("on time");
+    assertThat(states).containsSequence(ReplicaState.LEADER, ReplicaState.CLAIMING);
   }
 
   private List<String> publishAt(long atMs) {
@@ -177,6 +184,7 @@ class MergerReplicaTest {
     final Deque<Consumer<Listener>> unread = new ArrayDeque<>();
     Listener listener;
     boolean losesCommitReply;
+    boolean holdsClaim;
     private long claims;
     private long claimsRead;
     private Decision openDecision;
@@ -225,9 +233,15 @@ class MergerReplicaTest {
 
     @Override
     public Reply claim(String node) {
+      holdsClaim = true;
       long offset = claims++;
       unread.add(to -> to.claimed(node, offset));
       return Reply.of(offset);
+    }
+
+    @Override
+    public boolean holdsClaim() {
+      return holdsClaim;
     }
 
     @Override

@@ -5,12 +5,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -52,6 +54,7 @@ public final class Brokers implements AutoCloseable {
   private static final int REQUEST_TIMEOUT_MS = 5000;
   private static final long METADATA_AGE_MS = 10_000;
   private static final long METADATA_BACKOFF_MS = 100;
+  private static final long DOUBT_BACKOFF_MS = 150;
   private static final int MOST_IN_FLIGHT = 10;
   private static final int SYSTEM_DEFAULT = -1;
 
@@ -77,6 +80,8 @@ public final class Brokers implements AutoCloseable {
   private final Set<String> topics = new LinkedHashSet<>();
   private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
+  private final Set<Node> askedInDoubt = new HashSet<>();
+  private long doubtedMs;
   private int leadersVersion = -1;
 
   public Brokers(KafkaSettings kafka, String topic) {
@@ -221,6 +226,48 @@ public final class Brokers implements AutoCloseable {
                   leaders.clear();
                   onAnswer.run();
                 }));
+  }
+
+  /**
+   * Asks some other broker whether this one still leads. A {@link #refresh} may well ask the broker
+   * in doubt, which never answers if it is frozen, and answers wrongly if it was deposed unawares.
+   */
+  public void doubt(Node broker) {
+    long nowMs = time.milliseconds();
+    if (Math.abs(nowMs - doubtedMs) < DOUBT_BACKOFF_MS) {
+      return;
+    }
+    doubtedMs = nowMs;
+    List<Node> others = new ArrayList<>(metadata.fetch().nodes());
+    others.removeIf(
+        other ->
+            askedInDoubt.contains(other)
+                || (other.host().equals(broker.host()) && other.port() == broker.port()));
+    if (!others.isEmpty()) {
+      Node other = others.get(ThreadLocalRandom.current().nextInt(others.size()));
+      askedInDoubt.add(other);
+      send(
+          other,
+          new MetadataRequest.Builder(List.copyOf(topics), false),
+          MetadataResponse.class,
+          response -> {
+            askedInDoubt.remove(other);
+            response
+                .filter(this::namesANewerLeader)
+                .ifPresent(
+                    news ->
+                        metadata.updateWithCurrentRequestVersion(news, false, time.milliseconds()));
+          });
+    }
+  }
+
+  private boolean namesANewerLeader(MetadataResponse response) {
+    return response.topicMetadata().stream()
+        .flatMap(its -> its.partitionMetadata().stream())
+        .anyMatch(
+            told ->
+                told.leaderEpoch.orElse(-1)
+                    > metadata.lastSeenLeaderEpoch(told.topicPartition).orElse(-1));
   }
 
   private void heed(MetadataResponse.PartitionMetadata told) {

@@ -2,7 +2,6 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.MergerReplica;
-import dev.weir.core.job.Job;
 import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
 import dev.weir.engine.kafka.Topics;
@@ -15,8 +14,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * large result or a slow commit is not taken for dead.
  */
 final class HeartbeatSender implements Worker.Task {
-
-  private static final long IDLE_MS = 500;
 
   private final Context context;
   private final MergerReplica replica;
@@ -33,15 +30,9 @@ final class HeartbeatSender implements Worker.Task {
 
   @Override
   public void step() {
-    Job job = context.layout().job();
-    long nowMs = log.nowMs();
-    if (nowMs < replica.owedSinceMs()) {
-      Worker.rest(Math.min(IDLE_MS, replica.owedSinceMs() - nowMs));
-      return;
-    }
-    Worker.rest(Heartbeat.untilNextMs(nowMs - job.windowOf(nowMs), job.deadlineMs()));
+    Worker.rest(replica.untilHeartbeatMs(log.nowMs()));
     if (last.isDone()) {
-      replica.heartbeat(log.nowMs()).ifPresent(this::send);
+      send(replica.heartbeat(log.nowMs()));
     }
   }
 

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.utils.Utils;
 
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {
@@ -21,7 +24,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final ShardConsumer consumer;
   private final InputWidth width;
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
+  private Node broker;
   private Publisher publisher;
+  private boolean holdsClaim;
   private Rendered rendered;
 
   KafkaShardLog(Context context, int shard) {
@@ -54,10 +59,31 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public void poll(long timeoutMs, Listener listener) {
     if (heartbeatSaved.getAndSet(false)) {
-      consumer.savedBy(context.producer().partitionsFor(context.topics().partials()));
+      follow(context.producer().partitionsFor(context.topics().partials()));
     }
-    publisher(); // A standby has one ready, so that a takeover waits for no metadata.
     consumer.poll(timeoutMs, listener);
+  }
+
+  /**
+   * Takes the leaders as a producer knows them that has just written to the shard. Left alone, each
+   * other client would learn of a new leader by timeouts of its own, one after another, and only
+   * once a result was due. A standby opens a publisher too, so that a takeover waits for nothing.
+   */
+  private void follow(List<PartitionInfo> leaders) {
+    consumer.savedBy(leaders);
+    Node leader = consumer.leaderIn(leaders);
+    if (leader == null) {
+      return;
+    }
+    if (broker != null && broker.id() != leader.id()) {
+      resign();
+    }
+    broker = leader;
+    if (publisher == null) {
+      String address = Utils.formatAddress(leader.host(), leader.port());
+      publisher = Publisher.open(context, context.kafka().at(address), shard);
+      publisher.prepare();
+    }
   }
 
   @Override
@@ -82,9 +108,18 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply claim(String node) {
-    long offset = publisher().claim(node);
+    if (publisher == null) {
+      publisher = Publisher.open(context, context.kafka(), shard);
+    }
+    long offset = publisher.claim(node);
+    holdsClaim = true;
     consumer.savedBy(publisher.ledgerLeaders());
     return Reply.of(offset);
+  }
+
+  @Override
+  public boolean holdsClaim() {
+    return holdsClaim;
   }
 
   @Override
@@ -119,6 +154,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void resign() {
+    holdsClaim = false;
     if (publisher != null) {
       publisher.close();
       publisher = null;
@@ -131,14 +167,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     context
         .producer()
         .send(new ProducerRecord<>(context.topics().plan(), shard, new byte[1], plan.toBytes()));
-  }
-
-  private Publisher publisher() {
-    if (publisher == null) {
-      publisher = Publisher.open(context, shard);
-      publisher.prepare();
-    }
-    return publisher;
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.util.Map.entry;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.engine.Context;
+import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.kafka.Topics;
 import java.time.Duration;
@@ -40,7 +41,7 @@ final class Publisher implements AutoCloseable {
   }
 
   /** Fences nobody yet. A standby makes one early, to have it ready. */
-  static Publisher open(Context context, int shard) {
+  static Publisher open(Context context, KafkaSettings kafka, int shard) {
     Map<String, Object> settings =
         Map.ofEntries(
             entry("transactional.id", context.topics().transactionalId(shard)),
@@ -53,7 +54,7 @@ final class Publisher implements AutoCloseable {
             entry("linger.ms", 1000), // Until the flush, so that a result goes in one request.
             entry("batch.size", 256 << 10),
             entry("max.request.size", Topics.LARGEST_RECORD_BYTES));
-    return new Publisher(context.kafka().producer(settings), context.topics(), shard);
+    return new Publisher(kafka.producer(settings), context.topics(), shard);
   }
 
   /** Fences every earlier publisher, commits a node's name to the ledger, and gives its offset. */

@@ -115,7 +115,8 @@ final class ShardConsumer implements AutoCloseable {
     }
   }
 
-  private Node leaderIn(List<PartitionInfo> view) {
+  /** The leader of the shard's partition, or null if it has none. */
+  Node leaderIn(List<PartitionInfo> view) {
     return view.stream()
         .filter(info -> info.partition() == ledger.partition())
         .findAny()

@@ -45,6 +45,9 @@ final class Feed {
   /** A broker this slow may be frozen, and someone else may lead its partitions by now. */
   private static final long SUSPECT_AFTER_MS = 300;
 
+  /** A leader that was deposed without knowing it goes on answering, with nothing new. */
+  private static final long SUSPECT_SILENCE_MS = 400;
+
   private static final int EVENTS_AT_A_TIME = 3000;
 
   /** A cursor as it stood when a broker was asked about it. */
@@ -58,6 +61,7 @@ final class Feed {
     boolean busy;
     boolean moreWaits;
     long askedMs;
+    long trustedMs;
     int turn;
   }
 
@@ -106,7 +110,7 @@ final class Feed {
       Line line = line(entry.getKey());
       if (line.busy) {
         if (nowMs - line.askedMs > SUSPECT_AFTER_MS) {
-          brokers.refresh();
+          brokers.doubt(entry.getKey());
         }
         continue;
       }
@@ -199,6 +203,12 @@ final class Feed {
             }
           }
           line.moreWaits &= progressed;
+          if (progressed) {
+            line.trustedMs = nowMs;
+          } else if (nowMs - line.trustedMs > SUSPECT_SILENCE_MS) {
+            line.trustedMs = nowMs;
+            brokers.doubt(broker);
+          }
         });
   }
 

@@ -1,9 +1,7 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.failover.ReplicaState;
-import dev.weir.core.job.Job;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.Result;
@@ -55,10 +53,8 @@ final class Replica implements MergerReplica.Observer {
 
   void send(long nowMs) {
     if (nowMs >= nextHeartbeatMs) {
-      Job job = cluster.layout().job();
-      nextHeartbeatMs =
-          nowMs + Heartbeat.untilNextMs(nowMs - job.windowOf(nowMs), job.deadlineMs());
-      replica.heartbeat(nowMs).ifPresent(log::send);
+      nextHeartbeatMs = nowMs + replica.untilHeartbeatMs(nowMs);
+      log.send(replica.heartbeat(nowMs));
     }
     log.sendRequest(nowMs);
   }

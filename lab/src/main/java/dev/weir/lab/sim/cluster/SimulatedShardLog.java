@@ -42,6 +42,7 @@ final class SimulatedShardLog implements ShardLog {
   private long ledgerPosition;
   private long partialsPosition = Long.MAX_VALUE;
   private boolean holdsPartials;
+  private boolean brokerWasReplaced;
   private long unreachableMs;
   private long busyUntilMs;
   private int epoch = NO_CLAIM;
@@ -85,7 +86,12 @@ final class SimulatedShardLog implements ShardLog {
   public void poll(long timeoutMs, Listener listener) {
     if (!isInTouch()) {
       unreachableMs = cluster.nowMs() + 1;
+      brokerWasReplaced |= node.hears();
       return;
+    }
+    if (brokerWasReplaced) {
+      brokerWasReplaced = false;
+      resign();
     }
     while (ledgerPosition < shard.ledgerEnd()) {
       shard.deliverLedgerRecord(ledgerPosition++, listener);
@@ -132,6 +138,11 @@ final class SimulatedShardLog implements ShardLog {
           epoch = shard.claim(claimant);
           return shard.ledgerEnd() - 1;
         });
+  }
+
+  @Override
+  public boolean holdsClaim() {
+    return epoch != NO_CLAIM;
   }
 
   /** Charges for adding up the window's partials and writing its rows. */
