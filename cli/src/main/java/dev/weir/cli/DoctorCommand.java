@@ -6,9 +6,12 @@ import dev.weir.cli.doctor.Survey;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicSpec;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.query.JobFile;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Command;
@@ -37,32 +40,32 @@ final class DoctorCommand implements Callable<Integer> {
   public Integer call() {
     KafkaSettings kafka = kafkaOptions.connect();
     Topics topics = jobOptions.topics();
-    String input = topic == null ? inputOfJob(kafka, topics) : topic;
+    Optional<Charter> charter = Charter.read(kafka, topics);
+    String jobText = charter.map(Charter::jobFile).orElseGet(JobFile::defaultText);
+    String input = topic == null ? JobFile.parse(jobText).topic() : topic;
+    List<TopicSpec> own = TopicSpec.all(topics, charter.map(Charter::shards).orElse(1));
+    List<String> names = new ArrayList<>(List.of(input, Topics.TRANSACTION_LOG));
+    own.forEach(spec -> names.add(spec.name()));
     Survey survey;
     try (Admin admin = kafka.admin()) {
-      survey =
-          Survey.take(
-              admin,
-              List.of(input, topics.job(), topics.results(), topics.ledger(), topics.decisions()));
+      survey = Survey.take(admin, names);
     }
-    List<Finding> findings = Diagnosis.of(survey, input);
+    List<Finding> findings = Diagnosis.of(survey, input, own);
     if (json) {
       System.out.writeBytes(Json.write(findings));
       System.out.println();
     } else {
       findings.forEach(finding -> System.out.println(finding.text() + "\n"));
-      if (survey.topics().stream().noneMatch(found -> found.name().equals(input))) {
-        System.out.println("The input topic '" + input + "' does not exist yet.");
-      }
+      System.out.println(
+          survey.topics().stream()
+              .filter(found -> found.name().equals(input))
+              .findAny()
+              .map(Diagnosis::survivalOf)
+              .orElse("The input topic '" + input + "' does not exist yet."));
       System.out.printf(
           "%s finding(s) on %s broker(s) and %s topic(s).%n",
           findings.size(), survey.brokers().size(), survey.topics().size());
     }
     return findings.stream().anyMatch(finding -> finding.cost() == Finding.Cost.FATAL) ? 1 : 0;
-  }
-
-  private static String inputOfJob(KafkaSettings kafka, Topics topics) {
-    String text = Charter.read(kafka, topics).map(Charter::jobFile).orElseGet(JobFile::defaultText);
-    return JobFile.parse(text).topic();
   }
 }

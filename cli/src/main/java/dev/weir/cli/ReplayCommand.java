@@ -44,7 +44,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
   private Producer<byte[], byte[]> producer;
   private int partitions;
   private int results;
-  private int impossible;
+  private boolean incomplete;
 
   @Override
   public Integer call() {
@@ -65,10 +65,10 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
       replay.run(fromMs, toMs, this);
     }
     System.out.printf("Replayed %d results into %s.%n", results, into);
-    if (impossible > 0) {
-      System.out.printf("%d windows could not be replayed; --from skips them.%n", impossible);
+    if (incomplete) {
+      System.out.println("The windows named above could not be replayed; --from skips them.");
     }
-    return impossible == 0 ? 0 : 1;
+    return incomplete ? 1 : 0;
   }
 
   private void create(KafkaSettings settings, int shards) {
@@ -100,7 +100,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
 
   @Override
   public void impossible(long windowMs, String why) {
-    impossible++;
+    incomplete = true;
     System.err.printf("%s cannot be replayed: %s%n", Instant.ofEpochMilli(windowMs), why);
   }
 }

@@ -87,7 +87,7 @@ final class RunCommand implements Callable<Integer> {
             startMs(),
             Objects.requireNonNullElseGet(seed, () -> new SecureRandom().nextLong() >>> 11));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    try (Gateway gateway = Gateway.start(http.options(), meters);
+    try (Gateway gateway = listen(meters);
         Node node = Node.start(options, meters, gateway::markWaiting)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
       if (roles.contains(Node.Role.GATEWAY)) {
@@ -99,6 +99,13 @@ final class RunCommand implements Callable<Integer> {
       LOG.error("The node cannot go on", node.failure().handle((none, cause) -> cause).join());
       return 1;
     }
+  }
+
+  /** A thread of the engine that dies ends the process. Any other fails the health check. */
+  private Gateway listen(PrometheusMeterRegistry meters) {
+    Gateway gateway = Gateway.start(http.options(), meters);
+    Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
+    return gateway;
   }
 
   private String jobText() {

@@ -61,7 +61,8 @@ final class TailCommand implements Runnable {
       out.println(WindowSummary.HEADING);
     }
     long fromMs = fromStart ? 0 : System.currentTimeMillis() - job.windowMs() - job.deadlineMs();
-    try (Feed<Result> feed = new Feed<>(kafka, jobOptions.topics().results(), fromMs, Result::of)) {
+    try (Feed<Result> feed =
+        new Feed<>(kafka, jobOptions.topics().results(), fromMs, Result::parse)) {
       follow(feed, query);
     }
   }

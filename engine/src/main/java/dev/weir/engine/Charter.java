@@ -1,6 +1,8 @@
 package dev.weir.engine;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.core.digest.Terms;
+import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
@@ -8,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -25,6 +28,20 @@ public record Charter(
     int shards,
     @JsonProperty("input_id") String inputId) {
 
+  /** Empty for anything else that somebody has written to the job topic. */
+  static Optional<Charter> parse(byte[] json) {
+    return Json.parse(json, Charter.class)
+        .filter(found -> found.jobFile != null && found.firstWindowMs >= 0 && found.shards > 0);
+  }
+
+  /** A header tells taps, which parse no job file, what they need to know. */
+  ProducerRecord<byte[], byte[]> toRecord(Job job) {
+    String topic = new Topics(job.namespace()).job();
+    var record = new ProducerRecord<byte[], byte[]>(topic, 0, null, Json.write(this));
+    record.headers().add(Terms.HEADER, Terms.of(job, seed).toBytes());
+    return record;
+  }
+
   /** The charter in force, or empty if no node has ever run in this namespace. */
   public static Optional<Charter> read(KafkaSettings kafka, Topics topics) {
     try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
@@ -36,7 +53,10 @@ public record Charter(
       long end = consumer.endOffsets(List.of(partition)).get(partition);
       while (consumer.position(partition) < end) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
-          return Optional.of(Json.read(record.value(), Charter.class));
+          Optional<Charter> charter = parse(record.value());
+          if (charter.isPresent()) {
+            return charter;
+          }
         }
       }
       return Optional.empty();

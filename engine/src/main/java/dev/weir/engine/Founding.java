@@ -2,16 +2,14 @@ package dev.weir.engine;
 
 import static dev.weir.engine.kafka.Replies.await;
 
-import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicSpec;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.query.JobFile;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,31 +18,19 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.utils.Utils;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What a node does before it can work: checks the input, makes the topics, agrees the charter. */
 final class Founding {
 
-  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
-
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
-  private static final String TRANSACTION_LOG = "__transaction_state";
-  private static final int TRANSACTION_LOG_ATTEMPTS = 20;
-  private static final int MOST_REPLICAS = 3;
   private static final int PARTITIONS_PER_SHARD = 25;
   private static final int SESSION_TIMEOUT_MS = 1500;
   private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
@@ -54,9 +40,8 @@ final class Founding {
   private final Job job;
   private final Retrier retrier;
   private final Topics topics;
-  private final List<Integer> brokers;
+  private final OwnTopics ownTopics;
   private final int partitions;
-  private final int replicas;
   private boolean waitedForInput;
 
   /** Returns once Kafka answers, and the input topic exists and is fit to read. */
@@ -71,9 +56,10 @@ final class Founding {
         retrier.waitFor("the input topic " + job.topic(), this::inputPartitions);
     partitions = input.size();
     checkInput();
-    brokers = awaitBrokers();
-    // A cluster that is still starting has more brokers than are live.
-    replicas = Math.min(MOST_REPLICAS, Math.max(brokers.size(), input.get(0).replicas().size()));
+    int replicas = input.get(0).replicas().size();
+    ownTopics =
+        new OwnTopics(
+            admin, kafka.bootstrap(), new TopicPlacement(admin, topics, awaitBrokers(), replicas));
   }
 
   private List<Integer> awaitBrokers() {
@@ -119,94 +105,44 @@ final class Founding {
     // A new cluster makes its coordinators when first asked for one, which takes seconds.
     admin.describeConsumerGroups(List.of(topics.group()));
     admin.describeTransactions(List.of(topics.transactionalId(0)));
-    Map<Integer, List<Integer>> pinned = new HashMap<>();
-    brokers.forEach(broker -> pinned.put(pinned.size(), List.of(broker)));
-    Map<String, String> clock = new HashMap<>(keptFor(Duration.ofMinutes(10)));
-    clock.put("min.insync.replicas", "1");
-    clock.put("unclean.leader.election.enable", "true");
-    create(
-        List.of(
-            new NewTopic(topics.clock(), pinned).configs(clock),
-            topic(topics.job(), 1, forEver()),
-            topic(topics.status(), 1, keptFor(Duration.ofHours(1))),
-            topic(topics.deadLetters(), 1, keptFor(Duration.ofDays(7)))));
+    ensure(TopicSpec.unsharded(topics));
   }
 
-  void createShardedTopics(int shards) {
-    Map<String, String> latest =
-        Map.of("cleanup.policy", "compact", "segment.ms", "600000", "segment.bytes", "16777216");
-    create(
-        List.of(
-            topic(topics.recounts(), shards, keptFor(Duration.ofDays(7))),
-            topic(topics.recountLedger(), 1, latest),
-            topic(topics.rescue(), 2, keptFor(Duration.ofMinutes(10))),
-            topic(topics.recountPartials(), shards, keptFor(Duration.ofHours(1)))));
-    createOn(coordinatorReplicas(shards), List.of(topic(topics.ledger(), shards, latest)));
-    createBesideLedger(
-        List.of(
-            topic(topics.partials(), shards, keptFor(Duration.ofHours(6))),
-            topic(topics.plan(), shards, latest),
-            topic(topics.results(), shards, keptFor(Duration.ofDays(7))),
-            topic(topics.decisions(), shards, keptFor(Duration.ofDays(7)))));
-    int found = persist(() -> partitionsOf(topics.results())).size();
-    if (found < shards) {
+  void createShardedTopics(Charter charter) {
+    ensure(TopicSpec.sharded(topics, charter.shards()));
+    OffsetSpec ofThisJob = OffsetSpec.forTimestamp(charter.firstWindowMs() + job.windowMs());
+    if (offsetIn(topics.results(), ofThisJob) >= 0
+        && isEmpty(topics.ledger())
+        && isEmpty(topics.decisions())) {
       throw new SetupException(
-          "Topic %s has %d partitions, but the job has %d shards. Add partitions to it."
-              .formatted(topics.results(), found, shards));
+          ("Topic %s has results, but %s and %s, which say what was published, are empty. Windows"
+                  + " would be published twice. Give the job a new `namespace:`, or delete all"
+                  + " topics that begin with '%s.' to begin again.")
+              .formatted(topics.results(), topics.ledger(), topics.decisions(), job.namespace()));
     }
   }
 
-  /**
-   * Gives a shard's partitions one leader, so that a result joins its transaction in one step.
-   * Three leaders would each ask the coordinator, which serves one and tells the others to retry.
-   */
-  private void createBesideLedger(List<NewTopic> wanted) {
-    Map<Integer, List<Integer>> homes = new HashMap<>();
-    for (TopicPartitionInfo partition : persist(() -> partitionsOf(topics.ledger()))) {
-      homes.put(partition.partition(), replicasOf(partition));
-    }
-    createOn(homes, wanted);
+  private void ensure(List<TopicSpec> specs) {
+    persist(
+        () -> {
+          ownTopics.ensure(specs);
+          return specs;
+        });
   }
 
-  /**
-   * The replicas of the transaction log's partition for each shard, or none if they are hidden or
-   * too few. A ledger on the same replicas is led by the broker that coordinates its transactions,
-   * so a split between two brokers cannot come between them.
-   */
-  private Map<Integer, List<Integer>> coordinatorReplicas(int shards) {
-    for (int attempt = 0; attempt < TRANSACTION_LOG_ATTEMPTS; attempt++) {
-      try {
-        List<TopicPartitionInfo> log = partitionsOf(TRANSACTION_LOG);
-        Map<Integer, List<Integer>> homes = new HashMap<>();
-        for (int shard = 0; shard < shards; shard++) {
-          int partition = Utils.abs(topics.transactionalId(shard).hashCode()) % log.size();
-          homes.put(shard, replicasOf(log.get(partition)));
-        }
-        return homes.get(0).size() == replicas ? homes : Map.of();
-      } catch (UnknownTopicOrPartitionException notMadeYet) {
-        Worker.rest(50);
-      } catch (ApiException refused) {
-        break;
-      }
-    }
-    return Map.of();
+  OwnTopics ownTopics() {
+    return ownTopics;
   }
 
-  private static List<Integer> replicasOf(TopicPartitionInfo partition) {
-    return partition.replicas().stream().map(replica -> replica.id()).toList();
+  private boolean isEmpty(String topic) {
+    return offsetIn(topic, OffsetSpec.latest()) == 0;
   }
 
-  private void createOn(Map<Integer, List<Integer>> homes, List<NewTopic> wanted) {
-    if (homes.isEmpty()) {
-      create(wanted);
-      return;
-    }
-    try {
-      create(wanted.stream().map(t -> new NewTopic(t.name(), homes).configs(t.configs())).toList());
-    } catch (ApiException refused) { // Some hosted clusters let nobody choose replicas.
-      LOG.debug("Leaving it to Kafka to choose replicas", refused);
-      create(wanted);
-    }
+  /** Shard 0 stands for them all. */
+  private long offsetIn(String topic, OffsetSpec spec) {
+    TopicPartition first = new TopicPartition(topic, 0);
+    return persist(() -> await(admin.listOffsets(Map.of(first, spec)).partitionResult(first)))
+        .offset();
   }
 
   private List<TopicPartitionInfo> partitionsOf(String topic) {
@@ -217,62 +153,27 @@ final class Founding {
     return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
   }
 
-  private static Map<String, String> keptFor(Duration retention) {
-    return Map.of(
-        "message.timestamp.type",
-        "LogAppendTime",
-        "retention.ms",
-        Long.toString(retention.toMillis()),
-        "retention.bytes",
-        "-1",
-        "segment.ms",
-        Long.toString(retention.toMillis() / 2));
-  }
-
-  private static Map<String, String> forEver() {
-    return Map.of("retention.ms", "-1", "retention.bytes", "-1");
-  }
-
-  private NewTopic topic(String name, int partitionCount, Map<String, String> own) {
-    Map<String, String> configs = new HashMap<>();
-    configs.put("cleanup.policy", "delete");
-    configs.put("min.insync.replicas", replicas == MOST_REPLICAS ? "2" : "1");
-    configs.put("unclean.leader.election.enable", "false");
-    configs.put("max.message.bytes", Integer.toString(Topics.LARGEST_RECORD_BYTES));
-    configs.putAll(own);
-    return new NewTopic(name, partitionCount, (short) replicas).configs(configs);
-  }
-
-  /** Looks first, since creating needs the controller and a restart should not. */
-  private void create(List<NewTopic> wanted) {
-    persist(
-        () -> {
-          var existing = await(admin.listTopics().names());
-          List<NewTopic> absent = new ArrayList<>(wanted);
-          absent.removeIf(topic -> existing.contains(topic.name()));
-          for (var created : admin.createTopics(absent).values().values()) {
-            try {
-              await(created);
-            } catch (TopicExistsException e) {
-              // Another node was quicker.
-            }
-          }
-          return absent;
-        });
-  }
-
   /** The charter in force, which is this node's proposal if there was none. */
   Charter agree(Producer<byte[], byte[]> producer, Node.Options options, LogClock clock) {
     Optional<Charter> charter = persist(() -> Charter.read(kafka, topics));
+    if (charter.isEmpty() && hasRunBefore()) {
+      charter = persist(() -> Charter.read(kafka, topics)); // Another node may just have begun.
+      if (charter.isEmpty()) {
+        throw new SetupException(
+            ("Topic %s has lost its first record, which defined the job, but %s shows that one has"
+                    + " run. A node that is still running writes it again within seconds. If there"
+                    + " is none, give the job a new `namespace:`, or delete all topics that begin"
+                    + " with '%s.' to begin again.")
+                .formatted(topics.job(), topics.ledger(), job.namespace()));
+      }
+    }
     if (charter.isEmpty()) {
       int shards = job.shards() > 0 ? job.shards() : Math.max(1, partitions / PARTITIONS_PER_SHARD);
       long startMs = startMs(options.startMs(), clock.nowMs());
       String inputId = persist(() -> describe(job.topic())).topicId().toString();
       Charter proposal =
           new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards, inputId);
-      var record = new ProducerRecord<byte[], byte[]>(topics.job(), 0, null, Json.write(proposal));
-      record.headers().add(Terms.HEADER, Terms.of(job, proposal.seed()).toBytes());
-      await(producer.send(record));
+      await(producer.send(proposal.toRecord(job)));
     }
     while (charter.isEmpty()) {
       charter = persist(() -> Charter.read(kafka, topics));
@@ -285,6 +186,11 @@ final class Founding {
               .formatted(job.namespace(), topics.job()));
     }
     return charter.get();
+  }
+
+  private boolean hasRunBefore() {
+    return persist(() -> await(admin.listTopics().names())).contains(topics.ledger())
+        && !isEmpty(topics.ledger());
   }
 
   /**

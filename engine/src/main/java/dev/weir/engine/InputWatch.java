@@ -78,6 +78,11 @@ public final class InputWatch implements Worker.Task {
     return windowMs > unfitUntilMs && clock.nowMs() - lookedMs < STALE_MS;
   }
 
+  /** Whether the settings were right at the last look. For any thread. */
+  boolean isFit() {
+    return unfitUntilMs != Long.MAX_VALUE;
+  }
+
   /** False for a topic that has replaced the one on which the job began. For any thread. */
   public boolean isOriginal(String topicId) {
     return originalId == null || originalId.equals(topicId);

@@ -100,11 +100,11 @@ public final class Node implements AutoCloseable {
       Worker.rest(10);
     }
     charter = founding.agree(producer, options, clock);
-    founding.createShardedTopics(charter.shards());
+    founding.createShardedTopics(charter);
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
       InputWatch input = new InputWatch(kafka, admin, job.topic(), charter, clock);
-      closers.push(new Worker("input", input, failure)::close);
-      work(
+      closers.push(new Worker("input", input, failure)::abandon);
+      Context context =
           new Context(
               options.name(),
               layout,
@@ -117,9 +117,9 @@ public final class Node implements AutoCloseable {
               clock,
               input,
               meters,
-              failure),
-          options,
-          founding.sessionTimeoutMs());
+              failure);
+      work(context, options, founding.sessionTimeoutMs());
+      closers.push(context.start("topics", new TopicWatch(context, founding.ownTopics()))::abandon);
     }
   }
 

@@ -1,6 +1,11 @@
 package dev.weir.engine;
 
+import dev.weir.engine.kafka.Json;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /**
  * What a reader or merger node says about itself on the status topic. Rates and shares cover the
@@ -33,4 +38,18 @@ public record NodeStatus(
     double decodedShare,
     double rowsKeptShare,
     long backlogMs,
-    long rebalances) {}
+    long rebalances) {
+
+  /** Empty for anything else that somebody has written to the status topic. */
+  public static Optional<NodeStatus> parse(byte[] json) {
+    return Json.parse(json, NodeStatus.class).filter(NodeStatus::isWhole);
+  }
+
+  private boolean isWhole() {
+    return node != null
+        && Stream.of(roles, partitions, shards, publishing)
+            .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull))
+        && DoubleStream.of(cpus, cpusUsed, eventsPerSecond, exactCapacity, scanCapacity)
+            .allMatch(figure -> figure >= 0 && Double.isFinite(figure));
+  }
+}

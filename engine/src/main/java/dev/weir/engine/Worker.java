@@ -62,6 +62,12 @@ public final class Worker implements AutoCloseable {
     task.wakeUp();
   }
 
+  /** Interrupts one that has nothing to save, so that a slow broker cannot hold up a handover. */
+  public void abandon() {
+    stop();
+    thread.interrupt();
+  }
+
   @Override
   public void close() {
     stop();

@@ -141,6 +141,12 @@ public final class Gateway implements AutoCloseable {
     router.markWaiting(why);
   }
 
+  /** Fails /healthz for good, since only a restart brings a thread back. Any thread may call it. */
+  public void threadDied(Thread thread, Throwable cause) {
+    router.markBroken("Thread " + thread.getName() + " has died. Restart this node.");
+    LOG.error("Thread {} has died, so /healthz fails until a restart", thread.getName(), cause);
+  }
+
   /** Makes /readyz succeed on a node that does not have the gateway role. */
   public void markReady() {
     router.markReady();

@@ -103,11 +103,12 @@ final class Line implements AutoCloseable {
     TopicPartition job = new TopicPartition(settings.topic("job"), 0);
     try (var once = consumer(10)) {
       once.assign(List.of(job));
-      for (var charter : once.poll(PATIENCE)) {
-        return Optional.ofNullable(charter.headers().lastHeader(Terms.HEADER))
-            .map(Header::value)
-            .flatMap(Terms::parse)
-            .orElseThrow(() -> new KafkaException("The job is run by another version of Weir"));
+      for (var record : once.poll(PATIENCE)) {
+        Header terms = record.headers().lastHeader(Terms.HEADER);
+        if (terms != null) {
+          return Terms.parse(terms.value())
+              .orElseThrow(() -> new KafkaException("The job is run by another version of Weir"));
+        }
       }
     }
     throw new KafkaException("Nothing could be read from " + job.topic());

@@ -91,7 +91,7 @@ public final class Demo implements AutoCloseable {
     out.printf("  Load:      %s events/s%n", Words.number((double) size.eventsPerSecond()));
     out.printf("  Ctrl-C stops everything and deletes %s%n%n", stage.folder());
     out.println(WindowSummary.HEADING);
-    try (Feed<Result> feed = new Feed<>(kafka, TOPICS.results(), 0, Result::of)) {
+    try (Feed<Result> feed = new Feed<>(kafka, TOPICS.results(), 0, Result::parse)) {
       return verify(show(feed));
     }
   }

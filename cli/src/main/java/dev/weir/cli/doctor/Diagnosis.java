@@ -6,6 +6,8 @@ import static dev.weir.cli.doctor.Finding.Cost.TIME;
 
 import dev.weir.cli.doctor.Finding.Cost;
 import dev.weir.cli.doctor.Survey.Topic;
+import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.engine.kafka.Topics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,16 +68,70 @@ public final class Diagnosis {
   }
 
   /** What is worth changing, the worst first. */
-  public static List<Finding> of(Survey survey, String inputTopic) {
+  public static List<Finding> of(Survey survey, String inputTopic, List<TopicSpec> own) {
     Diagnosis diagnosis = new Diagnosis(survey);
     diagnosis.checkBrokers();
     for (Topic topic : survey.topics()) {
-      diagnosis.checkDurability(topic);
       if (topic.name().equals(inputTopic)) {
+        diagnosis.checkDurability(topic);
         diagnosis.checkInput(topic);
+      } else if (topic.name().equals(Topics.TRANSACTION_LOG)) {
+        diagnosis.checkFlush(
+            topic,
+            "If every broker loses power, a result's transaction can be left open for good.");
       }
+      own.stream()
+          .filter(spec -> spec.name().equals(topic.name()))
+          .forEach(spec -> diagnosis.checkOwn(topic, spec));
     }
     return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::cost)).toList();
+  }
+
+  /**
+   * What an event survives once a producer with {@code acks=all} has been told that it is saved.
+   */
+  public static String survivalOf(Topic input) {
+    int copies =
+        Math.min(
+            input.replicas(),
+            Integer.parseInt(input.settings().getOrDefault("min.insync.replicas", "1")));
+    String start =
+        "With acks=all, an event in '%s' is acknowledged once %s %d broker(s). It survives";
+    String losses = " a broker's crash and the loss of %d disk(s)".formatted(copies - 1);
+    return has(input, TopicSpec.FLUSH, "1")
+        ? start.formatted(input.name(), "it is on the disks of at least", copies)
+            + losses
+            + ", and every broker losing power at once."
+        : start.formatted(input.name(), "it is in the memory of at least", copies)
+            + losses
+            + ", but not those brokers losing power together. flush.messages=1 on the topic buys"
+            + " that, at the price of an fsync for each batch.";
+  }
+
+  private void checkOwn(Topic topic, TopicSpec spec) {
+    String why = "The job depends on it. A node changes it if it may, and else refuses to start.";
+    spec.unmetBy(topic.settings()::get)
+        .forEach((name, value) -> change(SAFETY, topic, name, value, why));
+    if (topic.partitions() < spec.partitions()) {
+      findings.add(
+          new Finding(
+              SAFETY,
+              "topic " + topic.name(),
+              topic.partitions() + " partition(s)",
+              why,
+              "kafka-topics --alter --topic %s --partitions %d"
+                  .formatted(topic.name(), spec.partitions())));
+    }
+    if (spec.isFlushed()) {
+      checkDurability(topic);
+      checkFlush(topic, "If every broker loses power, results that clients have seen can be lost.");
+    }
+  }
+
+  private void checkFlush(Topic topic, String why) {
+    if (!has(topic, TopicSpec.FLUSH, "1")) {
+      change(SAFETY, topic, TopicSpec.FLUSH, "1", why);
+    }
   }
 
   private void checkBrokers() {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
@@ -24,7 +25,7 @@ import org.apache.kafka.common.errors.ApiException;
 public record Survey(Map<Integer, Map<String, String>> brokers, List<Topic> topics) {
 
   /** A topic's settings, and the fewest replicas that any of its partitions has. */
-  public record Topic(String name, int replicas, Map<String, String> settings) {}
+  public record Topic(String name, int partitions, int replicas, Map<String, String> settings) {}
 
   public static Survey take(Admin admin, List<String> topicNames) {
     try {
@@ -32,7 +33,8 @@ public record Survey(Map<Integer, Map<String, String>> brokers, List<Topic> topi
       for (Node node : await(admin.describeCluster().nodes())) {
         brokers.put(node.id(), settings(admin, ConfigResource.Type.BROKER, node.idString()));
       }
-      Set<String> existing = await(admin.listTopics().names());
+      Set<String> existing =
+          await(admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
       List<Topic> topics = new ArrayList<>();
       for (String name : topicNames) {
         if (existing.contains(name)) {
@@ -40,7 +42,12 @@ public record Survey(Map<Integer, Map<String, String>> brokers, List<Topic> topi
               await(admin.describeTopics(List.of(name)).allTopicNames()).get(name);
           int replicas =
               topic.partitions().stream().mapToInt(p -> p.replicas().size()).min().orElse(0);
-          topics.add(new Topic(name, replicas, settings(admin, ConfigResource.Type.TOPIC, name)));
+          topics.add(
+              new Topic(
+                  name,
+                  topic.partitions().size(),
+                  replicas,
+                  settings(admin, ConfigResource.Type.TOPIC, name)));
         }
       }
       return new Survey(brokers, topics);

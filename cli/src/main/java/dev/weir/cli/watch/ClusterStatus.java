@@ -2,7 +2,6 @@ package dev.weir.cli.watch;
 
 import dev.weir.core.job.Job;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import java.util.ArrayList;
@@ -100,8 +99,7 @@ public record ClusterStatus(
     long sinceMs = nowMs - SILENCE_MS;
     Map<String, NodeStatus> latest = new TreeMap<>();
     try (Feed<NodeStatus> feed =
-        new Feed<>(
-            kafka, topics.status(), sinceMs, (json, ms) -> Json.read(json, NodeStatus.class))) {
+        new Feed<>(kafka, topics.status(), sinceMs, (json, ms) -> NodeStatus.parse(json))) {
       while (!feed.isCaughtUp()) {
         feed.poll().forEach(status -> latest.put(status.node(), status));
       }
@@ -113,7 +111,7 @@ public record ClusterStatus(
       KafkaSettings kafka, Topics topics, long sinceMs) {
     Map<String, WindowSummary> latest = new TreeMap<>();
     Summaries summaries = new Summaries();
-    try (Feed<Result> feed = new Feed<>(kafka, topics.results(), sinceMs, Result::of)) {
+    try (Feed<Result> feed = new Feed<>(kafka, topics.results(), sinceMs, Result::parse)) {
       while (!feed.isCaughtUp()) {
         feed.poll().stream()
             .flatMap(result -> summaries.add(result).stream())

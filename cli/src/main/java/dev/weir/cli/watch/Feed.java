@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -17,11 +18,18 @@ public final class Feed<T> implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
 
   private final KafkaConsumer<byte[], byte[]> consumer;
-  private final BiFunction<byte[], Long, T> parser;
+  private final BiFunction<byte[], Long, Optional<T>> parser;
   private final Map<TopicPartition, Long> endAtOpening;
 
-  /** The topic must exist. The parser is given each record's value and timestamp. */
-  public Feed(KafkaSettings kafka, String topic, long fromMs, BiFunction<byte[], Long, T> parser) {
+  /**
+   * The topic must exist. The parser is given each record's value and timestamp, and gives nothing
+   * for junk.
+   */
+  public Feed(
+      KafkaSettings kafka,
+      String topic,
+      long fromMs,
+      BiFunction<byte[], Long, Optional<T>> parser) {
     this.parser = parser;
     consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 100, "max.poll.records", 10_000));
     List<TopicPartition> partitions =
@@ -42,9 +50,7 @@ public final class Feed<T> implements AutoCloseable {
   public List<T> poll() {
     List<T> records = new ArrayList<>();
     for (var record : consumer.poll(POLL)) {
-      if (record.value() != null) {
-        records.add(parser.apply(record.value(), record.timestamp()));
-      }
+      parser.apply(record.value(), record.timestamp()).ifPresent(records::add);
     }
     return records;
   }

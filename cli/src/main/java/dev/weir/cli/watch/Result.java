@@ -5,6 +5,7 @@ import dev.weir.engine.kafka.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 
 /**
@@ -15,9 +16,27 @@ import java.util.StringJoiner;
  */
 public record Result(String text, JsonNode json, long appendedMs) {
 
+  private static final int MOST_SHARDS = 1 << 16;
+
   public static Result of(byte[] value, long appendedMs) {
     return new Result(
         new String(value, StandardCharsets.UTF_8), Json.read(value, JsonNode.class), appendedMs);
+  }
+
+  /** Empty for anything else that somebody has written to the topic. */
+  public static Optional<Result> parse(byte[] value, long appendedMs) {
+    return Json.parse(value, JsonNode.class)
+        .map(json -> new Result(new String(value, StandardCharsets.UTF_8), json, appendedMs))
+        .filter(Result::isWellFormed);
+  }
+
+  private boolean isWellFormed() {
+    int shard = json.path("shard").asInt(-1);
+    return (isRow() || json.path("kind").asText().equals("window"))
+        && json.path("query").isTextual()
+        && json.path("window_start").isIntegralNumber()
+        && shard >= 0
+        && shard < MOST_SHARDS;
   }
 
   public boolean isRow() {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.weir.cli.doctor.Finding.Cost;
 import dev.weir.cli.doctor.Survey.Topic;
+import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.engine.kafka.Topics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DiagnosisTest {
@@ -51,6 +54,41 @@ class DiagnosisTest {
             tuple(Cost.SAFETY, "1 broker(s)"));
   }
 
+  @Test
+  void topicsOfTheJobThatWereMadeByHandAreNamedWithWhatTheyLack() {
+    Map<String, String> defaults =
+        Map.of(
+            "cleanup.policy", "delete",
+            "message.timestamp.type", "CreateTime",
+            "retention.ms", "604800000",
+            "retention.bytes", "-1",
+            "flush.messages", "never");
+    List<Topic> found =
+        Stream.of("w.clock", "w.job", "w.ledger", Topics.TRANSACTION_LOG)
+            .map(name -> new Topic(name, 1, 3, defaults))
+            .toList();
+    Survey survey = new Survey(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), found);
+
+    assertThat(Diagnosis.of(survey, "in", TopicSpec.all(new Topics("w"), 2)))
+        .extracting(finding -> finding.fix().replaceAll(".* --topic | --add-config", ""))
+        .containsExactly(
+            "w.clock message.timestamp.type=LogAppendTime",
+            "w.job retention.ms=-1",
+            "w.job flush.messages=1",
+            "w.ledger cleanup.policy=compact",
+            "w.ledger --partitions 2",
+            "w.ledger flush.messages=1",
+            "__transaction_state flush.messages=1");
+  }
+
+  @Test
+  void itSaysWhatAnAcknowledgedEventSurvives() {
+    assertThat(Diagnosis.survivalOf(new Topic("in", 1, 3, Map.of("min.insync.replicas", "2"))))
+        .contains("memory of at least 2", "1 disk(s)", "not those brokers losing power");
+    assertThat(Diagnosis.survivalOf(new Topic("in", 1, 1, Map.of("flush.messages", "1"))))
+        .contains("disks of at least 1", "and every broker losing power");
+  }
+
   private static List<Finding> diagnose(
       int brokers, Map<String, String> onBrokers, int replicas, Map<String, String> onTopic) {
     Map<Integer, Map<String, String>> settingsById = new TreeMap<>();
@@ -61,6 +99,6 @@ class DiagnosisTest {
     settings.putIfAbsent("message.timestamp.type", "LogAppendTime");
     settings.putIfAbsent("compression.type", "producer");
     return Diagnosis.of(
-        new Survey(settingsById, List.of(new Topic("in", replicas, settings))), "in");
+        new Survey(settingsById, List.of(new Topic("in", 1, replicas, settings))), "in", List.of());
   }
 }

@@ -90,6 +90,10 @@ public final class Plan {
     return true;
   }
 
+  int channels() {
+    return channels;
+  }
+
   boolean has(Stratum stratum) {
     return Arrays.binarySearch(hashes, stratum.hash()) >= 0;
   }
@@ -115,17 +119,21 @@ public final class Plan {
   }
 
   public static Optional<Plan> parse(byte[] bytes) {
-    return In.unseal(bytes).map(Plan::read);
+    return In.parse(bytes, Plan::read);
   }
 
   private static Plan read(In in) {
     long settledBeforeMs = in.number();
-    long[] partitionEvents = new long[in.integer()];
+    long[] partitionEvents = new long[in.count()];
     Arrays.setAll(partitionEvents, partition -> in.number());
     int channels = in.integer();
-    long[] hashes = new long[in.integer()];
+    long[] hashes = new long[in.count()];
     Arrays.setAll(hashes, index -> in.word());
-    float[] values = new float[hashes.length * stride(channels)];
+    long floats = hashes.length * (2 + 2L * channels);
+    if (channels <= 0 || Float.BYTES * floats != in.remaining() - Integer.BYTES) {
+      return null;
+    }
+    float[] values = new float[(int) floats];
     for (int i = 0; i < values.length; i++) {
       values[i] = in.shortReal();
     }

@@ -51,7 +51,11 @@ public final class Plans implements Allocation {
         .orElseThrow();
   }
 
+  /** A plan that was made for another job is left out. */
   public Plans with(int shard, Plan plan) {
+    if (plan.channels() != layout.channels()) {
+      return this;
+    }
     Map<Integer, Plan> updated = new HashMap<>(byShard);
     updated.put(shard, plan);
     return new Plans(layout, shards, updated);

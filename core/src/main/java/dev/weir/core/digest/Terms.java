@@ -72,7 +72,7 @@ public record Terms(
 
   /** Empty if they are corrupt, or of another version. */
   public static Optional<Terms> parse(byte[] bytes) {
-    return In.unseal(bytes).filter(in -> in.number() == VERSION).map(Terms::read);
+    return In.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
   }
 
   private static Terms read(In in) {

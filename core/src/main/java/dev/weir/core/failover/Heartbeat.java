@@ -1,5 +1,7 @@
 package dev.weir.core.failover;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
@@ -39,6 +41,6 @@ public record Heartbeat(String node, boolean leading, long sentMs) {
 
   /** Empty if it is corrupt. */
   public static Optional<Heartbeat> parse(byte[] bytes) {
-    return In.unseal(bytes).map(in -> new Heartbeat(in.text(), in.flag(), in.number()));
+    return In.parse(bytes, in -> new Heartbeat(requireNonNull(in.text()), in.flag(), in.number()));
   }
 }

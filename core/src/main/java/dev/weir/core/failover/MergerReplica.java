@@ -186,11 +186,16 @@ public final class MergerReplica {
       claim();
       return;
     }
+    long replacedMs = log.inputReplacedMs();
     OptionalInt partitions = log.inputPartitions();
     if (partitions.isEmpty()) {
       log.poll(2, records);
       return;
     }
+    if (replacedMs != log.inputReplacedMs()) {
+      return; // The count may be that of either topic.
+    }
+    merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     merger.inputHas(partitions.getAsInt());
     Optional<Long> due = merger.due(nowMs, detector.readToMs());
     log.holdPartials(due.isPresent() && merger.isFull());

@@ -49,6 +49,11 @@ public interface ShardLog {
   /** How many partitions the input has, once that is known for every window that has ended. */
   OptionalInt inputPartitions();
 
+  /** A time by which the input had been deleted and created again; negative if it never was. */
+  default long inputReplacedMs() {
+    return -1;
+  }
+
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);
 

@@ -58,7 +58,7 @@ public record Decision(
   }
 
   public static Optional<Decision> parse(byte[] bytes) {
-    return In.unseal(bytes).map(Decision::read);
+    return In.parse(bytes, Decision::read);
   }
 
   private static Decision read(In in) {

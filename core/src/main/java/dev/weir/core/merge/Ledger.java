@@ -2,8 +2,10 @@ package dev.weir.core.merge;
 
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -44,19 +46,33 @@ public record Ledger(NavigableMap<Long, Long> published, long resumeOffset) {
     return new Ledger(runs, newResumeOffset);
   }
 
+  /** This one with every window before a time, and these later ones. */
+  public Ledger including(long beforeMs, List<Long> windowsMs, long windowLengthMs) {
+    NavigableMap<Long, Long> runs = new TreeMap<>(published.tailMap(beforeMs, false));
+    runs.put(0L, Math.max(beforeMs, published.floorEntry(beforeMs).getValue()));
+    Ledger all = new Ledger(runs, resumeOffset);
+    for (long windowMs : windowsMs) {
+      all = all.has(windowMs) ? all : all.plus(windowMs, windowMs + windowLengthMs, resumeOffset);
+    }
+    return all;
+  }
+
   public byte[] toBytes() {
     Out out = new Out().number(published.size());
     published.forEach((start, end) -> out.number(start).number(end));
     return out.number(resumeOffset).seal();
   }
 
-  /** Throws if it is corrupt: guessing what was published could publish a window twice. */
-  public static Ledger parse(byte[] bytes) {
-    In in = In.unseal(bytes).orElseThrow(() -> new IllegalStateException("The ledger is corrupt"));
+  /** Empty if it is corrupt. It may have been the latest, so an earlier one will not do instead. */
+  public static Optional<Ledger> parse(byte[] bytes) {
+    return In.parse(bytes, Ledger::read).filter(ledger -> ledger.published.containsKey(0L));
+  }
+
+  private static Ledger read(In in) {
     NavigableMap<Long, Long> runs = new TreeMap<>();
     for (int left = in.integer(); left > 0; left--) {
       runs.put(in.number(), in.number());
     }
-    return new Ledger(runs, in.number());
+    return in.last(new Ledger(runs, in.number()));
   }
 }

@@ -58,6 +58,7 @@ public final class Merger {
 
   private Ledger ledger;
   private int partitions;
+  private long replacedMs = -1;
   private long bytesHeld;
   private long nextOffset;
   private long progressMs;
@@ -97,6 +98,19 @@ public final class Merger {
     }
   }
 
+  /**
+   * Tells it that the input was deleted and created again, perhaps with fewer partitions. Windows
+   * that had begun by then may have had events in partitions that no reader will ever report.
+   */
+  public void inputWasReplaced(long byMs, int partitionCount) {
+    if (byMs > replacedMs) {
+      replacedMs = byMs;
+      partitions = partitionCount;
+      running = null;
+      pending.values().forEach(window -> window.draft = null);
+    }
+  }
+
   /** Takes the partial at an offset of the shard's partition of the partials topic. */
   public void accept(Partial partial, long offset, long nowMs) {
     nextOffset = offset + 1;
@@ -104,11 +118,13 @@ public final class Merger {
     if (ledger.has(windowMs) || isOverfull(windowMs)) {
       return;
     }
-    inputHas(partial.span().partition() + 1);
+    if (windowMs > replacedMs) {
+      inputHas(partial.span().partition() + 1);
+    }
     bytesHeld += pending(windowMs).add(partial, offset);
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
-    } else if (windowMs == schedule.liveWindow(nowMs)) {
+    } else if (windowMs == schedule.liveWindow(nowMs) && windowMs > replacedMs) {
       addAhead(windowMs, partial.span().partition());
     }
   }
@@ -214,7 +230,11 @@ public final class Merger {
   public Draft draft(long windowMs) {
     Pending window = pending(windowMs);
     if (window.draft == null) {
-      List<Tiling> tilings = IntStream.range(0, partitions).mapToObj(window::tiling).toList();
+      List<Tiling> tilings =
+          IntStream.range(0, partitions)
+              .mapToObj(window::tiling)
+              .map(each -> windowMs > replacedMs ? each : Tiling.chosen(each.partials(), true))
+              .toList();
       RunningSums all = addUp(windowMs, tilings);
       WindowSums sums = all.sums();
       Doubts doubts = planner.doubts(sums);

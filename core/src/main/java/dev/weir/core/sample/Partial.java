@@ -41,17 +41,12 @@ public final class Partial {
 
   /** Empty if the bytes are corrupt. The offsets are then missing, like any other gap. */
   public static Optional<Partial> parse(byte[] bytes) {
-    return In.unseal(bytes)
-        .filter(in -> in.number() == VERSION)
-        .map(
-            in ->
-                new Partial(
-                    Span.read(in),
-                    Counts.read(in),
-                    opened(in),
-                    in.number(),
-                    in.integer(),
-                    in.bytes()));
+    return In.parse(bytes, in -> in.number() == VERSION ? in.last(read(in)) : null);
+  }
+
+  private static Partial read(In in) {
+    return new Partial(
+        Span.read(in), Counts.read(in), opened(in), in.number(), in.integer(), in.bytes());
   }
 
   private static List<OpenedBlock> opened(In in) {

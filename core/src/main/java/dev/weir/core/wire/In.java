@@ -100,6 +100,14 @@ public final class In {
     return start;
   }
 
+  /** Gives back what was read from a sealed message, and throws if there was more to it. */
+  public <T> T last(T read) {
+    if (remaining() != Integer.BYTES) {
+      throw new IllegalArgumentException("The message is of another kind");
+    }
+    return read;
+  }
+
   public int remaining() {
     return buffer.remaining();
   }

@@ -2,12 +2,12 @@ package dev.weir.core.merge;
 
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -27,7 +27,7 @@ class LedgerTest {
 
     for (int n : order) {
       Ledger before = ledger;
-      ledger = Ledger.parse(ledger.plus(window(n), window(n + 1), n).toBytes());
+      ledger = Ledger.parse(ledger.plus(window(n), window(n + 1), n).toBytes()).orElseThrow();
       published.set(n);
 
       for (int other = -2; other <= WINDOWS; other++) {
@@ -46,6 +46,17 @@ class LedgerTest {
     byte[] bytes = Ledger.startingAt(window(0)).toBytes();
     bytes[3]++;
 
-    assertThatThrownBy(() -> Ledger.parse(bytes)).isInstanceOf(IllegalStateException.class);
+    assertThat(Ledger.parse(bytes)).isEmpty();
+  }
+
+  @Test
+  void oneThatIsRecoveredKeepsWhatWasKnownAndTheGapsThatAreStillOwed() {
+    Ledger known = Ledger.startingAt(window(0)).plus(window(3), window(4), 7);
+
+    Ledger all =
+        known.including(window(3), List.of(window(3), window(4), window(6)), window(1) - window(0));
+
+    assertThat(all.published()).isEqualTo(Map.of(0L, window(5), window(6), window(7)));
+    assertThat(known.including(window(0), List.of(), window(1) - window(0))).isEqualTo(known);
   }
 }

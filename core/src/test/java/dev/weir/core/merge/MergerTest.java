@@ -119,6 +119,17 @@ class MergerTest {
   }
 
   @Test
+  void anInputThatComesBackWithFewerPartitionsFlagsWhatWasOpenAndThenIsExactAgain() {
+    send(0, 0, 0, 10, true, true);
+    merger.inputWasReplaced(window(1) + 5, 1);
+    send(1, 1, 10, 20, true, false);
+    send(2, 0, 0, 10, true, true);
+
+    assertThat(result(0).eventsMissing()).isEmpty();
+    assertThat(sum(2)).isEqualTo(Bound.exact(Toy.sum(0, 10)));
+  }
+
+  @Test
   void newsOfALossUndoesAnExactDraft() {
     sendWhole(0);
     assertThat(sum(0).isExact()).isTrue();

@@ -2,9 +2,7 @@ package dev.weir.engine.group;
 
 import dev.weir.engine.Context;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +38,9 @@ final class StatusFollower implements AutoCloseable {
         consumer.assign(List.of(new TopicPartition(context.topics().status(), 0)));
       }
       for (var record : consumer.poll(Duration.ZERO)) {
-        listener.accept(Json.read(record.value(), NodeStatus.class));
+        NodeStatus.parse(record.value()).ifPresent(listener);
       }
-    } catch (KafkaException | UncheckedIOException e) {
+    } catch (KafkaException e) {
       LOG.debug("The nodes' reports cannot be read", e);
     }
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 
 /** Small control records as snake_case JSON. Unknown fields are ignored, so versions can mix. */
 public final class Json {
@@ -22,6 +23,15 @@ public final class Json {
       return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** For a record that anybody may have written: empty unless it is JSON of this shape. */
+  public static <T> Optional<T> parse(byte[] json, Class<T> type) {
+    try {
+      return json == null ? Optional.empty() : Optional.ofNullable(MAPPER.readValue(json, type));
+    } catch (IOException malformed) {
+      return Optional.empty();
     }
   }
 

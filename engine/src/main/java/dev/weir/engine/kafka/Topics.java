@@ -15,6 +15,9 @@ public record Topics(String namespace) {
   /** The partition of the rescue topic that has plans. */
   public static final int RESCUE_PLANS = 1;
 
+  /** Where Kafka records which transactions are committed. */
+  public static final String TRANSACTION_LOG = "__transaction_state";
+
   /** The key of a reader's record in the decisions topic. */
   public static byte[] trailKey() {
     return "trail".getBytes(StandardCharsets.UTF_8);

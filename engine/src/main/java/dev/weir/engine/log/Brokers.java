@@ -165,6 +165,16 @@ public final class Brokers implements AutoCloseable {
     return leader;
   }
 
+  /** What is known of a topic, which is watched from then on; nothing if it is being looked for. */
+  public List<PartitionInfo> partitionsOf(String name) {
+    topics.add(name);
+    List<PartitionInfo> known = metadata.fetch().partitionsForTopic(name);
+    if (known.isEmpty()) {
+      refresh();
+    }
+    return known;
+  }
+
   private Optional<Leader> lookUp(TopicPartition partition) {
     return metadata
         .partitionMetadataIfCurrent(partition)

@@ -17,6 +17,8 @@ import org.apache.kafka.common.utils.Utils;
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {
 
+  private static final long NONE = Long.MAX_VALUE;
+
   private record Rendered(Decision decision, List<byte[]> records) {}
 
   private final Context context;
@@ -28,6 +30,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private Publisher publisher;
   private boolean holdsClaim;
   private Rendered rendered;
+
+  /** The offset of its claim, until it is sure to know all that was published before that. */
+  private long unvouchedClaim = NONE;
 
   KafkaShardLog(Context context, int shard) {
     this.context = context;
@@ -57,11 +62,24 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
+  public long inputReplacedMs() {
+    return width.replacedMs();
+  }
+
+  @Override
   public void poll(long timeoutMs, Listener listener) {
     if (heartbeatSaved.getAndSet(false)) {
       follow(context.producer().partitionsFor(context.topics().partials()));
     }
     consumer.poll(timeoutMs, listener);
+    if (unvouchedClaim != NONE && consumer.ledgerPosition() > unvouchedClaim) {
+      if (consumer.ledgerIsInDoubt()) {
+        Ledger known =
+            consumer.lastLedger().orElse(Ledger.startingAt(context.charter().firstWindowMs()));
+        listener.published(LedgerRecovery.recover(context, shard, known));
+      }
+      unvouchedClaim = NONE;
+    }
   }
 
   /**
@@ -93,7 +111,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public long ledgerPosition() {
-    return consumer.ledgerPosition();
+    return Math.min(consumer.ledgerPosition(), unvouchedClaim);
   }
 
   @Override
@@ -114,6 +132,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     long offset = publisher.claim(node);
     holdsClaim = true;
     consumer.savedBy(publisher.ledgerLeaders());
+    consumer.expectClaimAt(offset);
+    unvouchedClaim = offset;
     return Reply.of(offset);
   }
 
@@ -155,6 +175,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public void resign() {
     holdsClaim = false;
+    unvouchedClaim = NONE;
     if (publisher != null) {
       publisher.close();
       publisher = null;

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -58,6 +59,8 @@ final class ShardConsumer implements AutoCloseable {
 
   private Consumer<byte[], byte[]> consumer;
   private Node restartedFrom;
+  private Optional<Ledger> lastLedger = Optional.empty();
+  private boolean inDoubt = true;
 
   /** {@code consumerFrom} makes a consumer that first asks the brokers at some addresses. */
   ShardConsumer(
@@ -148,22 +151,55 @@ final class ShardConsumer implements AutoCloseable {
 
   void poll(long timeoutMs, ShardLog.Listener listener) {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(timeoutMs))) {
-      heardTo.put(record.topic().equals(ledger.topic()) ? ledger : partials, record.offset() + 1);
-      if (Arrays.equals(record.key(), Topics.pulseKey())) {
-        Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
-      } else if (record.topic().equals(partials.topic())) {
-        listener.partial(Partial.parse(record.value()), record.offset());
-      } else if (isKeyed(record, Publisher.CLAIM_KEY)) {
-        listener.claimed(new String(record.value(), UTF_8), record.offset());
-      } else if (isKeyed(record, Publisher.LEDGER_KEY)) {
-        listener.published(Ledger.parse(record.value()));
+      if (record.topic().equals(ledger.topic())) {
+        hearLedger(record, listener);
+      } else {
+        heardTo.put(partials, record.offset() + 1);
+        if (Arrays.equals(record.key(), Topics.pulseKey())) {
+          Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
+        } else {
+          listener.partial(Partial.parse(record.value()), record.offset());
+        }
       }
     }
   }
 
-  /** False for a tombstone, which cannot unpublish a window. */
+  private void hearLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
+    inDoubt |= record.offset() < heardTo.put(ledger, record.offset() + 1);
+    if (isKeyed(record, Publisher.CLAIM_KEY) && record.value() != null) {
+      listener.claimed(new String(record.value(), UTF_8), record.offset());
+    } else if (isKeyed(record, Publisher.LEDGER_KEY)) {
+      Optional<Ledger> read = Ledger.parse(record.value());
+      inDoubt = read.isEmpty();
+      if (inDoubt) {
+        LOG.warn("The record at offset {} of {} is no ledger", record.offset(), ledger);
+      } else {
+        lastLedger = read;
+        listener.published(read.get());
+      }
+    }
+  }
+
   private static boolean isKeyed(ConsumerRecord<byte[], byte[]> record, String key) {
-    return record.value() != null && Arrays.equals(record.key(), key.getBytes(UTF_8));
+    return Arrays.equals(record.key(), key.getBytes(UTF_8));
+  }
+
+  /** If it has read past where its own new claim is, the topic was replaced or cut back. */
+  void expectClaimAt(long offset) {
+    if (ledgerPosition() > offset) {
+      inDoubt = true;
+      heardTo.put(ledger, 0L);
+      consumer.seek(ledger, 0);
+    }
+  }
+
+  /** Whether more may have been published than {@link #lastLedger} says. */
+  boolean ledgerIsInDoubt() {
+    return inDoubt;
+  }
+
+  Optional<Ledger> lastLedger() {
+    return lastLedger;
   }
 
   @Override

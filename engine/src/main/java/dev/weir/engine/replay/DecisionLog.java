@@ -16,12 +16,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /** The decisions topic, as it stood when this was made. */
-final class DecisionLog implements AutoCloseable {
+public final class DecisionLog implements AutoCloseable {
 
   /** A record about a window is stamped after its start, but for the skew between brokers. */
   private static final long SKEW_MS = 120_000;
@@ -30,9 +31,19 @@ final class DecisionLog implements AutoCloseable {
   private final Map<TopicPartition, Long> ends;
 
   DecisionLog(KafkaSettings kafka, Topics topics) {
+    this(kafka, topics, partition -> true);
+  }
+
+  /** Has the decisions of one shard's mergers, and only some of the trails. */
+  public static DecisionLog ofShard(KafkaSettings kafka, Topics topics, int shard) {
+    return new DecisionLog(kafka, topics, partition -> partition == shard);
+  }
+
+  private DecisionLog(KafkaSettings kafka, Topics topics, IntPredicate wanted) {
     consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50, "request.timeout.ms", 10_000));
     List<TopicPartition> partitions =
         consumer.partitionsFor(topics.decisions()).stream()
+            .filter(info -> wanted.test(info.partition()))
             .map(info -> new TopicPartition(info.topic(), info.partition()))
             .toList();
     consumer.assign(partitions);
@@ -40,7 +51,7 @@ final class DecisionLog implements AutoCloseable {
   }
 
   /** The mergers' decisions, by window. */
-  NavigableMap<Long, List<Decision>> results(long fromMs, long toMs) {
+  public NavigableMap<Long, List<Decision>> results(long fromMs, long toMs) {
     NavigableMap<Long, List<Decision>> byWindow = new TreeMap<>();
     read(
         fromMs,

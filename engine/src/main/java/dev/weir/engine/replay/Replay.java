@@ -3,6 +3,7 @@ package dev.weir.engine.replay;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Answering;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
@@ -18,9 +19,11 @@ import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
 import java.nio.BufferUnderflowException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -51,6 +54,7 @@ public final class Replay implements AutoCloseable {
   private final KafkaSettings kafka;
   private final Charter charter;
   private final Layout layout;
+  private final Map<Integer, Ledger> ledgers;
   private final DecisionLog decisions;
   private final Queue<BatchFetcher> idleFetchers = new ConcurrentLinkedQueue<>();
 
@@ -58,17 +62,46 @@ public final class Replay implements AutoCloseable {
     this.kafka = kafka;
     this.charter = charter;
     layout = new Layout(JobFile.parse(charter.jobFile()));
-    decisions = new DecisionLog(kafka, new Topics(layout.job().namespace()));
+    Topics topics = new Topics(layout.job().namespace());
+    ledgers = Ledgers.latest(kafka, topics); // First, so that all it lists has a decision by now.
+    decisions = new DecisionLog(kafka, topics);
   }
 
   /** Replays the published windows that start in [fromMs, toMs). */
   public void run(long fromMs, long toMs, Listener listener) {
     NavigableMap<Long, List<Decision>> left = decisions.results(fromMs, toMs);
+    reportExpired(fromMs, toMs, left, listener);
     while (!left.isEmpty()) {
       List<List<Decision>> windows = left.values().stream().limit(WINDOWS_AT_ONCE).toList();
       windows.forEach(shards -> left.remove(shards.get(0).windowMs()));
       Map<Long, Trail> trails = decisions.trails(windows.stream().flatMap(List::stream).toList());
       windows.forEach(shards -> replay(shards, trails, listener));
+    }
+  }
+
+  /** Tells once of all the results that the ledger lists and that have no decision. */
+  private void reportExpired(
+      long fromMs, long toMs, Map<Long, List<Decision>> found, Listener listener) {
+    long lengthMs = layout.job().windowMs();
+    long firstMs = layout.job().windowOf(Math.max(fromMs, charter.firstWindowMs()) + lengthMs - 1);
+    long endMs =
+        ledgers.values().stream()
+            .mapToLong(each -> each.published().lastEntry().getValue())
+            .max()
+            .orElse(0);
+    LongSummaryStatistics expired = new LongSummaryStatistics();
+    for (long windowMs = firstMs; windowMs < Math.min(toMs, endMs); windowMs += lengthMs) {
+      long start = windowMs;
+      long published = ledgers.values().stream().filter(ledger -> ledger.has(start)).count();
+      if (found.getOrDefault(windowMs, List.of()).size() < published) {
+        expired.accept(windowMs);
+      }
+    }
+    if (expired.getCount() > 0) {
+      listener.impossible(
+          expired.getMin(),
+          "the decisions of %d windows, from this one to %s, have been deleted"
+              .formatted(expired.getCount(), Instant.ofEpochMilli(expired.getMax())));
     }
   }
 

@@ -47,6 +47,7 @@ public final class Router extends Handler.Abstract {
 
   private volatile Api api;
   private volatile boolean readyWithoutApi;
+  private volatile String whyBroken;
   private volatile String whyNotStarted = "This node is starting.";
 
   public Router(
@@ -77,6 +78,11 @@ public final class Router extends Handler.Abstract {
   /** Says why the node has not started yet. */
   public void markWaiting(String why) {
     whyNotStarted = why;
+  }
+
+  /** Makes /healthz fail from now on. */
+  public void markBroken(String why) {
+    whyBroken = why;
   }
 
   /** Declares the node ready although it will serve no results. */
@@ -117,7 +123,12 @@ public final class Router extends Handler.Abstract {
       requireMethod(request, "GET");
     }
     return switch (path) {
-      case "/healthz" -> Reply.json(Map.of("status", "alive"));
+      case "/healthz" -> {
+        if (whyBroken != null) {
+          throw new Problem(503, "broken", whyBroken);
+        }
+        yield Reply.json(Map.of("status", "alive"));
+      }
       case "/readyz" -> {
         if ((api != null || !readyWithoutApi) && !api().source().current().getAsBoolean()) {
           throw Source.behind();

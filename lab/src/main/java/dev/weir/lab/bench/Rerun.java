@@ -47,7 +47,7 @@ record Rerun(int records, boolean identical) {
 
   private static List<String> records(KafkaSettings kafka, String topic) {
     List<Result> results = new ArrayList<>();
-    try (Feed<Result> feed = new Feed<>(kafka, topic, 0, Result::of)) {
+    try (Feed<Result> feed = new Feed<>(kafka, topic, 0, Result::parse)) {
       while (!feed.isCaughtUp()) {
         results.addAll(feed.poll());
       }

@@ -161,7 +161,7 @@ final class Site implements AutoCloseable {
   /** Every committed record of a topic of results. */
   List<Result> results(String topic) {
     List<Result> results = new ArrayList<>();
-    try (Feed<Result> feed = new Feed<>(kafka, topic, 0, Result::of)) {
+    try (Feed<Result> feed = new Feed<>(kafka, topic, 0, Result::parse)) {
       while (!feed.isCaughtUp()) {
         results.addAll(feed.poll());
       }

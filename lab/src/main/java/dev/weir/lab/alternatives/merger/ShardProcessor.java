@@ -111,7 +111,9 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
         new Merger(
             layout,
             new Merger.Settings(shard, false, ROOM, MAX_BYTES),
-            saved == null ? Ledger.startingAt(charter.firstWindowMs()) : Ledger.parse(saved),
+            saved == null
+                ? Ledger.startingAt(charter.firstWindowMs())
+                : Ledger.parse(saved).orElseThrow(),
             ticker.inputPartitions(),
             ManagementFactory.getRuntimeMXBean().getStartTime()); // An heir is owed no grace.
     long nowMs = System.currentTimeMillis();

@@ -1,0 +1,35 @@
+package dev.weir.engine.replay;
+
+import dev.weir.core.merge.Ledger;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Topics;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/** Reads the ledger topic once. */
+final class Ledgers {
+
+  private Ledgers() {}
+
+  /** The last ledger of each shard that has one. */
+  static Map<Integer, Ledger> latest(KafkaSettings kafka, Topics topics) {
+    Map<Integer, Ledger> latest = new HashMap<>();
+    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50))) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topics.ledger()).stream()
+              .map(info -> new TopicPartition(info.topic(), info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      while (partitions.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          Ledger.parse(record.value()).ifPresent(ledger -> latest.put(record.partition(), ledger));
+        }
+      }
+    }
+    return latest;
+  }
+}
