@@ -93,7 +93,8 @@ final class RunCommand implements Callable<Integer> {
       if (roles.contains(Node.Role.GATEWAY)) {
         gateway.serve(settings, node.job(), node.charter());
       } else {
-        gateway.markReady();
+        gateway.markWaiting("This node is warming up.");
+        var unused = node.available().thenRun(gateway::markReady);
       }
       LOG.info("Node {} is running, at {}", options.name(), gateway.url());
       LOG.error("The node cannot go on", node.failure().handle((none, cause) -> cause).join());

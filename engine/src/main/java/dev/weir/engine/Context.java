@@ -29,6 +29,12 @@ public record Context(
     MeterRegistry meters,
     CompletableFuture<Void> failure) {
 
+  /** The same node, writing through another producer. */
+  public Context withProducer(Producer<byte[], byte[]> other) {
+    return new Context(
+        node, layout, charter, exact, kafka, topics, admin, other, clock, input, meters, failure);
+  }
+
   public Worker start(String name, Worker.Task task) {
     return new Worker(name, task, failure);
   }

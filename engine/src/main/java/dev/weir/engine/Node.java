@@ -2,6 +2,7 @@ package dev.weir.engine;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
+import dev.weir.core.job.Schedule;
 import dev.weir.engine.group.Membership;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
@@ -10,6 +11,7 @@ import dev.weir.engine.read.Lanes;
 import dev.weir.engine.rescue.ProgressSender;
 import dev.weir.engine.rescue.RescuePlanFollower;
 import dev.weir.engine.rescue.RescuePlanning;
+import dev.weir.engine.warm.WarmUp;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -32,6 +34,9 @@ public final class Node implements AutoCloseable {
   public static final long EARLIEST = Long.MIN_VALUE;
 
   private static final long CLOCK_PATIENCE_MS = 3000;
+
+  /** How long other nodes need to take a stopped one's partitions over and catch up. */
+  private static final long HANDOVER_MS = 2500;
 
   /** What a node can do. The gateway is not run by this class, which only reports it. */
   public enum Role {
@@ -63,6 +68,7 @@ public final class Node implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final Job job;
   private Charter charter;
+  private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
   private Node(Job job) {
     this.job = job;
@@ -156,7 +162,10 @@ public final class Node implements AutoCloseable {
             options.roles().contains(Role.READER),
             options.roles().contains(Role.MERGER),
             sessionTimeoutMs);
-    Membership membership = new Membership(context, offer, lanes, replicas, plans);
+    WarmUp warmUp = new WarmUp(context, cpu, plans);
+    closers.push(context.start("warm-up", warmUp)::close);
+    available = warmUp.available();
+    Membership membership = new Membership(context, offer, lanes, replicas, plans, warmUp);
     // Closed in reverse: lanes save their work, membership commits it and leaves, replicas stop
     // last.
     closers.push(replicas::close);
@@ -167,13 +176,32 @@ public final class Node implements AutoCloseable {
           context.start("rescue-planner", new RescuePlanning(context, replicas, plans))::close);
       if (offer.reads()) {
         closers.push(context.start("rescue", new RescuePlanFollower(context, lanes))::close);
-        closers.push(context.start("progress", new ProgressSender(context, lanes, plans))::close);
+        closers.push(
+            context.start("progress", new ProgressSender(context, lanes, plans, available::isDone))
+                ::close);
       }
     }
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     Vitals vitals = new Vitals(context, roles, cpu, lanes, replicas, membership);
     closers.push(context.start("vitals", vitals)::close);
+    closers.push(() -> seeCloseOut(context.clock(), plans));
+  }
+
+  /** Near a close, a node that is told to stop first waits for the result, or for the cutoff. */
+  private void seeCloseOut(LogClock clock, PlanFollower plans) {
+    long startMs = clock.nowMs();
+    long endMs = job.windowOf(startMs + HANDOVER_MS);
+    long untilMs =
+        Math.min(new Schedule(job).cutoffMs(endMs - job.windowMs()), startMs + 2 * HANDOVER_MS);
+    while (clock.nowMs() < untilMs && plans.get().settledBeforeMs() < endMs && !failure.isDone()) {
+      Worker.rest(10);
+    }
+  }
+
+  /** Completes once the node does its share of the work, which a new one waits for until warm. */
+  public CompletableFuture<Void> available() {
+    return available;
   }
 
   public Job job() {

@@ -7,6 +7,7 @@ import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.Lanes;
+import dev.weir.engine.warm.WarmUp;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -51,17 +52,19 @@ public final class Membership implements Worker.Task {
   private final Lanes lanes;
   private final MergerReplicas replicas;
   private final Supplier<Plans> plans;
+  private final WarmUp warmUp;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<Integer, Checkpoint> uncommitted = new HashMap<>();
 
   /** Tells this job's checkpoints from those of an earlier one with the same names. */
   private final String stamp;
 
-  private Placement.Share share = new Placement.Share(List.of(), Map.of(), 1);
+  private Placement.Share share = Placement.Share.NOTHING;
   private int generation = -1;
   private boolean applied = true;
   private long releaseAtMs = Long.MAX_VALUE;
   private boolean committing;
+  private boolean joinedCold;
   private final AtomicLong assignments = new AtomicLong();
 
   // At work only in the node that leads the group.
@@ -70,12 +73,18 @@ public final class Membership implements Worker.Task {
   private boolean placedLast;
 
   public Membership(
-      Context context, Offer offer, Lanes lanes, MergerReplicas replicas, Supplier<Plans> plans) {
+      Context context,
+      Offer offer,
+      Lanes lanes,
+      MergerReplicas replicas,
+      Supplier<Plans> plans,
+      WarmUp warmUp) {
     this.context = context;
     this.offer = offer;
     this.lanes = lanes;
     this.replicas = replicas;
     this.plans = plans;
+    this.warmUp = warmUp;
     balancer = new Balancer(context.charter().shards());
     statuses = new StatusFollower(context);
     stamp = context.charter().firstWindowMs() + "/" + context.charter().seed() + " ";
@@ -112,12 +121,14 @@ public final class Membership implements Worker.Task {
   }
 
   Placement.Member self() {
+    joinedCold = !warmUp.isWarm();
     return new Placement.Member(
         context.node(),
         offer.cpus(),
         share.speed(),
         offer.reads(),
         offer.merges(),
+        joinedCold,
         generation,
         share.partitions(),
         List.copyOf(share.seats().keySet()));
@@ -133,13 +144,14 @@ public final class Membership implements Worker.Task {
       balancer.standDown();
     }
     placedLast = false;
-    if (!newShare.equals(share)) {
+    if (!newShare.equals(share) && newShare.dryRun().isEmpty()) {
       LOG.info(
           "Reading partitions {} and merging shards {}",
           newShare.partitions(),
           newShare.seats().keySet());
     }
     share = newShare;
+    warmUp.practiseOn(share.dryRun());
     generation = newGeneration;
     applied = false;
     releaseAtMs = new Schedule(context.layout().job()).handoverMs(context.clock().nowMs());
@@ -164,6 +176,7 @@ public final class Membership implements Worker.Task {
       release();
       commit();
       evenOut();
+      askForWorkOnceWarm();
     } catch (RetriableException | WakeupException e) {
       LOG.debug("The group coordinator did not answer", e);
     }
@@ -216,6 +229,15 @@ public final class Membership implements Worker.Task {
                 new OffsetAndMetadata(Math.max(0, at.offset()), stamp + at.toText())));
     uncommitted.clear();
     return offsets;
+  }
+
+  private void askForWorkOnceWarm() {
+    if (joinedCold && warmUp.isWarm()) {
+      joinedCold = false;
+      if (share.partitions().isEmpty()) {
+        consumer.enforceRebalance("this node is now warm");
+      }
+    }
   }
 
   private void evenOut() {

@@ -7,13 +7,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Who reads which partitions and who sits in which shards. Whatever can stay where it is, stays.
  *
  * <p>Partitions are balanced by events for each CPU at its measured speed, not by number. Hashed
- * keys make a few of them hot, and one overloaded reader costs every group its accuracy.
+ * keys make a few of them hot, and one overloaded reader costs every group its accuracy. For the
+ * same reason a new node is given nothing until it is warm, unless nobody else is.
  */
 public final class Placement {
 
@@ -26,6 +29,7 @@ public final class Placement {
    * A node as it describes itself on joining.
    *
    * @param speed as it was last told; see {@link Speeds}
+   * @param cold whether its code is still being compiled; an older version never says so
    * @param generation when it was given what it holds; the later of two claims is the true one
    */
   public record Member(
@@ -34,6 +38,7 @@ public final class Placement {
       double speed,
       boolean reads,
       boolean merges,
+      boolean cold,
       int generation,
       List<Integer> partitions,
       List<Integer> shards) {
@@ -43,13 +48,18 @@ public final class Placement {
       speed = speed > 0 ? speed : 1;
     }
 
+    boolean isColdNewcomer() {
+      return cold && partitions.isEmpty() && (reads || shards.isEmpty());
+    }
+
     Member at(double newSpeed) {
-      return new Member(node, cpus, newSpeed, reads, merges, generation, partitions, shards);
+      return new Member(node, cpus, newSpeed, reads, merges, cold, generation, partitions, shards);
     }
 
     Member holding(Share share) {
       List<Integer> seated = List.copyOf(share.seats().keySet());
-      return new Member(node, cpus, share.speed(), reads, merges, 0, share.partitions(), seated);
+      return new Member(
+          node, cpus, share.speed(), reads, merges, cold, 0, share.partitions(), seated);
     }
   }
 
@@ -58,8 +68,21 @@ public final class Placement {
    *
    * @param seats for each of its shards, the nodes that sit in it
    * @param speed what it was taken to have, which it passes on to the next leader
+   * @param dryRun for a cold node without partitions, those of others on which to warm up
    */
-  public record Share(List<Integer> partitions, Map<Integer, List<String>> seats, double speed) {}
+  public record Share(
+      List<Integer> partitions,
+      Map<Integer, List<String>> seats,
+      double speed,
+      List<Integer> dryRun) {
+
+    public static final Share NOTHING = new Share(List.of(), Map.of(), 1, List.of());
+
+    /** An older version sends no dry run. */
+    public Share {
+      dryRun = dryRun == null ? List.of() : dryRun;
+    }
+  }
 
   private static final class Holder {
     final Member member;
@@ -104,7 +127,7 @@ public final class Placement {
                 Comparator.comparingInt(Member::generation).reversed().thenComparing(Member::node))
             .map(Holder::new)
             .toList();
-    readers = holders.stream().filter(holder -> holder.member.reads()).toList();
+    readers = fitFor(Member::reads, 1);
     if (!readers.isEmpty()) {
       placePartitions();
     }
@@ -113,6 +136,33 @@ public final class Placement {
       // Each round makes one move or one swap.
     }
     placeSeats(shards);
+  }
+
+  /** Those with a role. Cold newcomers are left out if there are enough warm ones to do without. */
+  private List<Holder> fitFor(Predicate<Member> role, int enough) {
+    List<Holder> all = holders.stream().filter(holder -> role.test(holder.member)).toList();
+    return all.stream().filter(holder -> !holder.member.cold()).count() < enough
+        ? all
+        : all.stream().filter(holder -> !holder.member.isColdNewcomer()).toList();
+  }
+
+  /** About a fair share of the partitions, the busiest among them. */
+  private List<Integer> dryRunFor(Holder holder) {
+    if (!holder.member.cold() || !holder.member.reads() || !holder.partitions.isEmpty()) {
+      return List.of();
+    }
+    long nodes = holders.stream().filter(each -> each.member.reads()).count();
+    List<Integer> byLoad = busiestFirst().toList();
+    return IntStream.range(0, byLoad.size())
+        .filter(i -> i % nodes == 0)
+        .mapToObj(byLoad::get)
+        .toList();
+  }
+
+  private Stream<Integer> busiestFirst() {
+    return IntStream.range(0, loads.length)
+        .boxed()
+        .sorted(Comparator.comparingDouble(partition -> -loads[partition]));
   }
 
   private void placePartitions() {
@@ -125,10 +175,8 @@ public final class Placement {
         }
       }
     }
-    IntStream.range(0, loads.length)
+    busiestFirst()
         .filter(partition -> !placed[partition])
-        .boxed()
-        .sorted(Comparator.comparingDouble(partition -> -loads[partition]))
         .forEachOrdered(
             partition ->
                 give(
@@ -198,7 +246,7 @@ public final class Placement {
   }
 
   private void placeSeats(int shards) {
-    List<Holder> mergers = holders.stream().filter(holder -> holder.member.merges()).toList();
+    List<Holder> mergers = fitFor(Member::merges, SEATS_PER_SHARD);
     for (int shard = 0; shard < shards; shard++) {
       seats.add(new ArrayList<>());
       for (Holder merger : mergers) {
@@ -257,7 +305,11 @@ public final class Placement {
       }
       shares.put(
           holder.member.node(),
-          new Share(holder.partitions.stream().sorted().toList(), own, holder.member.speed()));
+          new Share(
+              holder.partitions.stream().sorted().toList(),
+              own,
+              holder.member.speed(),
+              dryRunFor(holder)));
     }
     return shares;
   }

@@ -9,6 +9,7 @@ import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.read.Lanes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -20,11 +21,14 @@ public final class ProgressSender implements Worker.Task {
   private final Context context;
   private final Lanes lanes;
   private final Supplier<Plans> plans;
+  private final BooleanSupplier isAvailable;
   private final ProgressReporter reporter;
   private Future<?> awaited = CompletableFuture.completedFuture(null);
   private int sentSince;
 
-  public ProgressSender(Context context, Lanes lanes, Supplier<Plans> plans) {
+  public ProgressSender(
+      Context context, Lanes lanes, Supplier<Plans> plans, BooleanSupplier isAvailable) {
+    this.isAvailable = isAvailable;
     this.context = context;
     this.lanes = lanes;
     this.plans = plans;
@@ -40,6 +44,9 @@ public final class ProgressSender implements Worker.Task {
       return;
     }
     reporter.reported(nowMs);
+    if (!isAvailable.getAsBoolean()) {
+      return; // A report offers CPU for rescues, and a node that is warming up has none.
+    }
     if (awaited.isDone()) {
       awaited = send();
       sentSince = 0;

@@ -32,7 +32,7 @@ class BalancerTest {
   void fourNodesJoin() {
     members =
         Stream.of("a", "b", "c", "d")
-            .map(node -> new Member(node, 1, 1, true, true, 0, List.of(), List.of()))
+            .map(node -> new Member(node, 1, 1, true, true, false, 0, List.of(), List.of()))
             .toList();
     place();
   }

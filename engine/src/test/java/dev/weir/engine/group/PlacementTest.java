@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,6 +22,7 @@ class PlacementTest {
   private long[] events = {};
   private int partitions = 20;
   private int shards = 1;
+  private Set<String> cold = Set.of();
 
   @Test
   void withNothingKnownOfTheLoadPartitionsAreSharedByCpu() {
@@ -78,10 +80,50 @@ class PlacementTest {
   }
 
   @Test
+  void aColdNewcomerPractisesOnOthersPartitionsAndTakesWorkOnceWarm() {
+    join(3);
+    Map<String, Share> before = place();
+    join(4);
+    cold = Set.of("n3");
+
+    place();
+    before.forEach((node, share) -> assertThat(partitionsOf(node)).isEqualTo(share.partitions()));
+    assertThat(partitionsOf("n3")).isEmpty();
+    assertThat(shares.get("n3").seats()).isEmpty();
+    assertThat(shares.get("n3").dryRun()).hasSize(5);
+
+    cold = Set.of();
+    assertThat(place().get("n3").dryRun()).isEmpty();
+    assertThat(partitionsOf("n3")).hasSize(5);
+  }
+
+  @Test
+  void coldNodesTakeWorkIfNobodyIsWarmAndKeepItWhenOneIs() {
+    join(2);
+    cold = Set.of("n0", "n1");
+    Map<String, Share> before = place();
+    assertThat(partitionsOf("n1")).hasSize(10);
+
+    cold = Set.of("n1");
+    assertThat(place()).isEqualTo(before);
+  }
+
+  @Test
+  void aColdStandbyIsBetterThanNone() {
+    join(1);
+    place();
+    join(2);
+    cold = Set.of("n1");
+
+    assertThat(place().get("n1").seats()).containsEntry(0, List.of("n0", "n1"));
+    assertThat(partitionsOf("n1")).isEmpty();
+  }
+
+  @Test
   void ofTwoClaimsToAPartitionTheLaterStands() {
     partitions = 2;
-    Member stale = new Member("a", 1, 1, true, true, 3, List.of(0, 1, 9), List.of());
-    Member current = new Member("b", 1, 1, true, true, 4, List.of(1), List.of());
+    Member stale = new Member("a", 1, 1, true, true, false, 3, List.of(0, 1, 9), List.of());
+    Member current = new Member("b", 1, 1, true, true, false, 4, List.of(1), List.of());
     shares = placement(List.of(stale, current)).shares();
 
     assertThat(partitionsOf("a")).containsExactly(0);
@@ -90,14 +132,14 @@ class PlacementTest {
 
   @Test
   void aNodeIsGivenOnlyWhatItsRolesAllow() {
-    Member reader = new Member("reader", 1, 1, true, false, 0, List.of(), List.of(0));
-    Member merger = new Member("merger", 1, 1, false, true, 0, List.of(0), List.of());
+    Member reader = new Member("reader", 1, 1, true, false, false, 0, List.of(), List.of(0));
+    Member merger = new Member("merger", 1, 1, false, true, false, 0, List.of(0), List.of());
     shares = placement(List.of(reader, merger)).shares();
 
     assertThat(partitionsOf("reader")).hasSize(partitions);
     assertThat(shares.get("reader").seats()).isEmpty();
     assertThat(shares.get("merger"))
-        .isEqualTo(new Share(List.of(), Map.of(0, List.of("merger")), 1));
+        .isEqualTo(new Share(List.of(), Map.of(0, List.of("merger")), 1, List.of()));
     assertThat(placement(List.of(merger)).shares().get("merger").partitions()).isEmpty();
   }
 
@@ -180,7 +222,7 @@ class PlacementTest {
     List<Member> members = new ArrayList<>();
     cpus.forEach(
         (node, cores) -> {
-          Share held = shares.getOrDefault(node, new Share(List.of(), Map.of(), 1));
+          Share held = shares.getOrDefault(node, Share.NOTHING);
           members.add(
               new Member(
                   node,
@@ -188,6 +230,7 @@ class PlacementTest {
                   1,
                   true,
                   true,
+                  cold.contains(node),
                   1,
                   held.partitions(),
                   List.copyOf(held.seats().keySet())));

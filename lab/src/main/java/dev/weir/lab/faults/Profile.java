@@ -61,6 +61,9 @@ enum Profile {
       List.of(Goal.ON_TIME_AND_FINITE),
       Track.of(Targets.CLUSTER, TENTH_OF_NODES_DOWN).aimedAtCloses()),
 
+  /** Each node in turn is stopped and started, at peak. */
+  ROLLING(Traffic.PEAK, List.of(Goal.NO_WINDOW_SPOILED), Track.of(Targets.CLUSTER, ROLLING_NODES)),
+
   /** One broker at a time dies, freezes, or is cut off from all or from one other, at peak. */
   BROKERS(
       Traffic.PEAK,

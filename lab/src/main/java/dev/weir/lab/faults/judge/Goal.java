@@ -14,6 +14,7 @@ public enum Goal {
   NODE_FAULTS_ON_TIME,
   NODE_FAULTS_COST_NO_ANSWER,
   ON_TIME_AND_FINITE,
+  NO_WINDOW_SPOILED,
   BROKER_FAULTS_COST_ONE_WINDOW,
   STEADY;
 
@@ -28,6 +29,7 @@ public enum Goal {
       case NODE_FAULTS_ON_TIME -> List.of(onTime(runs), littleIsMissing(runs));
       case NODE_FAULTS_COST_NO_ANSWER -> new StruckCloses(runs).costNoAnswer(onTime(runs));
       case ON_TIME_AND_FINITE -> new StruckCloses(runs).onTimeAndFinite();
+      case NO_WINDOW_SPOILED -> List.of(noWindowSpoiled(runs));
       case BROKER_FAULTS_COST_ONE_WINDOW -> List.of(costsOneWindow(runs));
       case STEADY -> runs.stream().flatMap(run -> steady(run).stream()).toList();
     };
@@ -95,6 +97,24 @@ public enum Goal {
         "A node's fault leaves at most one window missing input, and none that closes 3 s after it",
         "%d of %d faults; %d windows flagged"
             .formatted(faults(runs) - breaches.size(), faults(runs), flagged));
+  }
+
+  private static Finding noWindowSpoiled(List<Logbook> runs) {
+    List<Window> touched =
+        runs.stream()
+            .flatMap(run -> run.strikes().stream().flatMap(s -> run.chargedTo(s).stream()))
+            .toList();
+    List<String> spoiled =
+        touched.stream().filter(w -> w.wasLate() || w.missesInput()).map(Window::toText).toList();
+    return new Finding(
+        "No window that a fault touches is late or misses input",
+        !touched.isEmpty() && spoiled.isEmpty(),
+        "%d of %d; their median spend bound is %.2f%%"
+            .formatted(
+                touched.size() - spoiled.size(),
+                touched.size(),
+                100 * StruckCloses.medianArm(touched.stream())),
+        spoiled);
   }
 
   private static Finding costsOneWindow(List<Logbook> runs) {

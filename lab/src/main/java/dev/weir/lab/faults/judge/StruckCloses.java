@@ -107,7 +107,7 @@ final class StruckCloses {
         List.of());
   }
 
-  private static double medianArm(Stream<Window> windows) {
+  static double medianArm(Stream<Window> windows) {
     double[] arms =
         windows
             .mapToDouble(w -> Objects.requireNonNullElse(w.spendArm(), Double.POSITIVE_INFINITY))

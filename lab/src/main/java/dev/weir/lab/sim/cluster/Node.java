@@ -105,6 +105,7 @@ final class Node {
         1,
         machine.reads(),
         machine.merges(),
+        false,
         generation,
         List.copyOf(lane.reader().partitions()),
         List.copyOf(replicas.keySet()));

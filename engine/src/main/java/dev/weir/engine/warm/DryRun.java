@@ -1,0 +1,75 @@
+package dev.weir.engine.warm;
+
+import dev.weir.core.control.Plans;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.Context;
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.read.Lanes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * Reads live partitions that other nodes own, merges what it reads, and throws the results away. It
+ * runs the real code on the real traffic, so the JIT compiles the branches that the node will take.
+ */
+final class DryRun implements AutoCloseable {
+
+  private static final int MOST_PARTIALS = 64;
+  private static final int MOST_PARTIAL_BYTES = 256 << 10;
+  private static final int ROOM = 20_000;
+
+  private final Context context;
+  private final Lanes lanes;
+  private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
+
+  DryRun(Context real, CpuLimit cpu, Supplier<Plans> plans, List<Integer> partitions) {
+    context = real.withProducer(new DiscardingProducer(this::keep));
+    lanes = new Lanes(context, cpu, plans);
+    Checkpoint now = Checkpoint.startOf(context.layout().job().windowOf(context.clock().nowMs()));
+    partitions.forEach(partition -> lanes.assign(partition, now));
+  }
+
+  private void keep(ProducerRecord<byte[], byte[]> record) {
+    if (record.topic().equals(context.topics().partials())
+        && record.partition() == 0
+        && record.value().length <= MOST_PARTIAL_BYTES) {
+      partials.offer(record.value());
+    }
+  }
+
+  /** Drafts and renders a result from the partials that have been made since the last call. */
+  void merge() {
+    List<byte[]> latest = new ArrayList<>();
+    partials.drainTo(latest);
+    long nowMs = context.clock().nowMs();
+    var settings = new Merger.Settings(0, false, ROOM, (long) MOST_PARTIALS * MOST_PARTIAL_BYTES);
+    Merger merger = new Merger(context.layout(), settings, Ledger.startingAt(0), 0, nowMs);
+    long windowMs = -1;
+    for (byte[] bytes : latest) {
+      Partial partial = Partial.parse(bytes).orElseThrow();
+      merger.accept(partial, 0, nowMs);
+      windowMs = partial.span().windowMs();
+    }
+    if (windowMs >= 0) {
+      Merger.Draft draft = merger.draft(windowMs);
+      Decision decision = merger.decide(draft, nowMs);
+      var unused =
+          ResultJson.records(
+              context.layout().job(), context.charter().shards(), draft.result(), decision.late());
+    }
+  }
+
+  @Override
+  public void close() {
+    lanes.close();
+  }
+}
