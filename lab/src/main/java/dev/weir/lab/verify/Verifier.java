@@ -90,9 +90,10 @@ public final class Verifier {
   Census census(Part part, List<AckedRange> acked, int threads, DoubleConsumer progress)
       throws InterruptedException {
     long deadlineMs = job.queries().stream().mapToLong(Query::deadlineMs).max().orElseThrow();
-    long dueMs = System.currentTimeMillis() - deadlineMs;
-    long latestMs = System.currentTimeMillis() + MOST_SKEW_MS;
-    long inputEndMs = Math.min(latestMs, input.lastStampMs().orElse(0)) + job.windowMs();
+    long nowMs = System.currentTimeMillis();
+    long dueMs = nowMs - deadlineMs;
+    long lastStampMs = input.lastStampMs().orElse(0);
+    long inputEndMs = (lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs) + job.windowMs();
     long toMs = job.windowOf(options.toMs().orElse(Math.max(dueMs, inputEndMs)));
     Thread.sleep(Math.max(0, toMs - dueMs));
     return input.census(new Span(firstWindowMs(toMs), toMs), part, acked, threads, progress);

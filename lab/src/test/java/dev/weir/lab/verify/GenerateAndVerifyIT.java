@@ -10,6 +10,7 @@ import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.Json;
 import dev.weir.lab.Lab;
 import dev.weir.lab.Part;
+import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.lab.traffic.Bursts;
@@ -19,6 +20,7 @@ import dev.weir.lab.traffic.Traffic;
 import dev.weir.lab.verify.audit.Delivery;
 import dev.weir.lab.verify.truth.AckTally;
 import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.Span;
 import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -35,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -133,6 +136,48 @@ class GenerateAndVerifyIT {
   }
 
   @Test
+  void aProducersStampInTheFutureNeitherHidesLaterWindowsNorIsWaitedFor() throws Exception {
+    Path job = jobFile("ahead");
+    new InputTopic("ahead", 1, 0, 0).ensure(kafka.settings());
+    String generate =
+        "generate --topic ahead --rate 500 --scenario steady --duration 2 --max-lag 60";
+    weir(generate);
+    try (var admin = new TopicAdmin(kafka.settings());
+        var producer = kafka.settings().producer(Map.of())) {
+      var before = admin.set("ahead", Map.of("message.timestamp.type", "CreateTime"));
+      long aheadMs = System.currentTimeMillis() + 1_800_000;
+      producer.send(new ProducerRecord<>("ahead", 0, aheadMs, null, new byte[0])).get();
+      admin.set("ahead", before);
+    }
+    weir(generate);
+
+    var windows = census(job, List.of()).windows().values();
+    assertThat(windows.stream().mapToLong(WindowTruth::events).sum()).isEqualTo(2_000);
+    assertThat(windows).anyMatch(WindowTruth::mayHoldUnplaced);
+    publish(job, record -> {});
+    assertThat(weir("verify --job %s", job).out()).contains("FAIL: [UNFLAGGED_STAMPS]");
+  }
+
+  @Test
+  void acknowledgementsShowWindowsThatWereCalledEmptyAfterTheirTopicWasReplaced() throws Exception {
+    Path job = jobFile("again");
+    String generate =
+        "generate --topic again --rate 500 --scenario steady --duration 2 --max-lag 60 --acks %s.%d";
+    weir(generate + " --partitions 2 --stock-producer", job, 0);
+    long fromMs = census(job, List.of()).windows().firstKey();
+    try (var admin = new TopicAdmin(kafka.settings())) {
+      var stamps = Map.of("message.timestamp.type", "LogAppendTime");
+      admin.replace(new NewTopic("again", 1, (short) 1).configs(stamps));
+    }
+    weir(generate, job, 1);
+    publish(job, fromMs, record -> {});
+
+    assertThat(weir("verify --job %s --from %d", job, fromMs).exitCode()).isZero();
+    assertThat(weir("verify --job %1$s --from %2$d --acks %1$s.0 %1$s.1", job, fromMs).out())
+        .contains("1,000 saved, 1,000 lost", "FAIL: [UNFLAGGED_LOSS, LOST_EVENT]");
+  }
+
+  @Test
   void timesAResultByItsCommitAndNotByItsRecords() throws Exception {
     Job job = JobFile.parse(Files.readString(jobFile("slow")));
     new InputTopic("slow.results", 1, 0, 0).ensure(kafka.settings());
@@ -204,9 +249,14 @@ class GenerateAndVerifyIT {
         .census(Part.WHOLE, acked, 2);
   }
 
+  private static void publish(Path jobFile, Consumer<ObjectNode> edit) throws Exception {
+    publish(jobFile, Long.MAX_VALUE, edit);
+  }
+
   /** Publishes exact results, marked late as they are, after one transaction that is aborted. */
   @SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any of its sends did.
-  private static void publish(Path jobFile, Consumer<ObjectNode> edit) throws Exception {
+  private static void publish(Path jobFile, long noLaterThanMs, Consumer<ObjectNode> edit)
+      throws Exception {
     Job job = JobFile.parse(Files.readString(jobFile));
     Census census = census(jobFile, List.of());
     String topic = job.namespace() + ".results";
@@ -215,7 +265,8 @@ class GenerateAndVerifyIT {
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(topic, new byte[0])).get();
       producer.abortTransaction();
-      for (long start : census.span().windows(job.windowMs())) {
+      Span span = new Span(Math.min(noLaterThanMs, census.span().fromMs()), census.span().toMs());
+      for (long start : span.windows(job.windowMs())) {
         producer.beginTransaction();
         for (ObjectNode record : new ExactResults(job, 1).shard(start, 0, census.window(start))) {
           edit.accept(record.put("late", true));
