@@ -14,11 +14,13 @@ def ask(question, **params):
 
 def decide():
     with ask("totals", last="today") as response:
-        most = json.load(response)["rows"][0]["measures"]["spend"]["high"]
-    # Pace on the upper bound: an estimate is too low half of the time.
-    if most is None:
-        return "HOLD spend has no upper bound"
-    return f"{'BID' if most < budget else 'STOP'} at most {most:.0f} of {budget} spent"
+        total = json.load(response)["rows"][0]
+    # Never pace on the estimate, which is too low half of the time. "pace" is the upper bound, but
+    # stays useful while a window with missing input waits for its recount: it assumes that what is
+    # missing is no more than the campaign's busiest window today.
+    most = total["pace"]["spend"]
+    doubt = "" if most == total["measures"]["spend"]["high"] else "assuming "
+    return f"{'BID' if most < budget else 'STOP'} {doubt}at most {most:.0f} of {budget} spent"
 
 
 while True:

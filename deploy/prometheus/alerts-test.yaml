@@ -27,3 +27,24 @@ tests:
           - exp_labels: {job: pacing, severity: page}
             exp_annotations:
               summary: pacing has published no window for minutes, not even an empty one.
+
+  - name: the audit pages once however many gateways see it, and not while one is starting
+    interval: 1m
+    input_series:
+      - {series: 'weir_audit_alarm{job="pacing",instance="a",query="q",range="1h",basis="sampled"}', values: "0x4 1x10"}
+      - {series: 'weir_audit_alarm{job="pacing",instance="b",query="q",range="1h",basis="sampled"}', values: "NaN NaN NaN NaN NaN 1x10"}
+      - {series: 'weir_audit_alarm{job="pacing",instance="a",query="q",range="24h",basis="exact"}', values: "0x9 1x5"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WeirBoundsTooNarrow, exp_alerts: []}
+      - {eval_time: 7m, alertname: WeirExactAnswerDiffered, exp_alerts: []}
+      - eval_time: 12m
+        alertname: WeirBoundsTooNarrow
+        exp_alerts:
+          - exp_labels: {job: pacing, query: q, basis: sampled, severity: page}
+            exp_annotations:
+              summary: Recounts show that sampled bounds of q miss more often than chance allows.
+      - eval_time: 12m
+        alertname: WeirExactAnswerDiffered
+        exp_alerts:
+          - exp_labels: {job: pacing, query: q, severity: page}
+            exp_annotations: {summary: An exact answer of q differed from its recount.}

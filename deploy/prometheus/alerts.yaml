@@ -84,3 +84,16 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has not caught up with the results, and refuses requests."
+
+      - alert: WeirBoundsTooNarrow
+        # The gateway makes the test, since it needs each window's own share: see docs/api.md.
+        expr: max by (job, query, basis) (weir_audit_alarm{basis!="exact"} == 1)
+        labels: {severity: page}
+        annotations:
+          summary: "Recounts show that {{ $labels.basis }} bounds of {{ $labels.query }} miss more often than chance allows."
+
+      - alert: WeirExactAnswerDiffered
+        expr: max by (job, query) (weir_audit_alarm{basis="exact"} == 1)
+        labels: {severity: page}
+        annotations:
+          summary: "An exact answer of {{ $labels.query }} differed from its recount."

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's HTTP port. From the start it serves health, metrics and the dashboard's files. Once told
  * to {@link #serve} a job it also follows that job's results into a {@link Store}, and answers from
- * there. It writes nothing anywhere, so any number can run, and any can die.
+ * there. It writes only sums that it could do without, so any number can run, and any can die.
  */
 public final class Gateway implements AutoCloseable {
 
@@ -128,6 +128,10 @@ public final class Gateway implements AutoCloseable {
     Store store = source.store();
     Gauge.builder("weir.gateway.history.bytes", store::bytes).register(meters);
     Gauge.builder("weir.gateway.rebuilding", () -> store.rebuilding() ? 1 : 0).register(meters);
+    Gauge.builder("weir.gateway.ready", () -> store.ready() ? 1 : 0)
+        .description("1 once the gateway can total the whole of the last day")
+        .register(meters);
+    new AuditMeters(store).bindTo(meters);
     Gauge.builder("weir.gateway.current", () -> source.current().getAsBoolean() ? 1 : 0)
         .register(meters);
   }

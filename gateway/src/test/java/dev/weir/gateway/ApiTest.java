@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,7 +82,7 @@ class ApiTest {
                    "impressions": {"estimate": 0, "low": 0, "high": 0},
                    "clicks": {"estimate": 40000, "low": 40000, "high": 40000},
                    "ctr": {"estimate": null, "low": null, "high": null}},
-                 "degraded": true, "reasons": ["missing_input"], "late": false}
+                 "basis": "sampled", "degraded": true, "reasons": ["missing_input"], "late": false}
                 """));
     assertThat(window.at("/unlisted/spend/high").isNull()).isTrue();
   }
@@ -170,6 +171,43 @@ class ApiTest {
   }
 
   @Test
+  void aRecountChangesTotalsAndNoAnswerAboutASingleWindow() throws Exception {
+    served.add(
+        log.window(0, 0).row("c1", "east", 100).commit(),
+        log.window(0, 1).commit(),
+        log.window(1, 0).missingInput().row("c1", "east", bound(70, 70, null), 9, 1).commit(),
+        log.window(1, 1).missingInput().commit());
+    List<JsonNode> before = List.of(ask("latest"), ask("history?last=1m"));
+    JsonNode open = ask("totals?last=today");
+
+    served.recount(log.window(1, 0).row("c1", "east", 90).recount(), log.window(1, 1).recount());
+
+    assertThat(open.get("open_windows").asInt()).isEqualTo(1);
+    assertThat(open.at("/rows/0/measures/spend/high").isNull()).isTrue();
+    assertThat(open.at("/rows/0/pace/spend").asInt()).isEqualTo(100 + 70 + 100);
+    JsonNode totals = ask("totals?last=today");
+    assertThat(Stream.of("exact", "recounted", "estimated", "open"))
+        .map(kind -> totals.get(kind + "_windows").asInt())
+        .containsExactly(1, 1, 0, 0);
+    assertThat(totals.at("/rows/0/measures/spend/high").asInt()).isEqualTo(190);
+    assertThat(totals.at("/rows/0/basis").asText()).isEqualTo("exact");
+    assertThat(totals.at("/rows/0/degraded").asBoolean()).isFalse();
+    assertThat(ask("cumulative?last=today&step=10s").get("points"))
+        .map(point -> point.at("/measures/spend/high").asInt())
+        .containsExactly(100, 190);
+    assertThat(List.of(ask("latest"), ask("history?last=1m"))).isEqualTo(before);
+  }
+
+  @Test
+  void passesOnTheBasisThatARowStates() throws Exception {
+    served.add(
+        log.window(0, 0).basis("extrapolated").row("c1", "east", bound(5, 4, 6), 1, 0).commit(),
+        log.window(0, 1).commit());
+
+    assertThat(ask("latest").at("/rows/0/basis").asText()).isEqualTo("extrapolated");
+  }
+
+  @Test
   void csvQuotesNamesAndDisarmsFormulas() throws Exception {
     served.add(
         log.window(0, 0).row("=cmd|' /C calc'!A0", "a,\"b\"\nc", 20_000_000).commit(),
@@ -179,11 +217,11 @@ class ApiTest {
     assertThat(served.get(PACING + "latest?format=csv").text().split("\r\n"))
         .containsExactly(
             "from,to,campaign_id,region,spend,spend_low,spend_high,impressions,impressions_low,"
-                + "impressions_high,clicks,clicks_low,clicks_high,ctr,ctr_low,ctr_high,reasons,late",
+                + "impressions_high,clicks,clicks_low,clicks_high,ctr,ctr_low,ctr_high,reasons,late,basis",
             times
                 + "\"'=cmd|' /C calc'!A0\",\"a,\"\"b\"\"\nc\",20000000,20000000,20000000,"
-                + "1000,1000,1000,10,10,10,0.01,0.01,0.01,,false",
-            times + "\"' @SUM(1)\",\"'+1\",5,1,,0,0,0,0,0,0,,,,accuracy,false");
+                + "1000,1000,1000,10,10,10,0.01,0.01,0.01,,false,exact",
+            times + "\"' @SUM(1)\",\"'+1\",5,1,,0,0,0,0,0,0,,,,accuracy,false,sampled");
   }
 
   @ParameterizedTest

@@ -47,7 +47,7 @@ class JunkTest {
   private static List<Result> damaged(Log log, int nth, Mutator mutator) {
     List<byte[]> records =
         log.window(nth, 0).row("c1", "east", bound(9, 8, 11), 3, 1, "accuracy").records();
-    ResultParser parser = new ResultParser(Log.JOB, 0, new Groups());
+    ResultParser parser = new ResultParser(Log.JOB, false, 0, new Groups());
     for (int index = 0; index < records.size(); index++) {
       byte[] json = index == nth % 2 ? mutator.damage(records.get(index)) : records.get(index);
       try {

@@ -84,6 +84,7 @@ public final class Log {
     private final List<Map<String, Object>> rows = new ArrayList<>();
     private final long startMs;
     private final int shard;
+    private String basis = "";
 
     private Draft(long startMs, int shard) {
       this.startMs = startMs;
@@ -96,6 +97,16 @@ public final class Log {
     /** Sets a field of the window record. */
     public Draft with(String field, Object value) {
       window.put(field, value);
+      return this;
+    }
+
+    public Draft missingInput() {
+      return with("reasons", List.of("missing_input")).unlisted(null);
+    }
+
+    /** For the rows that follow. */
+    public Draft basis(String name) {
+      basis = name;
       return this;
     }
 
@@ -142,6 +153,8 @@ public final class Log {
               group,
               "measures",
               measures,
+              "basis",
+              basis,
               "reasons",
               List.of(reasons)));
       return this;
@@ -153,7 +166,16 @@ public final class Log {
 
     /** Commits this long after the window's end. */
     public Result commitAfter(long delayMs) {
-      ResultParser parser = new ResultParser(JOB, shard, groups);
+      return commit(false, delayMs);
+    }
+
+    /** Commits it to the recounts topic instead. */
+    public Result recount() {
+      return commit(true, 600_000);
+    }
+
+    private Result commit(boolean recount, long delayMs) {
+      ResultParser parser = new ResultParser(JOB, recount, shard, groups);
       try {
         for (byte[] json : records()) {
           parser.read(json, 0, json.length, nextOffsets[shard]++);

@@ -48,7 +48,7 @@ class OpenApiTest {
                 method.getKey().toUpperCase(Locale.ROOT), path.getKey(), method.getValue()));
       }
     }
-    assertThat(operations).hasSize(12);
+    assertThat(operations).hasSize(14);
     return operations.stream().filter(each -> !each.path.endsWith("/stream")).toList();
   }
 

@@ -23,7 +23,9 @@ class PacingBotTest {
         assertThat(says.readLine()).isEqualTo("BID at most 400 of 1000 spent");
 
         served.add(log.window(2, 0).row("c1", "east", 100).commit());
-        assertThat(says.readLine()).as("with window 1 missing").startsWith("HOLD");
+        assertThat(says.readLine())
+            .as("with window 1 missing, and taken to be as busy as window 0")
+            .isEqualTo("BID assuming at most 900 of 1000 spent");
 
         served.add(
             log.window(1, 0).row("c1", "west", bound(300, 50, 550), 1, 0, "accuracy").commit());

@@ -77,6 +77,12 @@ final class Served implements AutoCloseable {
     gateway.wake();
   }
 
+  void recount(Result... recounts) {
+    for (Result recount : recounts) {
+      store.addRecount(recount);
+    }
+  }
+
   record Answer(int status, String text, HttpResponse<String> response) {
     JsonNode json() {
       return parse(text);

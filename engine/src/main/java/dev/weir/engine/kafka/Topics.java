@@ -103,6 +103,11 @@ public record Topics(String namespace) {
     return namespace + ".digests";
   }
 
+  /** The day's sums, from which a new gateway starts. The first gateway to save them makes it. */
+  public String sums() {
+    return namespace + ".sums";
+  }
+
   /** The topics that nodes make. */
   public List<String> all() {
     return List.of(

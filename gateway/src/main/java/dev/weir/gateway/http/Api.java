@@ -15,7 +15,8 @@ record Api(
 
   private static final int TOTAL_BYTES = 300;
   private static final Pattern QUERY =
-      Pattern.compile("/api/queries/([^/]+)/(latest|history|totals|breakdown|stream)");
+      Pattern.compile(
+          "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream)");
   private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
 
   Reply answer(String path, Request request, Access access) {
@@ -51,6 +52,8 @@ record Api(
       case "latest" -> Reply.of(results.latest(query));
       case "history" -> Reply.of(results.history(query));
       case "totals" -> Reply.of(results.totals(query).owningItemsOf(TOTAL_BYTES));
+      case "cumulative" -> Reply.of(results.cumulative(query).owningItemsOf(TOTAL_BYTES));
+      case "audit" -> Reply.of(results.audit(query));
       case "breakdown" -> Reply.of(results.breakdown(query).owningItemsOf(TOTAL_BYTES));
       default -> {
         Selection selection = Selection.take(store.job(), query, params, access);

@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
+import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.Result;
@@ -34,7 +35,7 @@ final class CsvFormat {
     for (Measure measure : measures) {
       header.add(measure.name()).add(measure.name() + "_low").add(measure.name() + "_high");
     }
-    header.add("reasons").add("late");
+    header.add("reasons").add("late").add("basis");
     body.then(out -> out.writeRaw(header.toString()));
   }
 
@@ -50,7 +51,9 @@ final class CsvFormat {
             (out, index) -> {
               int row = picked[index];
               StringJoiner line = csv.start(window.startMs(), window.endMs(), rows.group(row));
-              out.writeRaw(csv.finish(line, m -> rows.bound(row, m), rows.reasons(row), late));
+              out.writeRaw(
+                  csv.finish(
+                      line, m -> rows.bound(row, m), rows.reasons(row), late, result.basis(row)));
             });
       }
     }
@@ -66,7 +69,12 @@ final class CsvFormat {
           Total total = totals.rows().get(index);
           StringJoiner line = csv.start(range.fromMs(), range.toMs(), total.group());
           out.writeRaw(
-              csv.finish(line, total.bounds()::get, total.reasons(), totals.lateWindows() > 0));
+              csv.finish(
+                  line,
+                  total.bounds()::get,
+                  total.reasons(),
+                  totals.counts().late() > 0,
+                  total.basis()));
         });
   }
 
@@ -82,12 +90,17 @@ final class CsvFormat {
   }
 
   private String finish(
-      StringJoiner line, IntFunction<Bound> bounds, List<String> reasons, boolean late) {
+      StringJoiner line,
+      IntFunction<Bound> bounds,
+      List<String> reasons,
+      boolean late,
+      Basis basis) {
     for (int measure = 0; measure < measures.size(); measure++) {
       Bound bound = bounds.apply(measure);
       line.add(number(bound.estimate())).add(number(bound.low())).add(number(bound.high()));
     }
-    return line.add(String.join(" ", reasons)).add(Boolean.toString(late)).toString();
+    line.add(String.join(" ", reasons)).add(Boolean.toString(late));
+    return line.add(JsonFormat.name(basis)).toString();
   }
 
   private static StringJoiner newLine() {

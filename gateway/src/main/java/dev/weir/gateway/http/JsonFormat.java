@@ -6,14 +6,19 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result.Basis;
+import dev.weir.gateway.store.Audit;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Rows;
+import dev.weir.gateway.store.Series;
 import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Window;
+import dev.weir.gateway.store.WindowCounts;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntFunction;
 
 /** Results as JSON, with the names and meanings that they have on the results topic. */
@@ -44,6 +49,7 @@ final class JsonFormat {
             out.writeStartObject();
             group(out, selection.fields(), rows.group(row));
             measures(out, query.measures(), measure -> rows.bound(row, measure));
+            out.writeStringField("basis", name(result.basis(row)));
             marks(out, rows.reasons(row), late);
             out.writeEndObject();
           });
@@ -56,7 +62,8 @@ final class JsonFormat {
         Body.json(
             out -> {
               out.writeStartObject();
-              range(out, selection.query(), range, missing);
+              range(out, selection.query(), range);
+              out.writeNumberField("missing_windows", missing);
               out.writeArrayFieldStart("windows");
             });
     windows.forEach(window -> window(body, window, selection));
@@ -67,9 +74,8 @@ final class JsonFormat {
     return Body.json(
             out -> {
               out.writeStartObject();
-              range(out, totals.query(), totals.range(), totals.missingWindows());
-              out.writeNumberField("windows", totals.windows());
-              out.writeNumberField("late_windows", totals.lateWindows());
+              range(out, totals.query(), totals.range());
+              counts(out, totals.counts());
               out.writeNumberField("confidence", totals.query().confidence());
               out.writeNumberField("groups", totals.groups());
               out.writeArrayFieldStart("rows");
@@ -80,11 +86,94 @@ final class JsonFormat {
               Total total = totals.rows().get(index);
               out.writeStartObject();
               group(out, totals.by(), total.group());
-              measures(out, totals.measures(), total.bounds()::get);
-              marks(out, total.reasons(), totals.lateWindows() > 0);
+              total(out, totals.measures(), total, totals.counts());
               out.writeEndObject();
             })
         .then(JsonFormat::endList);
+  }
+
+  static Body cumulative(
+      Query query, Range range, long stepMs, List<Measure> measures, List<Series.Point> points) {
+    return Body.json(
+            out -> {
+              out.writeStartObject();
+              range(out, query, range);
+              counts(out, points.get(points.size() - 1).counts());
+              out.writeNumberField("confidence", query.confidence());
+              out.writeNumberField("step_ms", stepMs);
+              out.writeArrayFieldStart("points");
+            })
+        .then(
+            points.size(),
+            (out, index) -> {
+              Series.Point point = points.get(index);
+              out.writeStartObject();
+              out.writeNumberField("to", point.toMs());
+              total(out, measures, point.total(), point.counts());
+              out.writeEndObject();
+            })
+        .then(JsonFormat::endList);
+  }
+
+  static Body audit(Query query, Range range, Audit audit) {
+    return Body.json(
+        out -> {
+          out.writeStartObject();
+          range(out, query, range);
+          audit(out, query, audit);
+          out.writeEndObject();
+        });
+  }
+
+  static void audit(JsonGenerator out, Query query, Audit audit) throws IOException {
+    out.writeNumberField("confidence", query.confidence());
+    out.writeNumberField("windows", audit.windows());
+    score(out, audit.overall());
+    out.writeObjectFieldStart("by_basis");
+    for (var basis : audit.byBasis().entrySet()) {
+      out.writeObjectFieldStart(name(basis.getKey()));
+      score(out, basis.getValue());
+      out.writeEndObject();
+    }
+    out.writeEndObject();
+  }
+
+  private static void score(JsonGenerator out, Audit.Score score) throws IOException {
+    out.writeNumberField("checked", score.checked());
+    out.writeNumberField("held", score.held());
+    out.writeFieldName("share");
+    out.writeNumber(digits(score.share()));
+    out.writeBooleanField("alarm", score.alarm());
+  }
+
+  static void counts(JsonGenerator out, WindowCounts counts) throws IOException {
+    out.writeNumberField("windows", counts.all());
+    out.writeNumberField("exact_windows", counts.exact());
+    out.writeNumberField("recounted_windows", counts.recounted());
+    out.writeNumberField("estimated_windows", counts.estimated());
+    out.writeNumberField("open_windows", counts.open());
+    out.writeNumberField("missing_windows", counts.missing());
+    out.writeNumberField("late_windows", counts.late());
+  }
+
+  /** All of a total but its group. */
+  static void total(JsonGenerator out, List<Measure> measures, Total total, WindowCounts counts)
+      throws IOException {
+    measures(out, measures, total.bounds()::get);
+    if (!total.pace().isEmpty()) {
+      out.writeObjectFieldStart("pace");
+      for (var measure : total.pace().entrySet()) {
+        out.writeFieldName(measure.getKey());
+        out.writeNumber(digits(measure.getValue()));
+      }
+      out.writeEndObject();
+    }
+    out.writeStringField("basis", name(total.basis()));
+    marks(out, total.reasons(), counts.late() > 0);
+  }
+
+  static String name(Basis basis) {
+    return basis.name().toLowerCase(Locale.ROOT);
   }
 
   private static void heading(JsonGenerator out, Window window, boolean late, boolean operator)
@@ -110,13 +199,11 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void range(JsonGenerator out, Query query, Range range, long missingWindows)
-      throws IOException {
+  private static void range(JsonGenerator out, Query query, Range range) throws IOException {
     out.writeStringField("query", query.name());
     out.writeNumberField("from", range.fromMs());
     out.writeNumberField("to", range.toMs());
     out.writeBooleanField("clipped", range.clipped());
-    out.writeNumberField("missing_windows", missingWindows);
   }
 
   private static void group(JsonGenerator out, List<Field> fields, Group group) throws IOException {

@@ -38,6 +38,13 @@ record Range(long fromMs, long toMs, boolean clipped) {
       return asked;
     }
 
+    /** The same, but today if it has no start. */
+    Asked orToday() {
+      return fromMs.isPresent()
+          ? this
+          : new Asked(fromMs, toMs, last.or(() -> Optional.of("today")), zone);
+    }
+
     /** Cuts the range to what the job has run for. With no start, it is one window long. */
     Range within(long firstMs, long latestEndMs, long windowMs) {
       long end = Math.min(roundUp(toMs.orElse(latestEndMs), windowMs), latestEndMs);
@@ -51,12 +58,18 @@ record Range(long fromMs, long toMs, boolean clipped) {
         var day = Instant.ofEpochMilli(endMs - 1).atZone(zone).toLocalDate();
         return day.atStartOfDay(zone).toInstant().toEpochMilli();
       }
-      Matcher duration = DURATION.matcher(text);
-      if (!duration.matches()) {
-        throw Problem.badRequest("Write 'last' like 30s, 10m or 1h, or as 'today'.");
-      }
-      return endMs - Long.parseLong(duration.group(1)) * UNIT_MS.get(duration.group(2));
+      return endMs - durationMs("last", text);
     }
+  }
+
+  static long durationMs(String name, String text) {
+    Matcher duration = DURATION.matcher(text);
+    if (!duration.matches()) {
+      throw Problem.badRequest(
+          "Write '%s' like 30s, 10m or 1h%s."
+              .formatted(name, name.equals("last") ? ", or as 'today'" : ""));
+    }
+    return Long.parseLong(duration.group(1)) * UNIT_MS.get(duration.group(2));
   }
 
   private static long roundUp(long timeMs, long windowMs) {

@@ -2,15 +2,18 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.Access;
 import dev.weir.gateway.store.Breakdown;
 import dev.weir.gateway.store.Group;
+import dev.weir.gateway.store.Series;
 import dev.weir.gateway.store.Span;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Totalling;
 import dev.weir.gateway.store.Window;
+import dev.weir.gateway.store.WindowCounts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,10 +27,10 @@ final class ResultsApi {
 
   private static final int MOST_HISTORY_ROWS = 100_000;
   private static final int MOST_TOTALS = 10_000;
+  private static final int MOST_POINTS = 400;
 
   private static final Comparator<Total> LARGEST_FIRST =
-      Comparator.<Total>comparingDouble(total -> -total.bounds().get(0).estimate())
-          .thenComparing(Total::group);
+      Comparator.<Total>comparingDouble(ResultsApi::size).reversed().thenComparing(Total::group);
 
   private final Store store;
   private final Job job;
@@ -121,11 +124,7 @@ final class ResultsApi {
     if (!names.containsAll(by)) {
       throw Problem.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
     }
-    var measures = new Totalling(job, query).measures();
-    if (measures.isEmpty()) {
-      throw Problem.badRequest(
-          "Ratios cannot be added up. Add their numerators and denominators to the query.");
-    }
+    List<Measure> measures = totalled(query);
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
     Range range = resolve(asked, query);
@@ -139,9 +138,7 @@ final class ResultsApi {
         new Totals(
             query,
             range,
-            windowsIn(range),
-            sum.missingWindows,
-            sum.lateWindows,
+            sum.counts,
             byFields,
             measures,
             all.size(),
@@ -149,7 +146,42 @@ final class ResultsApi {
     return csv ? CsvFormat.totals(totals) : JsonFormat.totals(totals);
   }
 
-  private record Sum(List<Total> totals, int missingWindows, int lateWindows) {}
+  private List<Measure> totalled(Query query) {
+    List<Measure> measures = new Totalling(job, query).measures();
+    if (measures.isEmpty()) {
+      throw Problem.badRequest(
+          "Ratios cannot be added up. Add their numerators and denominators to the query.");
+    }
+    return measures;
+  }
+
+  /** A total as it grew over a range. */
+  Body cumulative(Query query) {
+    Range.Asked asked = Range.Asked.take(params);
+    Optional<Long> step = params.one("step").map(text -> Range.durationMs("step", text));
+    Selection selection = Selection.take(job, query, params, access);
+    Range range = resolve(asked, query);
+    long lengthMs = range.toMs() - range.fromMs();
+    long stepMs = Math.max(job.windowMs(), step.orElse(lengthMs > 3_600_000 ? 900_000L : 60_000L));
+    if (lengthMs / stepMs > MOST_POINTS) {
+      throw Problem.badRequest(
+          "That is over %d points. Lengthen 'step' or shorten the range.".formatted(MOST_POINTS));
+    }
+    Series series = store.series(query, range.fromMs(), range.toMs(), stepMs);
+    return JsonFormat.cumulative(
+        query, range, stepMs, totalled(query), series.cumulative(selection.filter()));
+  }
+
+  /** It is about all of the query's groups together, and any of its readers may see it. */
+  Body audit(Query query) {
+    Range.Asked asked = Range.Asked.take(params).orToday();
+    params.rejectRest();
+    Selection.take(job, query, params, access);
+    Range range = resolve(asked, query);
+    return JsonFormat.audit(query, range, store.audit(query, range.fromMs(), range.toMs()));
+  }
+
+  private record Sum(List<Total> totals, WindowCounts counts) {}
 
   private Sum add(Selection selection, Range range, int[] by) {
     Query query = selection.query();
@@ -158,16 +190,21 @@ final class ResultsApi {
       if (breakdown.isPresent() && by.length > 0) {
         List<Breakdown.Pair> pairs =
             Breakdown.Pair.match(
-                store.windows(whole, range.fromMs(), range.toMs()),
-                store.windows(query, range.fromMs(), range.toMs()));
+                store.recountedWindows(whole, range.fromMs(), range.toMs()),
+                store.recountedWindows(query, range.fromMs(), range.toMs()));
         int missing = (int) windowsIn(range) - pairs.size();
-        int late = (int) pairs.stream().filter(pair -> pair.parts().late()).count();
         return new Sum(
-            breakdown.get().totals(pairs, missing, selection.filter(), by), missing, late);
+            breakdown.get().totals(pairs, missing, selection.filter(), by),
+            store.counts(query, range.fromMs(), range.toMs()));
       }
     }
     Span span = store.span(query, range.fromMs(), range.toMs());
-    return new Sum(span.totals(selection.filter(), by), span.missingWindows(), span.lateWindows());
+    return new Sum(span.totals(selection.filter(), by), span.counts());
+  }
+
+  private static double size(Total total) {
+    double estimate = total.bounds().get(0).estimate();
+    return Double.isNaN(estimate) ? Double.NEGATIVE_INFINITY : estimate;
   }
 
   private static boolean mentions(Group group, String lowerCase) {

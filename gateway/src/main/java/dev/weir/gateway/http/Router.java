@@ -29,6 +29,9 @@ public final class Router extends Handler.Abstract {
   /** A client that pipelines without end would otherwise keep one of the server's threads. */
   private static final int MOST_PLAIN_REQUESTS_PER_CONNECTION = 64;
 
+  /** A range may move on while its rows are read, and a breakdown needs those of two queries. */
+  private static final int MOST_READS = 3;
+
   private static final HttpFields ALWAYS =
       HttpFields.from(
           header("Cache-Control", "no-store"),
@@ -133,6 +136,9 @@ public final class Router extends Handler.Abstract {
         if ((api != null || !readyWithoutApi) && !api().source().current().getAsBoolean()) {
           throw Source.behind();
         }
+        if (api != null && !api.source().store().ready()) {
+          throw Problem.catchingUp("This gateway is still reading the day's totals.");
+        }
         yield Reply.json(Map.of("status", "ready"));
       }
       case "/metrics" -> {
@@ -149,8 +155,30 @@ public final class Router extends Handler.Abstract {
     Access access = guard.identify(request);
     return exchange -> {
       connections.identify(exchange.connection(), access.caller());
-      inTurn(exchange.from(access.caller()), () -> api().answer(path, request, access));
+      inTurn(exchange.from(access.caller()), () -> answer(path, request, access, MOST_READS));
     };
+  }
+
+  /** A question that needs old rows gives up its worker, and is asked again when they are read. */
+  private Reply answer(String path, Request request, Access access, int readsLeft) {
+    try {
+      return api().answer(path, request, access);
+    } catch (Unanswerable notYet) {
+      var read = notYet.retryAfter().filter(any -> readsLeft > 0).orElseThrow(() -> notYet);
+      return exchange -> {
+        var unused =
+            read.thenAccept(
+                failure ->
+                    inTurn(
+                        exchange,
+                        () -> {
+                          if (failure.isPresent()) {
+                            throw failure.get();
+                          }
+                          return answer(path, request, access, readsLeft - 1);
+                        }));
+      };
+    }
   }
 
   private void inTurn(Exchange exchange, Supplier<Reply> reply) {

@@ -4,6 +4,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.store.Total;
+import dev.weir.gateway.store.WindowCounts;
 import java.util.List;
 
 /**
@@ -14,9 +15,7 @@ import java.util.List;
 record Totals(
     Query query,
     Range range,
-    long windows,
-    int missingWindows,
-    int lateWindows,
+    WindowCounts counts,
     List<Field> by,
     List<Measure> measures,
     int groups,

@@ -6,9 +6,13 @@ import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.log.Batch;
 import dev.weir.gateway.store.Cluster;
 import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.Snapshot;
 import dev.weir.gateway.store.Store;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a store up with the results topic, and a view of the cluster up with the status topic, on
  * one thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is
- * soon ready, and leaves the past to a {@link Rebuild}.
+ * soon ready. It takes the past from a snapshot if there is one, and leaves the rest to a {@link
+ * Rebuild}. Once it has caught up it starts that, the {@link RecountFollower} and the {@link
+ * Saver}.
  */
 public final class Follower implements AutoCloseable {
 
@@ -39,10 +45,13 @@ public final class Follower implements AutoCloseable {
   private final Groups groups = new Groups();
   private final Persistent following = new Persistent("weir-results", this::follow);
 
-  private volatile Persistent rebuilding;
+  private final List<Persistent> others = new CopyOnWriteArrayList<>();
+
   private volatile long completeAsOfMs;
 
   // Owned by the thread, and kept from one attempt to the next.
+  private SumsTopic sums;
+  private boolean restored;
   private Start start;
   private Loader loader;
   private long[] positions;
@@ -54,9 +63,16 @@ public final class Follower implements AutoCloseable {
     final long[] offsets;
     final boolean hasPast;
 
-    Start(Landmarks results) {
-      timeMs = results.newestMs() - RECENT_MS;
-      offsets = results.at(timeMs);
+    /** A fresh snapshot knows where its newest window is, and nothing before that is needed. */
+    Start(Landmarks results, Store store, boolean restored) {
+      long recentMs = results.newestMs() - RECENT_MS;
+      long[] recent = results.at(recentMs);
+      long summedMs = restored ? store.newestSummedMs() : 0;
+      long[] summed = restored ? store.firstOffsets(summedMs) : recent;
+      boolean fresh =
+          restored && IntStream.range(0, recent.length).allMatch(s -> summed[s] >= recent[s]);
+      timeMs = fresh ? summedMs : recentMs;
+      offsets = fresh ? summed : recent;
       hasPast = !Arrays.equals(offsets, results.earliest());
     }
   }
@@ -73,6 +89,8 @@ public final class Follower implements AutoCloseable {
   }
 
   public void start() {
+    store.expectRecounts(true);
+    store.readOldRowsFrom(new KafkaArchive(kafka, store.job(), store.shards(), groups));
     following.start();
   }
 
@@ -84,10 +102,13 @@ public final class Follower implements AutoCloseable {
   private void follow() throws InterruptedException {
     long[] statusPosition;
     try (Admin admin = kafka.admin()) {
+      if (sums == null) {
+        restore(admin);
+      }
       if (start == null) {
-        start = new Start(new Landmarks(admin, topics.results(), store.shards()));
+        start = new Start(new Landmarks(admin, topics.results(), store.shards()), store, restored);
         positions = start.offsets.clone();
-        loader = new Loader(store.job(), groups, positions, this::add);
+        loader = new Loader(store.job(), false, groups, positions, this::add);
       }
       long sinceMs = System.currentTimeMillis() - Cluster.TIMELINE_MS;
       statusPosition = new Landmarks(admin, topics.status(), 1).at(sinceMs);
@@ -111,6 +132,18 @@ public final class Follower implements AutoCloseable {
     }
   }
 
+  private void restore(Admin admin) {
+    long beganMs = Tail.nowMs();
+    SumsTopic topic = new SumsTopic(kafka, admin, store, groups);
+    Optional<Snapshot> snapshot = topic.load(admin);
+    snapshot.ifPresent(store::restore);
+    restored = snapshot.isPresent();
+    sums = topic;
+    if (restored) {
+      LOG.info("Loaded the day's sums from {} in {} ms", topics.sums(), Tail.nowMs() - beganMs);
+    }
+  }
+
   private void add(List<Result> committed) {
     boolean completed = false;
     for (Result result : committed) {
@@ -124,13 +157,24 @@ public final class Follower implements AutoCloseable {
 
   private void caughtUp() {
     store.loaded(loader.wholeAfter(), start.hasPast ? start.timeMs : 0);
-    if (start.hasPast) {
-      rebuilding =
-          new Persistent(
-              "weir-rebuild",
-              new Rebuild(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
-      rebuilding.start();
+    if (!store.summed()) {
+      LOG.info(
+          "No gateway has saved the day's sums lately, so this one must read old results before it"
+              + " is ready. Raise --rebuild-cpus to hurry it.");
     }
+    if (start.hasPast) {
+      run(
+          "weir-rebuild",
+          new Rebuild(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
+    }
+    run("weir-recounts", new RecountFollower(kafka, store, groups, () -> completeAsOfMs));
+    run("weir-saver", new Saver(store, sums));
+  }
+
+  private void run(String name, Persistent.Work work) {
+    Persistent thread = new Persistent(name, work);
+    others.add(thread);
+    thread.start();
   }
 
   private void takeStatuses(Batch batch, int partition) {
@@ -149,8 +193,6 @@ public final class Follower implements AutoCloseable {
   @Override
   public void close() {
     following.close();
-    if (rebuilding != null) {
-      rebuilding.close();
-    }
+    others.forEach(Persistent::close);
   }
 }

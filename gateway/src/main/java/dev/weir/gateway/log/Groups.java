@@ -3,6 +3,7 @@ package dev.weir.gateway.log;
 import dev.weir.gateway.store.Group;
 import java.lang.ref.WeakReference;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 
 /**
@@ -21,5 +22,10 @@ public final class Groups {
       known.put(group, new WeakReference<>(group));
     }
     return shared;
+  }
+
+  /** The object to use for a group. */
+  Group intern(Group group) {
+    return Objects.requireNonNullElse(share(group), group);
   }
 }

@@ -28,9 +28,13 @@ record Landmarks(Admin admin, String topic, int partitions) {
     return list(OffsetSpec.earliest(), ListOffsetsResultInfo::offset);
   }
 
+  long[] ends() {
+    return list(OffsetSpec.latest(), ListOffsetsResultInfo::offset);
+  }
+
   /** The first committed offsets stamped at or after a time; where there is none, the end. */
   long[] at(long timeMs) {
-    long[] ends = list(OffsetSpec.latest(), ListOffsetsResultInfo::offset);
+    long[] ends = ends();
     long[] found =
         list(OffsetSpec.forTimestamp(Math.max(0, timeMs)), ListOffsetsResultInfo::offset);
     Arrays.setAll(found, partition -> found[partition] < 0 ? ends[partition] : found[partition]);

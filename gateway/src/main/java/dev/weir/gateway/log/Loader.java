@@ -2,6 +2,7 @@ package dev.weir.gateway.log;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.Block;
+import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.log.Batch;
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Result;
@@ -12,13 +13,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives out the results in one run of the results topic, each once its own transaction's commit
- * marker has been seen. Mergers write only in transactions, so a record outside one is not a
- * result, whatever it says. For one thread.
+ * Gives out the results in one run of the results or recounts topic, each once its own
+ * transaction's commit marker has been seen. Mergers write only in transactions, so a record
+ * outside one is not a result, whatever it says. For one thread.
  */
 final class Loader {
 
@@ -27,6 +29,7 @@ final class Loader {
   private static final long WARN_EVERY_MS = 60_000;
 
   private final Job job;
+  private final boolean recounts;
   private final Groups groups;
   private final Consumer<List<Result>> onCommit;
 
@@ -36,8 +39,9 @@ final class Loader {
   private final long[] wholeAfter;
   private long warnAtMs;
 
-  Loader(Job job, Groups groups, long[] starts, Consumer<List<Result>> onCommit) {
+  Loader(Job job, boolean recounts, Groups groups, long[] starts, Consumer<List<Result>> onCommit) {
     this.job = job;
+    this.recounts = recounts;
     this.groups = groups;
     this.onCommit = onCommit;
     wholeAfter = Arrays.stream(starts).map(start -> start - 1).toArray();
@@ -45,6 +49,10 @@ final class Loader {
   }
 
   void take(Batch batch, int shard) {
+    take(batch, shard, offset -> true);
+  }
+
+  void take(Batch batch, int shard, LongPredicate wanted) {
     if (batch.isMarker()) {
       ResultParser parser = open.get(shard).remove(batch.producerId());
       if (parser != null && !batch.isAbortMarker()) {
@@ -54,17 +62,20 @@ final class Loader {
     } else if (!batch.isTransactional()) {
       warn(batch.baseOffset(), shard, "was written outside a transaction, so not by Weir");
     } else if (batch.events() > 0) {
-      read(batch, shard);
+      read(batch, shard, wanted);
     }
   }
 
-  private void read(Batch batch, int shard) {
+  private void read(Batch batch, int shard, LongPredicate wanted) {
     ResultParser parser =
         open.get(shard)
-            .computeIfAbsent(batch.producerId(), id -> new ResultParser(job, shard, groups));
+            .computeIfAbsent(
+                batch.producerId(), id -> new ResultParser(job, recounts, shard, groups));
     for (Block.Events at = batch.open(); at.next(); ) {
       try {
-        parser.read(at.buffer(), at.valueStart(), at.valueLength(), at.offset());
+        if (wanted.test(at.offset())) {
+          parser.read(at.buffer(), at.valueStart(), at.valueLength(), at.offset());
+        }
       } catch (IOException e) {
         // The exception is left out because it quotes the record, which may be confidential.
         warn(at.offset(), shard, "is not a result");
@@ -75,12 +86,13 @@ final class Loader {
   private void warn(long offset, int shard, String trouble) {
     if (Tail.nowMs() >= warnAtMs) {
       warnAtMs = Tail.nowMs() + WARN_EVERY_MS;
+      Topics topics = new Topics(job.namespace());
       LOG.warn(
-          "Skipping offset {} of shard {}, which {}. Let only Weir's nodes write to {}.*",
+          "Skipping offset {} of {}-{}, which {}. Let only Weir's nodes write to that topic.",
           offset,
+          recounts ? topics.recounts() : topics.results(),
           shard,
-          trouble,
-          job.namespace());
+          trouble);
     }
   }
 

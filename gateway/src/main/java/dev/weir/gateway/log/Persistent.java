@@ -38,7 +38,10 @@ final class Persistent implements AutoCloseable {
         } catch (KafkaException e) {
           String trouble = String.valueOf(e.getMessage());
           if (!trouble.equals(lastTrouble)) {
-            LOG.warn("The gateway cannot read results, and will keep trying: {}", trouble);
+            LOG.warn(
+                "Kafka failed the gateway's {}, which will keep trying: {}",
+                thread.getName(),
+                trouble);
           }
           lastTrouble = trouble;
           Thread.sleep(RETRY_MS);

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
- * Reads the day before a gateway's start into its store, newest first because that is the order in
- * which people miss it. A day is gigabytes of JSON and a reader may share the process, so it keeps
- * to a share of one core.
+ * Reads the time before a gateway's start into its store, newest first because that is the order in
+ * which people miss it: an hour if a snapshot gave the day's sums, and otherwise the day. That is
+ * gigabytes of JSON and a reader may share the process, so it keeps to a share of one core.
  */
 final class Rebuild implements Persistent.Work {
 
@@ -28,7 +28,7 @@ final class Rebuild implements Persistent.Work {
   private final Groups groups;
   private final double cpus;
   private final String topic;
-  private final long oldestMs;
+  private final long startMs;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long[] positions;
 
@@ -44,7 +44,7 @@ final class Rebuild implements Persistent.Work {
     this.groups = groups;
     this.cpus = cpus;
     this.topic = new Topics(store.job().namespace()).results();
-    this.oldestMs = fromMs - store.horizonMs();
+    this.startMs = fromMs;
     this.positions = new long[from.length];
     this.loadedFrom = from;
     this.loadedFromMs = fromMs;
@@ -57,10 +57,15 @@ final class Rebuild implements Persistent.Work {
       Landmarks landmarks = new Landmarks(admin, topic, store.shards());
       while (store.rebuilding()) {
         long fromMs = loadedFromMs - STEP_MS;
-        long[] from = landmarks.at(fromMs);
-        boolean last = fromMs < oldestMs || Arrays.equals(from, landmarks.earliest());
+        boolean summed = store.summed();
+        long[] earliest = landmarks.earliest();
+        long[] from = summed ? store.firstOffsets(fromMs) : landmarks.at(fromMs);
+        Arrays.setAll(from, s -> Math.max(earliest[s], Math.min(from[s], loadedFrom[s])));
+        long reachMs = summed ? store.resultHorizonMs() : store.horizonMs();
+        boolean last = fromMs < startMs - reachMs || Arrays.equals(from, earliest);
         System.arraycopy(from, 0, positions, 0, from.length);
-        loader = new Loader(store.job(), groups, from, results -> results.forEach(store::add));
+        loader =
+            new Loader(store.job(), false, groups, from, results -> results.forEach(store::add));
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           Persistent.stopIfClosed();
           tail.poll(this::unfinished, Tail.WAIT_MS);

@@ -4,9 +4,11 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result.Basis;
 import dev.weir.engine.kafka.Json;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.Group;
+import dev.weir.gateway.store.Location;
 import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Rows;
 import dev.weir.gateway.store.Summary;
@@ -29,6 +31,7 @@ public final class ResultParser {
   private static final byte[] GROUP = JsonCursor.name("group");
   private static final byte[] MEASURES = JsonCursor.name("measures");
   private static final byte[] REASONS = JsonCursor.name("reasons");
+  private static final byte[] BASIS = JsonCursor.name("basis");
   private static final byte[] ESTIMATE = JsonCursor.name("estimate");
   private static final byte[] LOW = JsonCursor.name("low");
   private static final byte[] HIGH = JsonCursor.name("high");
@@ -50,13 +53,17 @@ public final class ResultParser {
     }
   }
 
-  private record Uncommitted(Summary summary, Rows rows, long offset) {}
+  private record Uncommitted(Summary summary, Rows rows, Location location) {}
+
+  /** The rows so far of one query's result. */
+  private record Begun(long firstOffset, Rows.Builder rows) {}
 
   private final Job job;
+  private final boolean recounts;
   private final int shard;
   private final Groups groups;
   private final Map<String, Shape> queries = new HashMap<>();
-  private final Map<String, Rows.Builder> rowsByQuery = new HashMap<>();
+  private final Map<String, Begun> rowsByQuery = new HashMap<>();
   private final List<Uncommitted> uncommitted = new ArrayList<>();
   private long lastTornOffset = -1;
 
@@ -68,8 +75,10 @@ public final class ResultParser {
   private final Bound[] measures;
   private final List<String> reasons = new ArrayList<>();
 
-  public ResultParser(Job job, int shard, Groups groups) {
+  /** For the results topic or, since it has the same records, the recounts topic. */
+  public ResultParser(Job job, boolean recounts, int shard, Groups groups) {
     this.job = job;
+    this.recounts = recounts;
     this.shard = shard;
     this.groups = groups;
     List<String> names =
@@ -102,6 +111,7 @@ public final class ResultParser {
   private void parse(byte[] buffer, int start, int length, long offset) throws IOException {
     String kind = null;
     Shape query = null;
+    Basis basis = null;
     Arrays.fill(fields, null);
     Arrays.fill(measures, UNKNOWN);
     reasons.clear();
@@ -115,6 +125,8 @@ public final class ResultParser {
         readGroup();
       } else if (in.nameIs(MEASURES)) {
         readMeasures();
+      } else if (in.nameIs(BASIS)) {
+        basis = basisNamed(in.text());
       } else if (in.nameIs(REASONS)) {
         readReasons();
       } else {
@@ -122,7 +134,7 @@ public final class ResultParser {
       }
     }
     if (query != null && "row".equals(kind)) {
-      addRow(query);
+      addRow(query, basis, offset);
     } else if (query != null && "window".equals(kind)) {
       endWindow(
           Json.read(Arrays.copyOfRange(buffer, start, start + length), Summary.class), offset);
@@ -133,7 +145,7 @@ public final class ResultParser {
   public List<Result> commit(long committedMs) {
     List<Result> results =
         uncommitted.stream()
-            .map(result -> new Result(result.summary, result.rows, result.offset, committedMs))
+            .map(result -> new Result(result.summary, result.rows, result.location, committedMs))
             .toList();
     uncommitted.clear();
     return results;
@@ -149,7 +161,20 @@ public final class ResultParser {
     return lastTornOffset;
   }
 
-  private void addRow(Shape shape) {
+  private static Basis basisNamed(String name) {
+    return switch (String.valueOf(name)) {
+      case "exact" -> Basis.EXACT;
+      case "sampled" -> Basis.SAMPLED;
+      case "extrapolated" -> Basis.EXTRAPOLATED;
+      default -> null;
+    };
+  }
+
+  private Begun begun(String query, long offset) {
+    return rowsByQuery.computeIfAbsent(query, name -> new Begun(offset, new Rows.Builder()));
+  }
+
+  private void addRow(Shape shape, Basis basis, long offset) {
     String[] values = new String[shape.fields.length];
     for (int position = 0; position < values.length; position++) {
       values[position] = fields[shape.fields[position]];
@@ -158,10 +183,10 @@ public final class ResultParser {
     for (int measure : shape.measures) {
       bounds.add(measures[measure]);
     }
-    Rows.Builder rows = rowsByQuery.computeIfAbsent(shape.query, name -> new Rows.Builder());
+    Rows.Builder rows = begun(shape.query, offset).rows;
     Group fresh = new Group(values);
     Group shared = groups.share(fresh);
-    rows.add(shared == null ? fresh : shared, bounds, reasons);
+    rows.add(shared == null ? fresh : shared, bounds, basis, reasons);
     if (shared == null) {
       rows.own(fresh);
     }
@@ -171,10 +196,12 @@ public final class ResultParser {
     if (!summary.fits(job, shard)) {
       throw JsonCursor.malformed();
     }
-    Rows.Builder builder = rowsByQuery.remove(summary.query());
-    Rows rows = (builder == null ? new Rows.Builder() : builder).build();
+    Begun begun = begun(summary.query(), offset);
+    rowsByQuery.remove(summary.query());
+    Rows rows = begun.rows.build();
     if (rows.size() == summary.rows()) {
-      uncommitted.add(new Uncommitted(summary, rows, offset));
+      uncommitted.add(
+          new Uncommitted(summary, rows, new Location(recounts, shard, begun.firstOffset, offset)));
     } else {
       lastTornOffset = offset;
     }

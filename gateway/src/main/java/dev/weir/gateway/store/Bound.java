@@ -5,6 +5,20 @@ public record Bound(double estimate, double low, double high) {
 
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.POSITIVE_INFINITY);
 
+  static Bound of(dev.weir.core.estimate.Bound bound) {
+    return Double.isNaN(bound.low())
+        ? UNDEFINED
+        : new Bound(bound.estimate(), bound.low(), bound.high());
+  }
+
+  dev.weir.core.estimate.Bound inCore() {
+    return new dev.weir.core.estimate.Bound(estimate, low, high);
+  }
+
+  boolean isExact() {
+    return low == high || isNull();
+  }
+
   /** Whether the value is known to be null. A null estimate alone may still hide a value. */
   public boolean isNull() {
     return Double.isNaN(estimate) && Double.isNaN(low);

@@ -66,12 +66,19 @@ public final class Breakdown {
   public List<Total> totals(List<Pair> windows, int missingWindows, Filter filter, int... by) {
     Adding adding = new Adding(filter, by);
     Set<String> reasons = new HashSet<>();
+    boolean hasUnseen =
+        windows.stream()
+            .flatMap(pair -> pair.parts.shards().stream())
+            .anyMatch(result -> result.summary().hasUnseen());
     for (Pair pair : windows) {
       reasons.addAll(pair.parts.reasons());
       adding.add(pair);
     }
     adding.sums.forEach((key, sums) -> ofParts.addCeilings(sums, adding.owedTo(key)));
-    return ofParts.finish(adding.sums, reasons, missingWindows);
+    return adding.sums.entrySet().stream()
+        .map(
+            own -> ofParts.finish(own.getKey(), own.getValue(), reasons, hasUnseen, missingWindows))
+        .toList();
   }
 
   /** One whole group's parts in one window. */

@@ -1,5 +1,7 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -29,6 +31,31 @@ public final class Group implements Comparable<Group> {
     String[] kept = new String[positions.length];
     Arrays.setAll(kept, i -> values[positions[i]]);
     return new Group(kept);
+  }
+
+  /** By UTF-16 unit, since a name may hold half a surrogate pair, which UTF-8 cannot. */
+  void write(Out out) {
+    for (String value : values) {
+      out.flag(value != null);
+      if (value != null) {
+        out.number(value.length());
+        value.chars().forEach(out::number);
+      }
+    }
+  }
+
+  static Group read(In in, int size) {
+    String[] values = new String[size];
+    for (int position = 0; position < size; position++) {
+      if (in.flag()) {
+        char[] units = new char[in.count()];
+        for (int unit = 0; unit < units.length; unit++) {
+          units[unit] = (char) in.number();
+        }
+        values[position] = new String(units);
+      }
+    }
+    return new Group(values);
   }
 
   /** Roughly the heap that this object and its strings take. */

@@ -5,17 +5,15 @@ import dev.weir.core.job.Query;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * One query's results: every row of the last hour's commits, and a day of {@link Rollup}s. Guarded
+ * One query's results: every row of the last hour's commits, and a day of {@link Periods}. Guarded
  * by the {@link Store}; what it hands out is immutable.
  */
 final class History {
@@ -23,27 +21,24 @@ final class History {
   private static final long HOUR_MS = 3_600_000;
 
   private final Query query;
-  private final Totalling totalling;
   private final int shards;
   private final long windowMs;
 
   private final NavigableMap<Long, Result[]> byWindow = new TreeMap<>();
   private final List<NavigableMap<Long, Result>> byOffset = new ArrayList<>();
-  private final NavigableMap<Long, Rollup[]> byPeriod = new TreeMap<>();
+  private final Periods periods;
   private final List<Result> notRolledUp = new ArrayList<>();
   private Window latest;
   private long newestCommitMs;
   private long resultBytes;
-  private long rollupBytes;
 
   // Nothing after these has been forgotten.
   private Cursor forgotten;
   private long resultsFromMs;
-  private long rollupsFromMs;
 
   History(Job job, Query query, int shards) {
     this.query = query;
-    this.totalling = new Totalling(job, query);
+    this.periods = new Periods(job, query, shards);
     this.shards = shards;
     this.windowMs = job.windowMs();
     this.forgotten = Cursor.start(shards);
@@ -57,14 +52,13 @@ final class History {
     return Math.max(HOUR_MS, 360 * windowMs) + 6 * windowMs;
   }
 
-  /** Enough for "today" on the day when the clocks go back. */
-  static long rollupHorizonMs(long windowMs) {
-    return Math.max(25 * HOUR_MS + Rollup.PERIOD_MS, resultHorizonMs(windowMs));
-  }
-
+  /** Says whether it completed a window. A window has one result, so any second is ignored. */
   boolean add(Result result) {
     int shard = result.shard();
-    if (rolledUp(result.summary(), shard) || byOffset.get(shard).containsKey(result.offset())) {
+    Result[] held = byWindow.get(result.startMs());
+    Optional<Location> known = periods.entry(result.startMs(), shard).map(Entry::result);
+    if ((held != null && held[shard] != null)
+        || !known.stream().allMatch(result.location()::equals)) {
       return false;
     }
     Result[] parts = byWindow.computeIfAbsent(result.startMs(), start -> new Result[shards]);
@@ -77,43 +71,33 @@ final class History {
     }
     notRolledUp.add(result);
     if (notRolledUp.size() > 2 * shards) {
-      rollUp();
+      periods();
     }
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     expire();
     return window.isPresent();
   }
 
-  /** Brings the rollups up to date. It is put off so that subscribers need not wait for it. */
-  void rollUp() {
-    notRolledUp.forEach(this::rollUp);
+  /** The periods, brought up to date. That is put off so that subscribers need not wait for it. */
+  Periods periods() {
+    notRolledUp.forEach(periods::add);
     notRolledUp.clear();
-    while (!byPeriod.isEmpty()
-        && byPeriod.firstKey() < byPeriod.lastKey() - rollupHorizonMs(windowMs)) {
-      forgetOldestPeriod();
-    }
+    return periods;
   }
 
-  private void rollUp(Result result) {
-    long period = Rollup.periodOf(result.startMs());
-    if (period < rollupsFromMs) {
-      return;
-    }
-    Rollup[] rollups = byPeriod.get(period);
-    if (rollups == null) {
-      rollups = new Rollup[shards];
-      Arrays.fill(rollups, new Rollup(totalling));
-      byPeriod.put(period, rollups);
-      rollupBytes += shards * rollups[0].bytes();
-    }
-    Rollup before = rollups[result.shard()];
-    rollups[result.shard()] = before.plus(result, result.late(query.deadlineMs()));
-    rollupBytes += rollups[result.shard()].bytes() - before.bytes();
+  /** Notes that the results which are known only from a snapshot are not going to be added. */
+  void forgetUnread() {
+    periods()
+        .all()
+        .flatMap(sums -> sums.entries().stream())
+        .filter(entry -> rows(entry.result()).isEmpty())
+        .forEach(entry -> markForgotten(entry.result(), entry.startMs()));
   }
 
-  private boolean rolledUp(Summary window, int shard) {
-    Rollup[] rollups = byPeriod.get(Rollup.periodOf(window.startMs()));
-    return rollups != null && rollups[shard].published.get(Rollup.indexOf(window));
+  /** The rows at a place in the log, if they are in memory. */
+  Optional<Result> rows(Location location) {
+    return Optional.ofNullable(byOffset.get(location.shard()).get(location.lastOffset()))
+        .filter(result -> result.location().equals(location));
   }
 
   private void expire() {
@@ -123,11 +107,10 @@ final class History {
     }
   }
 
-  /** Forgets something old, keeping about a third of the bytes for rollups. False if it cannot. */
+  /** Forgets something old, keeping most of the bytes for sums. False if it cannot. */
   boolean shrink() {
     Optional<Result> oldest = oldestResult();
-    if (!byPeriod.isEmpty() && (oldest.isEmpty() || 2 * rollupBytes > resultBytes)) {
-      forgetOldestPeriod();
+    if ((oldest.isEmpty() || periods.bytes() > 4 * resultBytes) && periods.shrink()) {
       return true;
     }
     oldest.ifPresent(this::forget);
@@ -144,7 +127,7 @@ final class History {
 
   private void forget(Result result) {
     if (notRolledUp.contains(result)) {
-      rollUp();
+      periods();
     }
     int shard = result.shard();
     byOffset.get(shard).remove(result.offset());
@@ -154,18 +137,17 @@ final class History {
       byWindow.remove(result.startMs());
     }
     resultBytes -= result.bytes();
-    forgotten = forgotten.with(shard, Math.max(forgotten.offset(shard), result.offset()));
-    resultsFromMs = Math.max(resultsFromMs, result.summary().endMs());
+    markForgotten(result.location(), result.startMs());
   }
 
-  private void forgetOldestPeriod() {
-    Map.Entry<Long, Rollup[]> oldest = byPeriod.pollFirstEntry();
-    rollupBytes -= Arrays.stream(oldest.getValue()).mapToLong(Rollup::bytes).sum();
-    rollupsFromMs = Math.max(rollupsFromMs, oldest.getKey() + Rollup.PERIOD_MS);
+  private void markForgotten(Location location, long startMs) {
+    int shard = location.shard();
+    forgotten = forgotten.with(shard, Math.max(forgotten.offset(shard), location.lastOffset()));
+    resultsFromMs = Math.max(resultsFromMs, startMs + windowMs);
   }
 
   long bytes() {
-    return resultBytes + rollupBytes;
+    return resultBytes + periods.bytes();
   }
 
   Optional<Window> latest() {
@@ -183,60 +165,12 @@ final class History {
         .toList();
   }
 
-  /** Covers a range of whole windows with rollups where they fit and with results at the edges. */
-  Span span(long fromMs, long toMs, long firstWindowMs) {
-    Span span = new Span(totalling);
-    for (long at = fromMs; at < toMs; ) {
-      long period = Rollup.periodOf(at);
-      long periodEndMs = roundUp(period + Rollup.PERIOD_MS);
-      boolean wholePeriod = at == Math.max(roundUp(period), firstWindowMs) && periodEndMs <= toMs;
-      long endMs = Math.min(periodEndMs, toMs);
-      int complete =
-          wholePeriod && period >= rollupsFromMs
-              ? addRollups(span, period)
-              : addResults(span, at, endMs);
-      span.addMissing((int) ((endMs - at) / windowMs) - complete);
-      at = endMs;
-    }
-    return span;
-  }
-
-  private int addRollups(Span span, long period) {
-    Rollup[] rollups = byPeriod.get(period);
-    if (rollups == null) {
-      return 0;
-    }
-    BitSet complete = (BitSet) rollups[0].published.clone();
-    BitSet late = new BitSet();
-    for (Rollup rollup : rollups) {
-      complete.and(rollup.published);
-      late.or(rollup.late);
-    }
-    span.add(List.of(rollups), late.cardinality());
-    return complete.cardinality();
-  }
-
-  private int addResults(Span span, long fromMs, long toMs) {
-    requireResultsFrom(fromMs);
-    int complete = 0;
-    for (Result[] parts : byWindow.subMap(fromMs, toMs).values()) {
-      List<Result> present = Arrays.stream(parts).filter(Objects::nonNull).toList();
-      boolean late = present.stream().anyMatch(result -> result.late(query.deadlineMs()));
-      span.add(present.stream().map(r -> new Piece.Single(r, totalling)).toList(), late ? 1 : 0);
-      complete += present.size() == shards ? 1 : 0;
-    }
-    return complete;
-  }
-
   private void requireResultsFrom(long fromMs) {
     if (fromMs < resultsFromMs) {
       throw new Unanswerable(
           Unanswerable.Why.FORGOTTEN,
-          ("This gateway holds single windows from %s. Start there or later. Totals reach back to"
-                  + " %s if both ends before that are on a quarter of an hour.")
-              .formatted(
-                  Instant.ofEpochMilli(resultsFromMs),
-                  Instant.ofEpochMilli(byPeriod.isEmpty() ? resultsFromMs : byPeriod.firstKey())));
+          "This gateway holds single windows from %s. Start there or later, or ask for totals."
+              .formatted(Instant.ofEpochMilli(resultsFromMs)));
     }
   }
 
@@ -254,7 +188,7 @@ final class History {
       Optional<Window> window = whole(parts);
       if (window.isEmpty()) {
         for (int shard = 0; shard < shards; shard++) {
-          if (parts[shard] == null && rolledUp(result.summary(), shard)) {
+          if (parts[shard] == null && wasForgotten(result.startMs(), shard)) {
             throw cannotResume();
           }
         }
@@ -266,6 +200,13 @@ final class History {
       }
     }
     return Optional.empty();
+  }
+
+  private boolean wasForgotten(long startMs, int shard) {
+    return periods
+        .entry(startMs, shard)
+        .filter(entry -> entry.result().lastOffset() <= forgotten.offset(shard))
+        .isPresent();
   }
 
   void requireResumable(Cursor cursor) {
@@ -297,9 +238,5 @@ final class History {
     return Arrays.asList(parts).contains(null)
         ? Optional.empty()
         : Optional.of(Window.of(query, List.of(parts)));
-  }
-
-  private long roundUp(long timeMs) {
-    return -Math.floorDiv(-timeMs, windowMs) * windowMs;
   }
 }

@@ -9,7 +9,8 @@ interface Piece {
 
   Group group(int row);
 
-  void addRow(double[] sums, int row);
+  /** Adds a row to some {@link Sums}, and raises each peak to the row's busiest window. */
+  void addRow(double[] sums, double[] peaks, int row);
 
   /** For each additive measure, the most that all groups without a row can add up to. */
   double[] unlisted();
@@ -20,8 +21,14 @@ interface Piece {
   /** Those of its windows. */
   Set<String> reasons();
 
+  /** That of each of its windows. */
+  Certainty certainty();
+
+  /** Whether any of its windows had events that were never looked at. */
+  boolean hasUnseen();
+
   /** A single window's rows. */
-  record Single(Result result, Totalling totalling) implements Piece {
+  record Single(Result result, Certainty certainty, Totalling totalling) implements Piece {
 
     @Override
     public int[] select(Filter filter) {
@@ -34,8 +41,9 @@ interface Piece {
     }
 
     @Override
-    public void addRow(double[] sums, int row) {
+    public void addRow(double[] sums, double[] peaks, int row) {
       totalling.addRow(sums, result, row);
+      totalling.raisePeaks(peaks, result.rows(), row);
     }
 
     @Override
@@ -51,6 +59,11 @@ interface Piece {
     @Override
     public Set<String> reasons() {
       return Set.copyOf(result.summary().reasons());
+    }
+
+    @Override
+    public boolean hasUnseen() {
+      return result.summary().hasUnseen();
     }
   }
 }

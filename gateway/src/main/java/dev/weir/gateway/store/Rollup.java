@@ -1,91 +1,117 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
-/** One shard's sums by group over the windows that start in one quarter of an hour. Immutable. */
+/** One shard's sums by group over some windows that are all of one certainty. Immutable. */
 final class Rollup implements Piece {
 
-  /** Every time zone's midnight falls on a multiple of this. */
-  static final long PERIOD_MS = 15 * 60_000;
-
-  /** Which of the period's windows are in the sums, and which of those were late. */
-  final BitSet published = new BitSet();
-
-  final BitSet late = new BitSet();
-
   private final Totalling totalling;
-  private final Set<String> reasons = new HashSet<>();
+  private final Certainty certainty;
+  private final Set<String> reasons;
+  private final boolean hasUnseen;
   private final double[] unlisted;
 
-  /** A row holds a group's {@link Sums}, and after them its {@link #unlistedBeside}. */
+  /** A row holds a group's {@link Sums}, then its peaks, then its {@link #unlistedBeside}. */
   private final Table table;
 
-  private final int sumsWidth;
+  private final int peaksColumn;
+  private final int besideColumn;
 
-  Rollup(Totalling totalling) {
-    this(totalling, Table.EMPTY, totalling.noCeilings());
+  Rollup(Totalling totalling, Certainty certainty) {
+    this(totalling, certainty, Set.of(), false, totalling.noCeilings(), Table.EMPTY);
   }
 
-  private Rollup(Totalling totalling, Table table, double[] unlisted) {
+  private Rollup(
+      Totalling totalling,
+      Certainty certainty,
+      Set<String> reasons,
+      boolean hasUnseen,
+      double[] unlisted,
+      Table table) {
     this.totalling = totalling;
-    this.table = table;
+    this.certainty = certainty;
+    this.reasons = reasons;
+    this.hasUnseen = hasUnseen;
     this.unlisted = unlisted;
-    this.sumsWidth = totalling.zero().length;
+    this.table = table;
+    peaksColumn = totalling.zero().length;
+    besideColumn = peaksColumn + unlisted.length;
   }
 
-  static long periodOf(long timeMs) {
-    return Math.floorDiv(timeMs, PERIOD_MS) * PERIOD_MS;
+  /** A row while windows are being added to it. */
+  private final class Line {
+    final Group group;
+    final double[] sums = totalling.zero();
+    final double[] peaks = totalling.noCeilings();
+    final double[] beside;
+
+    Line(Group group, double[] beside) {
+      this.group = group;
+      this.beside = beside;
+    }
+
+    double[] cells() {
+      double[] cells = Arrays.copyOf(sums, besideColumn + beside.length);
+      System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
+      System.arraycopy(beside, 0, cells, besideColumn, beside.length);
+      return cells;
+    }
   }
 
-  /** A result's place among the windows of its period. */
-  static int indexOf(Summary summary) {
-    long intoPeriodMs = summary.startMs() - periodOf(summary.startMs());
-    return (int) (intoPeriodMs / (summary.endMs() - summary.startMs()));
+  Rollup plus(List<Result> results) {
+    List<Line> lines = new ArrayList<>();
+    for (int row = 0; row < table.size(); row++) {
+      Line line = new Line(group(row), unlistedBeside(row));
+      addRow(line.sums, line.peaks, row);
+      lines.add(line);
+    }
+    Set<String> allReasons = new HashSet<>(reasons);
+    boolean anyUnseen = hasUnseen;
+    double[] allUnlisted = unlisted();
+    for (Result result : results) {
+      Piece window = new Single(result, certainty, totalling);
+      lines = merge(lines, allUnlisted, window);
+      allReasons.addAll(window.reasons());
+      anyUnseen |= window.hasUnseen();
+      Sums.addAll(allUnlisted, window.unlisted());
+    }
+    Table packed =
+        Table.of(
+            lines.stream().map(line -> line.group).toList(),
+            lines.stream().map(Line::cells).toList());
+    return new Rollup(totalling, certainty, allReasons, anyUnseen, allUnlisted, packed);
   }
 
-  Rollup plus(Result result, boolean isLate) {
-    Piece window = new Single(result, totalling);
+  /** Both are sorted by group, so one pass pairs them. */
+  private List<Line> merge(List<Line> lines, double[] unlistedSoFar, Piece window) {
     double[] windowUnlisted = window.unlisted();
-    SortedMap<Group, double[]> merged = new TreeMap<>();
-    // Both are sorted by group, so one pass pairs them.
+    List<Line> merged = new ArrayList<>(lines.size());
     int old = 0;
     for (int row : window.select(Filter.ALL)) {
       Group group = window.group(row);
-      for (; old < table.size() && table.group(old).compareTo(group) < 0; old++) {
-        merged.put(table.group(old), withUnlisted(table.cells(old), windowUnlisted));
+      for (; old < lines.size() && lines.get(old).group.compareTo(group) < 0; old++) {
+        Sums.addAll(lines.get(old).beside, windowUnlisted);
+        merged.add(lines.get(old));
       }
-      boolean known = old < table.size() && table.group(old).equals(group);
-      double[] cells =
-          known
-              ? table.cells(old++)
-              : withUnlisted(new double[sumsWidth + unlisted.length], unlisted);
-      window.addRow(cells, row);
-      merged.put(group, withUnlisted(cells, window.unlistedBeside(row)));
+      boolean known = old < lines.size() && lines.get(old).group.compareTo(group) == 0;
+      Line line = known ? lines.get(old++) : new Line(group, unlistedSoFar.clone());
+      window.addRow(line.sums, line.peaks, row);
+      Sums.addAll(line.beside, window.unlistedBeside(row));
+      merged.add(line);
     }
-    for (; old < table.size(); old++) {
-      merged.put(table.group(old), withUnlisted(table.cells(old), windowUnlisted));
+    for (; old < lines.size(); old++) {
+      Sums.addAll(lines.get(old).beside, windowUnlisted);
+      merged.add(lines.get(old));
     }
-    Sums.addAll(windowUnlisted, unlisted);
-    Rollup next = new Rollup(totalling, Table.of(merged), windowUnlisted);
-    next.reasons.addAll(reasons);
-    next.reasons.addAll(window.reasons());
-    next.published.or(published);
-    next.published.set(indexOf(result.summary()));
-    next.late.or(late);
-    next.late.set(indexOf(result.summary()), isLate);
-    return next;
-  }
-
-  private double[] withUnlisted(double[] cells, double[] more) {
-    for (int slot = 0; slot < more.length; slot++) {
-      cells[sumsWidth + slot] += more[slot];
-    }
-    return cells;
+    return merged;
   }
 
   @Override
@@ -99,8 +125,11 @@ final class Rollup implements Piece {
   }
 
   @Override
-  public void addRow(double[] sums, int row) {
-    Sums.addAll(sums, table.cells(row));
+  public void addRow(double[] sums, double[] peaks, int row) {
+    table.addTo(sums, row);
+    for (int slot = 0; slot < peaks.length; slot++) {
+      peaks[slot] = Math.max(peaks[slot], table.get(row, peaksColumn + slot));
+    }
   }
 
   @Override
@@ -110,7 +139,9 @@ final class Rollup implements Piece {
 
   @Override
   public double[] unlistedBeside(int row) {
-    return Arrays.copyOfRange(table.cells(row), sumsWidth, sumsWidth + unlisted.length);
+    double[] beside = totalling.noCeilings();
+    Arrays.setAll(beside, slot -> table.get(row, besideColumn + slot));
+    return beside;
   }
 
   @Override
@@ -118,7 +149,39 @@ final class Rollup implements Piece {
     return reasons;
   }
 
+  @Override
+  public Certainty certainty() {
+    return certainty;
+  }
+
+  @Override
+  public boolean hasUnseen() {
+    return hasUnseen;
+  }
+
   long bytes() {
-    return table.bytes() + 512;
+    return table.bytes() + 256;
+  }
+
+  void write(Out out) {
+    out.number(reasons.size());
+    reasons.forEach(out::text);
+    out.flag(hasUnseen);
+    Arrays.stream(unlisted).forEach(out::real);
+    table.write(out);
+  }
+
+  /** Reads what a rollup of the same query and certainty as this one wrote. */
+  Rollup read(In in, UnaryOperator<Group> sharing) {
+    Set<String> theirReasons = new HashSet<>();
+    for (int left = in.count(); left > 0; left--) {
+      theirReasons.add(Objects.requireNonNull(in.text()));
+    }
+    boolean theirUnseen = in.flag();
+    double[] theirUnlisted = totalling.noCeilings();
+    Arrays.setAll(theirUnlisted, slot -> in.real());
+    int fields = totalling.query().groupBy().size();
+    Table theirTable = Table.read(in, fields, besideColumn + unlisted.length, sharing);
+    return new Rollup(totalling, certainty, theirReasons, theirUnseen, theirUnlisted, theirTable);
   }
 }

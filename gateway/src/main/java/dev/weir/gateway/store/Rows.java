@@ -1,14 +1,20 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.merge.Result.Basis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The rows of one shard's result for one query and window. Immutable. */
 public final class Rows {
 
-  /** Column 0 indexes {@link #reasons}; then come estimate, low and high for each measure. */
+  // Column 0 indexes the reasons and 1 the bases; then come estimate, low and high for each
+  // measure.
+  private static final int FIRST_BOUND = 2;
+  private static final List<Basis> BASES = List.of(Basis.values());
+
   private final Table table;
 
   private final List<List<String>> reasons;
@@ -16,7 +22,7 @@ public final class Rows {
   private final int degraded;
 
   private Rows(Builder builder) {
-    table = Table.of(builder.rows);
+    table = Table.of(List.copyOf(builder.rows.keySet()), List.copyOf(builder.rows.values()));
     reasons = List.copyOf(builder.reasons);
     bytes = table.bytes() + builder.newGroupBytes;
     degraded = builder.degraded;
@@ -43,8 +49,19 @@ public final class Rows {
     return reasons.get((int) table.get(row, 0));
   }
 
+  /** Null if the row did not say. */
+  Basis basis(int row) {
+    int index = (int) table.get(row, 1);
+    return index < 0 ? null : BASES.get(index);
+  }
+
+  boolean isExact(int row) {
+    return IntStream.range(0, (table.width() - FIRST_BOUND) / 3)
+        .allMatch(measure -> bound(row, measure).isExact());
+  }
+
   public Bound bound(int row, int measure) {
-    int column = 1 + 3 * measure;
+    int column = FIRST_BOUND + 3 * measure;
     return new Bound(
         table.get(row, column), table.get(row, column + 1), table.get(row, column + 2));
   }
@@ -61,14 +78,15 @@ public final class Rows {
     private long newGroupBytes;
     private int degraded;
 
-    /** Adds a row, with a bound for each of the query's measures in order. */
-    public Builder add(Group group, List<Bound> bounds, List<String> rowReasons) {
+    /** Adds a row, with a bound for each of the query's measures in order, and any basis. */
+    public Builder add(Group group, List<Bound> bounds, Basis basis, List<String> rowReasons) {
       if (!reasons.contains(rowReasons)) {
         reasons.add(List.copyOf(rowReasons));
       }
-      double[] cells = new double[1 + 3 * bounds.size()];
+      double[] cells = new double[FIRST_BOUND + 3 * bounds.size()];
       int column = 0;
       cells[column++] = reasons.indexOf(rowReasons);
+      cells[column++] = basis == null ? -1 : BASES.indexOf(basis);
       for (Bound bound : bounds) {
         cells[column++] = bound.estimate();
         cells[column++] = bound.low();

@@ -3,11 +3,15 @@ package dev.weir.gateway.store;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The recent part of the results topic, in bounded memory. It knows which part that is, and refuses
@@ -31,11 +35,21 @@ public final class Store {
   private final long firstWindowMs;
   private final long budgetBytes;
   private final Map<String, History> histories = new HashMap<>();
+  private final RowCache cache;
 
   // Every result after the tail and up to the head has been added.
   private Cursor tail;
   private Cursor head;
   private long loadedFromMs = Long.MAX_VALUE;
+
+  // The sums hold every result up to the first of these, and every recount up to the second.
+  private Cursor restored;
+  private Cursor recounted;
+
+  private boolean summed;
+  private boolean expectingRecounts;
+  private long version;
+  private long recounts;
 
   public Store(Job job, int shards, long firstWindowMs, long budgetBytes) {
     this.job = job;
@@ -44,6 +58,9 @@ public final class Store {
     this.budgetBytes = budgetBytes;
     this.tail = Cursor.start(shards);
     this.head = tail;
+    this.recounted = tail;
+    long windowsHeld = History.resultHorizonMs(job.windowMs()) / job.windowMs();
+    this.cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
     for (Query query : job.queries()) {
       histories.put(query.name(), new History(job, query, shards));
     }
@@ -63,20 +80,134 @@ public final class Store {
 
   /** How far back in the log there is anything worth adding. */
   public long horizonMs() {
-    return History.rollupHorizonMs(job.windowMs());
+    return Periods.horizonMs(job.windowMs());
+  }
+
+  /** How far back single windows are kept. */
+  public long resultHorizonMs() {
+    return History.resultHorizonMs(job.windowMs());
+  }
+
+  /** Lets totals and recounts use rows that are no longer in memory. */
+  public void readOldRowsFrom(Archive archive) {
+    cache.readFrom(archive);
   }
 
   /** Adds a result unless it is here already, and says whether it completed a window. */
   public synchronized boolean add(Result result) {
     boolean completed = histories.get(result.summary().query()).add(result);
     head = head.with(result.shard(), Math.max(head.offset(result.shard()), result.offset()));
+    version++;
     fitBudget();
     return completed;
   }
 
+  public synchronized boolean hasResultOf(Result recount) {
+    return periods(recount.summary().query()).entry(recount.startMs(), recount.shard()).isPresent();
+  }
+
+  /**
+   * Audits a result by its recount, which totals use from then on. Nothing else changes. A recount
+   * is passed over if it is the window's second, has no result, or itself lacks input.
+   *
+   * @throws Unanswerable if old rows must be read first
+   */
+  public void addRecount(Result recount) {
+    String query = recount.summary().query();
+    ShardSums before;
+    ShardSums after;
+    do {
+      before = sumsOf(recount);
+      boolean usable =
+          before.entry(recount.startMs()).filter(entry -> !entry.isRecounted()).isPresent()
+              && !recount.summary().hasUnseen();
+      after = usable ? before.recounted(recount, wanted -> rows(query, wanted)) : null;
+    } while (!finishRecount(recount, before, after));
+  }
+
+  private synchronized ShardSums sumsOf(Result recount) {
+    return periods(recount.summary().query()).sums(recount);
+  }
+
+  /** False if the sums changed while the new ones, if there are any, were being worked out. */
+  private synchronized boolean finishRecount(Result recount, ShardSums before, ShardSums after) {
+    if (after != null) {
+      if (!sumsOf(recount).edition().equals(before.edition())) {
+        return false;
+      }
+      periods(recount.summary().query()).put(after);
+      cache.put(recount);
+      version++;
+      recounts++;
+      fitBudget();
+    }
+    int shard = recount.shard();
+    recounted = recounted.with(shard, Math.max(recounted.offset(shard), recount.offset()));
+    return true;
+  }
+
+  /** The rows at some places in the log, in order. */
+  private synchronized List<Result> rows(String query, List<Location> wanted) {
+    History history = histories.get(query);
+    Iterator<Result> others =
+        cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
+    return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();
+  }
+
+  /** Grows with each result and recount. */
+  public synchronized long version() {
+    return version;
+  }
+
+  /**
+   * Grows with each recount, after which any total that was worked out before may be out of date.
+   */
+  public synchronized long recounts() {
+    return recounts;
+  }
+
+  /** True of the log once the store is {@link #summed}. */
+  public synchronized Snapshot snapshot() {
+    List<ShardSums> all = job.queries().stream().flatMap(q -> periods(q.name()).all()).toList();
+    return new Snapshot(head, recounted, all);
+  }
+
+  /** Begins from a snapshot, before anything else is added. */
+  public synchronized void restore(Snapshot snapshot) {
+    snapshot.sums().forEach(sums -> periods(sums.key().query()).put(sums));
+    restored = snapshot.results();
+    recounted = snapshot.recounts();
+    version += snapshot.sums().stream().mapToLong(sums -> sums.entries().size()).sum();
+    fitBudget();
+  }
+
+  /** Where to read from, to get every result of the windows that start at or after a time. */
+  public synchronized long[] firstOffsets(long fromMs) {
+    long[] offsets = new long[shards];
+    Arrays.setAll(offsets, shard -> (summed ? head : restored).offset(shard) + 1);
+    for (Query query : job.queries()) {
+      for (List<Entry> window : periods(query.name()).windows(fromMs, Long.MAX_VALUE)) {
+        for (Location at : window.stream().map(Entry::result).toList()) {
+          offsets[at.shard()] = Math.min(offsets[at.shard()], at.firstOffset());
+        }
+      }
+    }
+    return offsets;
+  }
+
+  /** The start of the newest window that the sums have from every shard, or 0. */
+  public synchronized long newestSummedMs() {
+    return job.queries().stream()
+        .flatMap(query -> periods(query.name()).windows(0, Long.MAX_VALUE).stream())
+        .filter(window -> window.size() == shards)
+        .mapToLong(window -> window.get(0).startMs())
+        .max()
+        .orElse(0);
+  }
+
   /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
   public synchronized void tidy() {
-    histories.values().forEach(History::rollUp);
+    histories.values().forEach(History::periods);
     fitBudget();
   }
 
@@ -107,6 +238,27 @@ public final class Store {
     for (int shard = 0; shard < shards; shard++) {
       head = head.with(shard, Math.max(head.offset(shard), after.offset(shard)));
     }
+    summed = fromMs == 0 || (restored != null && restored.covers(after));
+    if (fromMs == 0) {
+      histories.values().forEach(History::forgetUnread);
+    }
+  }
+
+  /** Whether the sums hold every result of the last day, from the log or from a snapshot. */
+  public synchronized boolean summed() {
+    return summed;
+  }
+
+  /**
+   * Says whether the log may hold recounts that were there before this store, and are not in it.
+   */
+  public synchronized void expectRecounts(boolean expecting) {
+    expectingRecounts = expecting;
+  }
+
+  /** Whether it can total any range of the last day. */
+  public synchronized boolean ready() {
+    return summed && !expectingRecounts;
   }
 
   public synchronized boolean rebuilding() {
@@ -136,19 +288,67 @@ public final class Store {
     return history(query).held(fromMs, Long.MAX_VALUE);
   }
 
+  /** The same windows, with the recount in place of each result that has one. */
+  public synchronized List<Window> recountedWindows(Query query, long fromMs, long toMs) {
+    List<Window> windows = windows(query, fromMs, toMs);
+    Periods periods = totalled(query, fromMs);
+    List<Location> best =
+        windows.stream()
+            .flatMap(window -> window.shards().stream())
+            .map(r -> periods.entry(r.startMs(), r.shard()).map(Entry::best).orElse(r.location()))
+            .toList();
+    List<Result> rows = rows(query.name(), best);
+    return IntStream.range(0, windows.size())
+        .mapToObj(nth -> Window.of(query, rows.subList(nth * shards, (nth + 1) * shards)))
+        .toList();
+  }
+
+  public synchronized WindowCounts counts(Query query, long fromMs, long toMs) {
+    return totalled(query, fromMs).counts(fromMs, toMs);
+  }
+
   /** What covers a range whose ends are window boundaries. */
-  public synchronized Span span(Query query, long fromMs, long toMs) {
-    requireLoaded(fromMs);
-    tidy();
-    History history = history(query);
-    long oldestMs = history.latest().map(Window::endMs).orElse(toMs) - horizonMs();
+  public Span span(Query query, long fromMs, long toMs) {
+    return spans(query, List.of(fromMs, toMs)).get(0);
+  }
+
+  /** The same, cut at the first window boundary from each multiple of a step. */
+  public Series series(Query query, long fromMs, long toMs, long stepMs) {
+    List<Long> boundsMs = new ArrayList<>(List.of(fromMs));
+    long atMs = fromMs;
+    do {
+      long nextStepMs = (atMs / stepMs + 1) * stepMs;
+      atMs = Math.min(toMs, job.windowOf(nextStepMs + job.windowMs() - 1));
+      boundsMs.add(atMs);
+    } while (atMs < toMs);
+    return new Series(
+        new Totalling(job, query), boundsMs.subList(1, boundsMs.size()), spans(query, boundsMs));
+  }
+
+  private synchronized List<Span> spans(Query query, List<Long> boundsMs) {
+    return totalled(query, boundsMs.get(0)).spans(boundsMs, wanted -> rows(query.name(), wanted));
+  }
+
+  /** How the bounds of the windows that start in a range have held, as far as recounts show. */
+  public synchronized Audit audit(Query query, long fromMs, long toMs) {
+    return totalled(query, fromMs).audit(fromMs, toMs);
+  }
+
+  /** A query's periods, if they have all that there is from a time on. */
+  private Periods totalled(Query query, long fromMs) {
+    if (!summed) {
+      requireLoaded(fromMs);
+    } else if (expectingRecounts) {
+      throw stillRebuilding();
+    }
+    long oldestMs = history(query).latest().map(Window::endMs).orElse(0L) - horizonMs();
     if (fromMs < oldestMs) {
       throw new Unanswerable(
           Unanswerable.Why.FORGOTTEN,
           "Totals reach back %d hours. Start after %s."
               .formatted(horizonMs() / 3_600_000, Instant.ofEpochMilli(oldestMs)));
     }
-    return history.span(fromMs, toMs, firstWindowMs);
+    return periods(query.name());
   }
 
   public synchronized Head head(Query query) {
@@ -183,6 +383,10 @@ public final class Store {
     return new Unanswerable(
         Unanswerable.Why.CATCHING_UP,
         "This gateway is still reading that far back. Try again soon, or ask another gateway.");
+  }
+
+  private Periods periods(String query) {
+    return histories.get(query).periods();
   }
 
   private History history(Query query) {

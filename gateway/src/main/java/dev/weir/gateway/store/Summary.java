@@ -60,6 +60,11 @@ public record Summary(
     return ceiling == null || ceiling.each() == null ? unlisted(measure) : ceiling.each();
   }
 
+  /** Whether some of the window's events were skipped, or are missing. */
+  boolean hasUnseen() {
+    return eventsUnopened > 0 || reasons.contains(Totalling.MISSING_INPUT);
+  }
+
   boolean listsEveryGroup() {
     for (String measure : unlisted.keySet()) {
       if (unlisted(measure) > 0) {

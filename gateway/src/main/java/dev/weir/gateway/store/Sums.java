@@ -5,8 +5,8 @@ import java.util.Arrays;
 /**
  * Adds up bounds, for a fixed number of measures at once. This is the rule for totals.
  *
- * <p>A term's arms are its distances from its estimate to its low and its high. There are two kinds
- * of term:
+ * <p>A term's arms are its distances from its estimate to its low and its high. There are three
+ * kinds of term:
  *
  * <ul>
  *   <li>A <em>worst case</em> may err wholly and always in one direction, so its arms add linearly.
@@ -15,6 +15,10 @@ import java.util.Arrays;
  *       been cut short by a hard limit and then says nothing of the variance. A share of it is
  *       treated as a worst case too: the estimator is only nearly unbiased, and over thousands of
  *       terms a small bias outgrows a root of squares.
+ *   <li>A <em>shared</em> term is extrapolated from a draw that all groups of its window share. Its
+ *       arm adds in squares over a group's windows, and the roots add linearly over groups. That is
+ *       never less than adding each window's arms linearly first (Minkowski's inequality), and it
+ *       needs only sums by group.
  * </ul>
  *
  * <p>A total is never wider than the plain sum of its terms' bounds, so a total of one term is that
@@ -34,9 +38,16 @@ final class Sums {
   private static final int WORST_BELOW = 3;
   private static final int WORST_ABOVE = 4;
   private static final int SQUARES = 5;
-  private static final int VALUES = 6;
-  private static final int NULLS = 7;
-  private static final int WIDTH = 8;
+  private static final int SHARED_SQUARES = 6;
+  private static final int VALUES = 7;
+  private static final int NULLS = 8;
+  private static final int WIDTH = 9;
+
+  enum Kind {
+    WORST_CASE,
+    INDEPENDENT,
+    SHARED
+  }
 
   private Sums() {}
 
@@ -45,7 +56,7 @@ final class Sums {
   }
 
   /** Adds a row's term. As in SQL, a null adds nothing, and only nulls add up to null. */
-  static void add(double[] sums, int measure, Bound term, boolean independent) {
+  static void add(double[] sums, int measure, Bound term, Kind kind) {
     int at = WIDTH * measure;
     if (Double.isNaN(term.estimate())) {
       sums[at + NULLS]++;
@@ -58,9 +69,9 @@ final class Sums {
     sums[at + ESTIMATE] += term.estimate();
     sums[at + BELOW] += below;
     sums[at + ABOVE] += above;
-    if (independent && Double.isFinite(above)) {
+    if (kind != Kind.WORST_CASE && Double.isFinite(above)) {
       double arm = Math.max(below, above);
-      sums[at + SQUARES] += arm * arm;
+      sums[at + (kind == Kind.SHARED ? SHARED_SQUARES : SQUARES)] += arm * arm;
       sums[at + WORST_BELOW] += BIAS_SHARE * below;
       sums[at + WORST_ABOVE] += BIAS_SHARE * above;
     } else {
@@ -81,6 +92,18 @@ final class Sums {
     }
   }
 
+  /** Adds one group's sums over time to those of other groups. */
+  static void addGroup(double[] sums, double[] group) {
+    for (int at = SHARED_SQUARES; at < sums.length; at += WIDTH) {
+      sums[at] += 2 * Math.sqrt(sums[at] * group[at]);
+    }
+    addAll(sums, group);
+  }
+
+  static double estimate(double[] sums, int measure) {
+    return sums[WIDTH * measure + ESTIMATE];
+  }
+
   static double[] least(double[] some, double[] others) {
     double[] least = new double[some.length];
     Arrays.setAll(least, i -> Math.min(some[i], others[i]));
@@ -95,7 +118,7 @@ final class Sums {
   static Bound bound(double[] sums, int measure, double exactBelow) {
     int at = WIDTH * measure;
     double estimate = sums[at + ESTIMATE];
-    double spread = Math.sqrt(sums[at + SQUARES]);
+    double spread = Math.sqrt(sums[at + SQUARES] + sums[at + SHARED_SQUARES]);
     double below = Math.min(sums[at + BELOW], sums[at + WORST_BELOW] + spread);
     double above = Math.min(sums[at + ABOVE], sums[at + WORST_ABOVE] + spread);
     if (sums[at + VALUES] == 0 && sums[at + NULLS] > 0) {
@@ -113,7 +136,7 @@ final class Sums {
    * Drops the digits that depend on the order of addition, which differs between gateways. The
    * truth is a whole number, and rounding to the nearest never carries a bound across one.
    */
-  private static double tidy(double value) {
+  static double tidy(double value) {
     return value >= 1e6 ? Math.rint(value) : Math.rint(value * 1000) / 1000;
   }
 }

@@ -1,11 +1,14 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -18,57 +21,78 @@ import java.util.stream.IntStream;
  */
 final class Table {
 
-  static final Table EMPTY = new Table(new Group[0], new IntToDoubleFunction[0], 0);
+  static final Table EMPTY = new Table(new Group[0], new double[0][]);
+
+  // How a column is written: as one of these, or as FIRST_TWIN plus the number of an equal column.
+  private static final int CONSTANT = 0;
+  private static final int WHOLE = 1;
+  private static final int REAL = 2;
+  private static final int FIRST_TWIN = 3;
 
   private final Group[] groups;
   private final IntToDoubleFunction[] columns;
+
+  /** True of most columns of exact sums. */
+  private final boolean[] allZero;
+
   private final long bytes;
 
-  private Table(Group[] groups, IntToDoubleFunction[] columns, long bytes) {
-    this.groups = groups;
-    this.columns = columns;
-    this.bytes = bytes;
-  }
-
-  /** Packs rows that are all of one width. */
-  static Table of(SortedMap<Group, double[]> rows) {
+  /** Packs rows that are all of one width, and in the order of their groups. */
+  static Table of(List<Group> groups, List<double[]> rows) {
     if (rows.isEmpty()) {
       return EMPTY;
     }
-    double[][] values = new double[rows.get(rows.firstKey()).length][rows.size()];
-    int row = 0;
-    for (double[] cells : rows.values()) {
+    double[][] values = new double[rows.get(0).length][rows.size()];
+    for (int row = 0; row < rows.size(); row++) {
+      double[] cells = rows.get(row);
       for (int column = 0; column < values.length; column++) {
         values[column][row] = cells[column];
       }
-      row++;
     }
-    IntToDoubleFunction[] columns = new IntToDoubleFunction[values.length];
-    long bytes = 32L * columns.length + 4L * rows.size();
+    return new Table(groups.toArray(Group[]::new), values);
+  }
+
+  private Table(Group[] groups, double[][] values) {
+    this.groups = groups;
+    columns = new IntToDoubleFunction[values.length];
+    allZero = new boolean[values.length];
+    long size = 32L * columns.length + 4L * groups.length;
     Map<Integer, Integer> firstWithHash = new HashMap<>();
     for (int column = 0; column < columns.length; column++) {
-      Integer twin = firstWithHash.putIfAbsent(Arrays.hashCode(values[column]), column);
+      int width = bytesPerValue(values[column]);
+      allZero[column] = width == 0 && values[column][0] == 0;
+      Integer twin =
+          width == 0 ? null : firstWithHash.putIfAbsent(Arrays.hashCode(values[column]), column);
       if (twin != null && Arrays.equals(values[twin], values[column])) {
         columns[column] = columns[twin];
       } else {
-        int width = bytesPerValue(values[column]);
         columns[column] = pack(values[column], width);
-        bytes += (long) width * rows.size();
+        size += (long) width * groups.length;
       }
     }
-    return new Table(rows.keySet().toArray(Group[]::new), columns, bytes);
+    bytes = size;
+  }
+
+  private static boolean isConstant(double[] values) {
+    for (double value : values) {
+      if (Double.doubleToRawLongBits(value) != Double.doubleToRawLongBits(values[0])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int bytesPerValue(double[] values) {
-    boolean constant = true;
+    if (isConstant(values)) {
+      return 0;
+    }
     int width = Short.BYTES;
     for (double value : values) {
-      constant &= Double.compare(value, values[0]) == 0;
       if (value != (short) value) {
         width = Math.max(width, value == (int) value ? Integer.BYTES : Double.BYTES);
       }
     }
-    return constant ? 0 : width;
+    return width;
   }
 
   private static IntToDoubleFunction pack(double[] values, int width) {
@@ -107,10 +131,60 @@ final class Table {
     return columns[column].applyAsDouble(row);
   }
 
-  double[] cells(int row) {
-    double[] cells = new double[columns.length];
-    Arrays.setAll(cells, column -> get(row, column));
-    return cells;
+  int width() {
+    return columns.length;
+  }
+
+  /** Adds a row's first cells to as many sums. */
+  void addTo(double[] sums, int row) {
+    for (int column = 0; column < sums.length; column++) {
+      if (!allZero[column]) {
+        sums[column] += get(row, column);
+      }
+    }
+  }
+
+  void write(Out out) {
+    out.number(groups.length);
+    Arrays.stream(groups).forEach(group -> group.write(out));
+    for (int column = 0; column < columns.length; column++) {
+      int twin = Arrays.asList(columns).indexOf(columns[column]);
+      if (twin < column) {
+        out.number(FIRST_TWIN + twin);
+        continue;
+      }
+      double[] values = IntStream.range(0, groups.length).mapToDouble(columns[column]).toArray();
+      if (isConstant(values)) {
+        out.number(CONSTANT).real(values[0]);
+      } else if (Arrays.stream(values).allMatch(value -> value == (double) (long) value)) {
+        out.number(WHOLE);
+        Arrays.stream(values).forEach(value -> out.number((long) value));
+      } else {
+        out.number(REAL);
+        Arrays.stream(values).forEach(out::real);
+      }
+    }
+  }
+
+  static Table read(In in, int fields, int width, UnaryOperator<Group> sharing) {
+    int size = in.integer();
+    if (size == 0) {
+      return EMPTY;
+    }
+    Group[] groups = new Group[Objects.checkIndex(size, in.remaining())];
+    Arrays.setAll(groups, row -> sharing.apply(Group.read(in, fields)));
+    double[][] values = new double[width][];
+    for (int column = 0; column < width; column++) {
+      int form = in.integer();
+      values[column] = form >= FIRST_TWIN ? values[form - FIRST_TWIN] : new double[size];
+      switch (form) {
+        case CONSTANT -> Arrays.fill(values[column], in.real());
+        case WHOLE -> Arrays.setAll(values[column], row -> (double) in.number());
+        case REAL -> Arrays.setAll(values[column], row -> in.real());
+        default -> {}
+      }
+    }
+    return new Table(groups, values);
   }
 
   /** The rows that pass, in order. A filter on the first group field is a search, not a scan. */

@@ -1,6 +1,15 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.merge.Result.Basis;
 import java.util.List;
+import java.util.Map;
 
-/** The totals of one group, with a bound for each of {@link Totalling#measures}. */
-public record Total(Group group, List<Bound> bounds, List<String> reasons) {}
+/**
+ * The totals of one group, with a bound for each of {@link Totalling#measures}.
+ *
+ * @param basis the weakest of its windows', unless every bound is exact
+ * @param pace for each sum and count, a finite figure to pace on: see {@link Totalling#withPace}. A
+ *     {@link Breakdown} has none.
+ */
+public record Total(
+    Group group, List<Bound> bounds, Basis basis, List<String> reasons, Map<String, Double> pace) {}

@@ -4,10 +4,12 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import java.util.ArrayList;
+import dev.weir.core.merge.Result.Basis;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
@@ -47,31 +49,60 @@ public final class Totalling {
     return totalled;
   }
 
+  Query query() {
+    return query;
+  }
+
+  Certainty certainty(Result result) {
+    if (result.summary().reasons().contains(MISSING_INPUT)) {
+      return Certainty.OPEN;
+    }
+    Rows rows = result.rows();
+    boolean exact = Arrays.equals(unlisted(result.summary()), noCeilings());
+    for (int row = 0; row < rows.size(); row++) {
+      for (int measure : measureOfSlot) {
+        double width = rows.bound(row, measure).orZero().width();
+        if (Double.isInfinite(width)) {
+          return Certainty.OPEN;
+        }
+        exact &= width == 0;
+      }
+    }
+    return exact ? Certainty.EXACT : Certainty.ESTIMATED;
+  }
+
   double[] zero() {
     return Sums.zero(measureOfSlot.length);
   }
 
   void addRow(double[] sums, Result result, int row) {
-    boolean independent = isIndependent(result, row);
+    Sums.Kind kind = kind(result, row);
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
-      Sums.add(sums, slot, term(result.rows(), row, slot), independent);
+      Sums.add(sums, slot, term(result.rows(), row, slot), kind);
+    }
+  }
+
+  void raisePeaks(double[] peaks, Rows rows, int row) {
+    for (int slot = 0; slot < peaks.length; slot++) {
+      double estimate = unscaled(rows.bound(row, measureOfSlot[slot]).estimate(), slot);
+      peaks[slot] = estimate > peaks[slot] ? estimate : peaks[slot];
     }
   }
 
   /**
-   * Whether a row's error is luck alone, and its own. Groups share the luck of a skipped block. A
-   * row that is off target may rest on too few decodes to be unbiased, except in a breakdown, whose
-   * estimator is unbiased at any size.
+   * Whether a row's error is luck alone, and whose. Groups share the luck of a skipped block. A
+   * sampled row that is off target may rest on too few decodes to be unbiased, except in a
+   * breakdown, whose estimator is unbiased at any size.
    */
-  private boolean isIndependent(Result result, int row) {
+  private Sums.Kind kind(Result result, int row) {
     Summary window = result.summary();
     List<String> reasons = result.rows().reasons(row);
+    boolean luckAlone = reasons.isEmpty() || reasons.equals(List.of(ACCURACY));
     if (window.eventsUnopened() > 0) {
-      return false;
+      return luckAlone && !breakdown ? Sums.Kind.SHARED : Sums.Kind.WORST_CASE;
     }
-    return breakdown
-        ? reasons.isEmpty() || reasons.equals(List.of(ACCURACY))
-        : reasons.isEmpty() && window.listsEveryGroup();
+    boolean independent = breakdown ? luckAlone : reasons.isEmpty() && window.listsEveryGroup();
+    return independent ? Sums.Kind.INDEPENDENT : Sums.Kind.WORST_CASE;
   }
 
   /** A breakdown's row allows for what its own group's sample missed, but not for other groups'. */
@@ -113,25 +144,39 @@ public final class Totalling {
   }
 
   /** Totals inherit their windows' trouble with input, but accuracy is judged on their own. */
-  List<Total> finish(Map<Group, double[]> sums, Set<String> windowReasons, int missingWindows) {
-    List<Total> totals = new ArrayList<>();
-    sums.forEach(
-        (group, own) -> {
-          if (missingWindows > 0) {
-            addCeilings(own, bySlot(slot -> Double.POSITIVE_INFINITY));
-          }
-          List<Bound> bounds = totalled.stream().map(measure -> bound(own, measure)).toList();
-          Set<String> reasons = new TreeSet<>(windowReasons);
-          reasons.remove(ACCURACY);
-          if (bounds.stream().anyMatch(this::offTarget)) {
-            reasons.add(ACCURACY);
-          }
-          if (missingWindows > 0) {
-            reasons.add(MISSING_INPUT);
-          }
-          totals.add(new Total(group, bounds, List.copyOf(reasons)));
-        });
-    return totals;
+  Total finish(
+      Group key, double[] sums, Set<String> windowReasons, boolean hasUnseen, int missingWindows) {
+    Set<String> reasons = new TreeSet<>(windowReasons);
+    reasons.remove(ACCURACY);
+    if (missingWindows > 0) {
+      addCeilings(sums, bySlot(slot -> Double.POSITIVE_INFINITY));
+      reasons.add(MISSING_INPUT);
+    }
+    List<Bound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
+    if (bounds.stream().anyMatch(this::offTarget)) {
+      reasons.add(ACCURACY);
+    }
+    Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
+    Basis basis = bounds.stream().allMatch(Bound::isExact) ? Basis.EXACT : inexact;
+    return new Total(key, bounds, basis, List.copyOf(reasons), Map.of());
+  }
+
+  /**
+   * Adds what a bot can pace on while a worst case makes the upper bound useless. It is the upper
+   * bound of the rows of the other windows, plus what was seen in the open ones, plus for each open
+   * one as much again as each group had in its busiest window. That is an assumption and not a
+   * promise. It is never more than the upper bound, and equal to it where that has no worst case.
+   */
+  Total withPace(Total total, double[] bounded, double[] open, double[] peaks, int openWindows) {
+    Map<String, Double> pace = new LinkedHashMap<>();
+    for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      double known = sum(bounded, slot).orZero().high() + Sums.estimate(open, slot);
+      double assumed =
+          measure(slot).factor().apply(Sums.tidy(known + openWindows * peaks[slot]), 1);
+      double high = total.bounds().get(totalled.indexOf(measure(slot))).orZero().high();
+      pace.put(measure(slot).name(), Math.min(high, assumed));
+    }
+    return new Total(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
   }
 
   private boolean offTarget(Bound bound) {
@@ -142,26 +187,22 @@ public final class Totalling {
     return arm > query.target() * bound.estimate();
   }
 
+  /** Scales and divides as a merger does, so that a total of one window is that window. */
   private Bound bound(double[] sums, Measure measure) {
     Bound top = sum(sums, slotOf(measure.numerator()));
-    Bound total = measure.denominator().map(d -> ratio(top, sum(sums, slotOf(d)))).orElse(top);
-    double scale = measure.scale();
-    return new Bound(scale * total.estimate(), scale * total.low(), scale * total.high());
+    Optional<Bound> bottom = measure.denominator().map(d -> sum(sums, slotOf(d)));
+    if (top.isNull() || bottom.filter(Bound::isNull).isPresent()) {
+      return Bound.UNDEFINED;
+    }
+    return Bound.of(
+        bottom.isEmpty()
+            ? top.inCore().times(measure.factor())
+            : top.inCore().over(bottom.get().inCore(), measure.factor()));
   }
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
   private Bound sum(double[] sums, int slot) {
     return Sums.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50);
-  }
-
-  private static Bound ratio(Bound top, Bound bottom) {
-    if (bottom.high() == 0 || top.isNull() || bottom.isNull()) {
-      return Bound.UNDEFINED;
-    }
-    return new Bound(
-        bottom.estimate() == 0 ? Double.NaN : top.estimate() / bottom.estimate(),
-        top.low() / bottom.high(),
-        bottom.low() == 0 ? Double.POSITIVE_INFINITY : top.high() / bottom.low());
   }
 
   private Bound term(Rows rows, int row, int slot) {

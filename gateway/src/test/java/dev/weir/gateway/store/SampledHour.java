@@ -152,7 +152,7 @@ final class SampledHour {
       var sums = new WindowSums(layout, List.of(Tiling.of(partials)), 1000);
       var doubts = Doubts.none(layout);
       var result = Answering.result(layout, windowMs, shard, sums, doubts);
-      ResultParser parser = new ResultParser(job, shard, groups);
+      ResultParser parser = new ResultParser(job, false, shard, groups);
       for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {
         parser.read(json, 0, json.length, resultOffset++);
       }

@@ -193,14 +193,29 @@ class StoreTest {
     for (int nth = 0; nth < 100; nth++) {
       store.add(log.window(nth, 0).row("c1", "east", spend, 1, 0).commit());
       store.add(log.window(100 + nth, 0).row("c1", "east", spend, 1, 0, "missing_input").commit());
-      store.add(
-          log.window(200 + nth, 0).with("events_unopened", 1).row("c1", "e", spend, 1, 0).commit());
     }
 
     assertThat(spend(store, 0, 1)).isEqualTo(new Bound(1000, 990, 1010));
     assertThat(spend(store, 0, 100).high()).isBetween(100_100.0, 100_500.0);
     assertThat(spend(store, 100, 200)).isEqualTo(new Bound(100_000, 99_000, 101_000));
-    assertThat(spend(store, 200, 300)).isEqualTo(new Bound(100_000, 99_000, 101_000));
+  }
+
+  @Test
+  void extrapolatedErrorsPartlyCancelOverWindowsButNotOverTheGroupsThatShareADraw() {
+    Log log = new Log(2);
+    Store store = log.store(Long.MAX_VALUE);
+    for (int nth = 0; nth < 100; nth++) {
+      for (int shard = 0; shard < 2; shard++) {
+        Log.Draft draft = log.window(nth, shard).with("events_unopened", 1);
+        for (int group = 0; group < 50; group++) {
+          draft.row("c" + shard, "r" + group, bound(1000, 990, 1010), 1, 0);
+        }
+        store.add(draft.commit());
+      }
+    }
+
+    assertThat(spend(store, 0, 1)).isEqualTo(new Bound(100_000, 99_000, 101_000));
+    assertThat(spend(store, 0, 100).high() - 10_000_000).isBetween(10_000.0, 70_000.0);
   }
 
   @Test

@@ -22,6 +22,7 @@ public final class MadeUpResults implements AutoCloseable {
   private final String topic;
   private final int campaigns;
   private final List<KafkaProducer<byte[], byte[]>> shards = new ArrayList<>();
+  private boolean inTransaction;
 
   public MadeUpResults(KafkaSettings kafka, String topic, int shardCount, int campaigns) {
     this.topic = topic;
@@ -31,7 +32,7 @@ public final class MadeUpResults implements AutoCloseable {
           kafka.producer(
               Map.of(
                   "transactional.id",
-                  "made-up-" + shard,
+                  "made-up-" + topic + "-" + shard,
                   "compression.type",
                   "lz4",
                   "batch.size",
@@ -52,14 +53,24 @@ public final class MadeUpResults implements AutoCloseable {
     return new SplittableRandom(startMs + (long) campaign * REGIONS + region).nextDouble(1e6, 1e8);
   }
 
-  /** Writes a window's records to the log, and leaves their transactions open. */
+  /** What an exact row has, which lies within the bounds of the sampled one. */
+  public static long exactSpend(long startMs, int campaign, int region) {
+    return Math.round(1.003 * spend(startMs, campaign, region));
+  }
+
+  /** Writes a sampled window's records to the log, and leaves their transactions open. */
   public void write(long startMs) {
+    write(startMs, false);
+  }
+
+  /** The same for a window that is sampled or exact. */
+  public void write(long startMs, boolean exact) {
     int[] rows = new int[shards.size()];
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (int campaign = 0; campaign < campaigns; campaign++) {
       for (int region = 0; region < REGIONS; region++) {
         int shard = (campaign + region) % shards.size();
-        records.add(record(shard, row(startMs, shard, campaign, region)));
+        records.add(record(shard, row(startMs, shard, campaign, region, exact)));
         rows[shard]++;
       }
     }
@@ -67,7 +78,10 @@ public final class MadeUpResults implements AutoCloseable {
       records.add(record(shard, window(startMs, shard, rows[shard])));
     }
     // All at once, as a merger does: a trickle would give gateways a head start.
-    shards.forEach(KafkaProducer::beginTransaction);
+    if (!inTransaction) {
+      shards.forEach(KafkaProducer::beginTransaction);
+      inTransaction = true;
+    }
     records.forEach(this::send);
     shards.forEach(KafkaProducer::flush);
   }
@@ -75,10 +89,12 @@ public final class MadeUpResults implements AutoCloseable {
   /** Commits every shard at once, which is the most that a gateway can be given in one go. */
   public void commit() {
     shards.parallelStream().forEach(KafkaProducer::commitTransaction);
+    inTransaction = false;
   }
 
   public void abort() {
     shards.forEach(KafkaProducer::abortTransaction);
+    inTransaction = false;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed send fails the commit.
@@ -104,12 +120,13 @@ public final class MadeUpResults implements AutoCloseable {
       int shard,
       Map<String, String> group,
       Map<String, Bound> measures,
+      String basis,
       double confidence,
       boolean degraded,
       List<String> reasons,
       boolean late) {}
 
-  private static Row row(long startMs, int shard, int campaign, int region) {
+  private static Row row(long startMs, int shard, int campaign, int region, boolean exact) {
     double spend = spend(startMs, campaign, region);
     double impressions = Math.rint(spend / 2000);
     double clicks = Math.rint(impressions / 97);
@@ -121,10 +138,14 @@ public final class MadeUpResults implements AutoCloseable {
         shard,
         Map.of("campaign_id", campaign(campaign), "region", "r" + region),
         Map.of(
-            "spend", new Bound(spend, 0.992 * spend, 1.007 * spend),
+            "spend",
+                exact
+                    ? Bound.exact((double) exactSpend(startMs, campaign, region))
+                    : new Bound(spend, 0.992 * spend, 1.007 * spend),
             "impressions", Bound.exact(impressions),
             "clicks", Bound.exact(clicks),
             "ctr", Bound.exact(clicks / impressions)),
+        exact ? "exact" : "sampled",
         0.95,
         false,
         List.of(),

@@ -283,7 +283,11 @@ class GatewayIT {
   }
 
   private static Gateway follow(KafkaSettings kafka, Job job, long firstWindowMs) {
-    return follow(kafka, job, new Charter("", firstWindowMs, 0, 1, null));
+    return follow(kafka, job, firstWindowMs, 1);
+  }
+
+  static Gateway follow(KafkaSettings kafka, Job job, long firstWindowMs, int shards) {
+    return follow(kafka, job, new Charter("", firstWindowMs, 0, shards, null));
   }
 
   private static Gateway follow(KafkaSettings kafka, Job job, Charter charter) {
@@ -297,12 +301,16 @@ class GatewayIT {
     return answer -> answer.path("error").asText().equals(code);
   }
 
-  private static JsonNode awaitAnswer(int port, String question, Predicate<JsonNode> expected) {
+  static JsonNode awaitAnswer(int port, String question, Predicate<JsonNode> expected) {
     return await().atMost(Site.PATIENCE).until(() -> ask(port, question), expected);
   }
 
-  private static JsonNode ask(int port, String question) throws Exception {
-    URI uri = URI.create("http://127.0.0.1:" + port + "/api/queries/pacing/" + question);
+  static JsonNode ask(int port, String question) throws Exception {
+    return get(port, "/api/queries/pacing/" + question);
+  }
+
+  static JsonNode get(int port, String path) throws Exception {
+    URI uri = URI.create("http://127.0.0.1:" + port + path);
     var request = HttpRequest.newBuilder(uri).build();
     return Json.read(
         HTTP.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);

@@ -1,0 +1,113 @@
+package dev.weir.gateway.store;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Every shard's sums over the windows that start in one quarter of an hour. Immutable. */
+final class Period {
+
+  /** Every time zone's midnight falls on a multiple of this. */
+  static final long LENGTH_MS = 15 * 60_000;
+
+  private final List<ShardSums> shards;
+
+  // Worked out when first needed, under the store's lock.
+  private NavigableMap<Long, List<Entry>> byWindow;
+  private Span whole;
+
+  Period(Totalling totalling, int shardCount, long startMs) {
+    this(
+        IntStream.range(0, shardCount)
+            .mapToObj(s -> new ShardSums(totalling, s, startMs))
+            .toList());
+  }
+
+  private Period(List<ShardSums> shards) {
+    this.shards = shards;
+  }
+
+  static long startOf(long timeMs) {
+    return Math.floorDiv(timeMs, LENGTH_MS) * LENGTH_MS;
+  }
+
+  List<ShardSums> shards() {
+    return shards;
+  }
+
+  Period with(ShardSums sums) {
+    List<ShardSums> changed = new ArrayList<>(shards);
+    changed.set(sums.key().shard(), sums);
+    return new Period(changed);
+  }
+
+  boolean hasSums() {
+    return shards.stream().allMatch(ShardSums::hasSums);
+  }
+
+  Period withoutSums() {
+    return new Period(shards.stream().map(ShardSums::withoutSums).toList());
+  }
+
+  /** For each window that starts in a range, the entries of the shards that have published it. */
+  Collection<List<Entry>> windows(long fromMs, long toMs) {
+    return byWindow().subMap(fromMs, toMs).values();
+  }
+
+  private NavigableMap<Long, List<Entry>> byWindow() {
+    if (byWindow == null) {
+      byWindow = new TreeMap<>();
+      for (ShardSums shard : shards) {
+        for (Entry entry : shard.entries()) {
+          byWindow.computeIfAbsent(entry.startMs(), start -> new ArrayList<>()).add(entry);
+        }
+      }
+    }
+    return byWindow;
+  }
+
+  /** Whether its sums can stand for its part of a range, since it has no window outside that. */
+  boolean fits(long fromMs, long toMs) {
+    return byWindow().lowerKey(fromMs) == null && byWindow().ceilingKey(toMs) == null && hasSums();
+  }
+
+  /** Covers all of its windows with its rollups. */
+  Span whole(Totalling totalling) {
+    if (whole == null) {
+      whole = new Span(totalling);
+      for (Certainty certainty : Certainty.values()) {
+        whole.add(
+            shards.stream()
+                .filter(shard -> shard.entries().stream().anyMatch(e -> e.certainty() == certainty))
+                .map(shard -> shard.rollup(certainty))
+                .toList());
+      }
+      whole.count(counts(byWindow().values(), shards.size()));
+    }
+    return whole;
+  }
+
+  /** Counts the windows that every shard has published. */
+  static WindowCounts counts(Collection<List<Entry>> windows, int shardCount) {
+    WindowCounts counts = WindowCounts.NONE;
+    for (List<Entry> window : windows) {
+      if (window.size() == shardCount) {
+        counts =
+            counts.plus(
+                WindowCounts.of(
+                    window.stream().map(Entry::certainty).max(Comparator.naturalOrder()).get(),
+                    window.stream().anyMatch(Entry::isRecounted),
+                    window.stream().anyMatch(Entry::late)));
+      }
+    }
+    return counts;
+  }
+
+  long bytes() {
+    return shards.stream().mapToLong(ShardSums::bytes).sum();
+  }
+}

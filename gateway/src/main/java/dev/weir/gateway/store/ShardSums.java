@@ -1,0 +1,190 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result.Basis;
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/**
+ * All that is kept of one query and shard for one {@link Period}: an {@link Entry} for each window,
+ * and a {@link Rollup} for each certainty. It is what gateways save in Kafka. Immutable.
+ *
+ * <p>A recount never subtracts the result that it replaces, since a worst case of 10^15 cannot be
+ * taken out of a sum of doubles again. The rollup that held the result is added up anew without it.
+ * Keeping certainties apart makes that cheap: the exact windows, which are most, are left alone.
+ */
+public final class ShardSums {
+
+  private static final int VERSION = 1;
+
+  /** Names one. */
+  public record Key(String query, int shard, long periodMs) {}
+
+  /**
+   * Says what one holds. Results and recounts are each added in the order of the log, so two with
+   * the same key and edition are alike, whichever gateways made them.
+   */
+  public record Edition(int results, int recounts, boolean hasSums) {}
+
+  private final Totalling totalling;
+  private final Key key;
+
+  /** In order of time. */
+  private final List<Entry> entries;
+
+  /** Empty if they were given up for lack of memory. */
+  private final Map<Certainty, Rollup> rollups;
+
+  ShardSums(Totalling totalling, int shard, long periodMs) {
+    this(
+        totalling,
+        new Key(totalling.query().name(), shard, periodMs),
+        List.of(),
+        new EnumMap<>(Certainty.class));
+    for (Certainty certainty : Certainty.values()) {
+      rollups.put(certainty, new Rollup(totalling, certainty));
+    }
+  }
+
+  private ShardSums(
+      Totalling totalling, Key key, List<Entry> entries, Map<Certainty, Rollup> rollups) {
+    this.totalling = totalling;
+    this.key = key;
+    this.entries = entries;
+    this.rollups = rollups;
+  }
+
+  public Key key() {
+    return key;
+  }
+
+  public Edition edition() {
+    int recounts = (int) entries.stream().filter(Entry::isRecounted).count();
+    return new Edition(entries.size(), recounts, hasSums());
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+
+  Optional<Entry> entry(long startMs) {
+    int index = indexOf(startMs);
+    return index < 0 ? Optional.empty() : Optional.of(entries.get(index));
+  }
+
+  private int indexOf(long startMs) {
+    Entry probe = new Entry(startMs, false, null, null);
+    return Collections.binarySearch(entries, probe, Comparator.comparingLong(Entry::startMs));
+  }
+
+  boolean hasSums() {
+    return !rollups.isEmpty();
+  }
+
+  Rollup rollup(Certainty certainty) {
+    return rollups.get(certainty);
+  }
+
+  ShardSums withoutSums() {
+    return new ShardSums(totalling, key, entries, new EnumMap<>(Certainty.class));
+  }
+
+  /** Adds the result of a window that has no entry yet. */
+  ShardSums plus(Result result) {
+    Certainty certainty = totalling.certainty(result);
+    boolean late = result.late(totalling.query().deadlineMs());
+    List<Entry> more = new ArrayList<>(entries);
+    more.add(
+        -1 - indexOf(result.startMs()),
+        new Entry(result.startMs(), late, result.location(), certainty));
+    Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
+    sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
+    return new ShardSums(totalling, key, more, sums);
+  }
+
+  /**
+   * Checks a window's result against its recount, and puts the recount in its place.
+   *
+   * @param rows gives the rows of other windows of this period, or throws {@link Unanswerable}
+   */
+  ShardSums recounted(Result recount, Function<List<Location>, List<Result>> rows) {
+    int index = indexOf(recount.startMs());
+    Entry old = entries.get(index);
+    Certainty certainty = totalling.certainty(recount);
+    Result result = rows.apply(List.of(old.result())).get(0);
+    Checks checks = Checks.of(totalling.query(), result, recount);
+    List<Entry> changed = new ArrayList<>(entries);
+    Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
+    boolean confirmed =
+        old.certainty() == Certainty.EXACT
+            && certainty == Certainty.EXACT
+            && checks.missed(Basis.EXACT) == 0;
+    if (hasSums() && !confirmed) {
+      // The result is asked for again, so that making room for the others does not push it out.
+      List<Location> peers =
+          entries.stream().filter(e -> e.certainty() == old.certainty()).map(Entry::best).toList();
+      List<Result> others =
+          rows.apply(peers).stream().filter(peer -> peer.startMs() != old.startMs()).toList();
+      sums.put(old.certainty(), new Rollup(totalling, old.certainty()).plus(others));
+      sums.put(certainty, sums.get(certainty).plus(List.of(recount)));
+    }
+    changed.set(
+        index,
+        new Entry(old.startMs(), old.late(), old.result(), certainty, recount.location(), checks));
+    return new ShardSums(totalling, key, changed, sums);
+  }
+
+  long bytes() {
+    long entryBytes = (long) Entry.BYTES * entries.size();
+    return entryBytes + rollups.values().stream().mapToLong(Rollup::bytes).sum();
+  }
+
+  public byte[] toBytes() {
+    Out out = new Out().number(VERSION).text(key.query).number(key.shard).number(key.periodMs);
+    out.number(entries.size());
+    entries.forEach(entry -> entry.write(out));
+    out.flag(hasSums());
+    rollups.values().forEach(rollup -> rollup.write(out));
+    return out.seal();
+  }
+
+  /**
+   * Empty unless the bytes are whole, of this version, and about a query of this job.
+   *
+   * @param sharing gives the object that is already in use for a group
+   */
+  public static Optional<ShardSums> parse(byte[] bytes, Job job, UnaryOperator<Group> sharing) {
+    return In.parse(bytes, in -> in.number() == VERSION ? read(in, job, sharing) : null);
+  }
+
+  private static ShardSums read(In in, Job job, UnaryOperator<Group> sharing) {
+    String name = in.text();
+    Query query = job.queries().stream().filter(q -> q.name().equals(name)).findAny().orElseThrow();
+    ShardSums empty = new ShardSums(new Totalling(job, query), in.integer(), in.number());
+    List<Entry> entries = new ArrayList<>();
+    long previousMs = -1;
+    for (int left = in.count(); left > 0; left--) {
+      Entry entry = Entry.read(in, empty.key.shard);
+      if (entry.startMs() <= previousMs || Period.startOf(entry.startMs()) != empty.key.periodMs) {
+        return null;
+      }
+      previousMs = entry.startMs();
+      entries.add(entry);
+    }
+    Map<Certainty, Rollup> sums = new EnumMap<>(Certainty.class);
+    if (in.flag()) {
+      empty.rollups.forEach((certainty, like) -> sums.put(certainty, like.read(in, sharing)));
+    }
+    return new ShardSums(empty.totalling, empty.key, entries, sums);
+  }
+}
