@@ -1,5 +1,8 @@
 package dev.weir.core.control;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** The fast control loop: decides about ten times a second how much work a reader may do. */
 public interface Controller {
 
@@ -17,13 +20,16 @@ public interface Controller {
    *
    * @param backlogEvents what the log holds of it, unread
    * @param closeMs the end of the oldest such window that is being read
+   * @param partitionRates each partition's events a second, averaged over a little longer
    */
-  record Live(double eventsPerSecond, long backlogEvents, long closeMs) {
+  record Live(
+      double eventsPerSecond, long backlogEvents, long closeMs, List<Double> partitionRates) {
     Live plus(Live other) {
       return new Live(
           eventsPerSecond + other.eventsPerSecond,
           backlogEvents + other.backlogEvents,
-          Math.min(closeMs, other.closeMs));
+          Math.min(closeMs, other.closeMs),
+          Stream.concat(partitionRates.stream(), other.partitionRates.stream()).toList());
     }
   }
 
@@ -44,11 +50,11 @@ public interface Controller {
   /**
    * What is known at a tick.
    *
-   * @param wantsPlan whether no plan has ever come, and without one next to nothing is shed
+   * @param keysAreHashed whether each stratum is in one partition
    */
-  record Load(long nowMs, Cpu cpu, Live live, Late late, boolean wantsPlan) {
+  record Load(long nowMs, Cpu cpu, Live live, Late late, boolean keysAreHashed) {
     public static final Load NONE =
-        new Load(0, new Cpu(1, 0, 0), new Live(0, 0, 0), Late.NONE, false);
+        new Load(0, new Cpu(1, 0, 0), new Live(0, 0, 0, List.of()), Late.NONE, false);
   }
 
   void tick(Load load, Usage usage);

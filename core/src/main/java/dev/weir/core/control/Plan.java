@@ -103,6 +103,15 @@ public final class Plan {
     return values[(Arrays.binarySearch(hashes, stratum.hash()) + 1) * stride(channels) - 1];
   }
 
+  /** The sum of {@link #mostEvents} over all strata. */
+  double eventsInFullestPartitions() {
+    double events = 0;
+    for (int at = stride(channels) - 1; at < values.length; at += stride(channels)) {
+      events += values[at];
+    }
+    return events;
+  }
+
   long eventsIn(int partition) {
     return partition < partitionEvents.length ? partitionEvents[partition] : 0;
   }

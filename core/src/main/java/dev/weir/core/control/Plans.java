@@ -5,6 +5,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Reservoir;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -20,11 +21,15 @@ public final class Plans implements Allocation {
   /** Keyed events need no decode to be counted. A few get one anyway, to find invalid input. */
   private static final float KEYED_COUNT_SHARE = 1 / 64f;
 
+  /** With so much of the input in its strata's fullest partitions, keys are taken to be hashed. */
+  private static final double HASHED_SHARE = 0.9;
+
   private final Layout layout;
   private final int shards;
   private final Map<Integer, Plan> byShard;
   private final float unplannedCapacity;
   private final float keyedCountShare;
+  private final boolean keysAreHashed;
 
   public Plans(Layout layout, int shards) {
     this(layout, shards, Map.of());
@@ -36,6 +41,8 @@ public final class Plans implements Allocation {
     this.byShard = byShard;
     unplannedCapacity = (float) unplannedCapacity(layout);
     keyedCountShare = keyedCountShare(layout);
+    double inFullest = byShard.values().stream().mapToDouble(Plan::eventsInFullestPartitions).sum();
+    keysAreHashed = inFullest > HASHED_SHARE * (double) Arrays.stream(partitionEvents()).sum();
   }
 
   /** The share of its planned capacity that the count of keyed events gets. */
@@ -68,6 +75,11 @@ public final class Plans implements Allocation {
     if (plan == null || !plan.size(reservoir, stratum, channel, share)) {
       reservoir.resize(unplannedCapacity * share, Float.POSITIVE_INFINITY, 1);
     }
+  }
+
+  @Override
+  public boolean areKeysHashed() {
+    return keysAreHashed;
   }
 
   /** Every shard has published every window that starts before this; 0 if that is not known. */

@@ -89,7 +89,7 @@ public final class Pool {
       cores = Math.min(cores, core * demand(live) / demand(each.live()));
     }
     controller.tick(
-        new Load(nowMs, new Cpu(cores, used, debtCpuS), live, late, load.wantsPlan()), usage);
+        new Load(nowMs, new Cpu(cores, used, debtCpuS), live, late, load.keysAreHashed()), usage);
   }
 
   private static double demand(Live live) {

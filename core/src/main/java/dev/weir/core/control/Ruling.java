@@ -5,17 +5,19 @@ import dev.weir.core.sample.Budget;
 /**
  * What a {@link Controller} has decided, until its next tick.
  *
- * @param budget for the oldest live window
- * @param spoiledBeforeMs live windows that start before this may have blocks shed
+ * @param oldest for the oldest live window
+ * @param closeMs the end of that window
+ * @param later for the windows after it, which its backlog is no reason to shed
  * @param backlogBudget for windows that are late already
  * @param mayRead false while the node is so far over its CPU that it must stop
  * @param hasSpare whether live windows leave time over
  * @param exactNs the whole cost of a decoded event, as far as the controller knows
- * @param sampledNs the same for a sampled one
+ * @param sampledNs the same for one that is read and sampled
  */
 public record Ruling(
-    Budget budget,
-    long spoiledBeforeMs,
+    PartitionBudgets oldest,
+    long closeMs,
+    PartitionBudgets later,
     Budget backlogBudget,
     boolean mayRead,
     boolean hasSpare,
@@ -24,11 +26,17 @@ public record Ruling(
 
   /** One budget for every window, from a controller that knows no costs. */
   public static Ruling of(Budget budget, boolean hasSpare) {
-    return new Ruling(budget, Long.MAX_VALUE, budget, true, hasSpare, Double.NaN, Double.NaN);
+    PartitionBudgets level = PartitionBudgets.level(budget);
+    return new Ruling(level, 0, level, budget, true, hasSpare, Double.NaN, Double.NaN);
   }
 
-  /** Blocks shed to clear one window's backlog are no reason to spoil the next window too. */
-  public Budget budgetFor(long windowMs) {
-    return budget.blockKeep() < 1 && windowMs >= spoiledBeforeMs ? Budget.ON_TARGET : budget;
+  /** The whole node's budget for the oldest live window. */
+  public Budget budget() {
+    return oldest.mean();
+  }
+
+  /** The budget for a live window in a partition that gets so many events a second. */
+  public Budget budgetFor(long windowMs, double partitionRate) {
+    return (windowMs < closeMs ? oldest : later).at(partitionRate);
   }
 }

@@ -1,6 +1,6 @@
 package dev.weir.core.control;
 
-/** What one reader's CPU time went on between two ticks. {@link Costs} learns from it. */
+/** What one reader's CPU time went on between two ticks. {@link CostModel} learns from it. */
 public final class Usage {
 
   /** Events, and the CPU time that they took. */
@@ -25,6 +25,7 @@ public final class Usage {
   long logDecodes;
   double decodesAtFullEffort;
 
+  /** Notes CPU time that went on anything but scanning, and the events that were read meanwhile. */
   public void fetched(long events, long cpuNs) {
     fetching.add(events, cpuNs);
   }

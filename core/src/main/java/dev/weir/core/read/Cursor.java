@@ -1,5 +1,6 @@
 package dev.weir.core.read;
 
+import dev.weir.core.control.Decay;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
@@ -26,7 +27,13 @@ public final class Cursor {
     void straggled(int events);
   }
 
+  /** What the log last said: offsets before {@code until} are not in any window after this. */
+  private record Vouched(long windowMs, long until, boolean isWindowEnd) {
+    static final Vouched NOTHING = new Vouched(-1, 0, false);
+  }
+
   private static final double RATE_HALF_LIFE_MS = 150;
+  private static final double USUAL_RATE_HALF_LIFE_MS = 1000;
 
   /** A wild timestamp closes windows no faster than the clock does, beyond this. */
   private static final long MOST_AHEAD_MS = 60_000;
@@ -39,6 +46,11 @@ public final class Cursor {
   private long windowMs;
   private long untilMs = Long.MAX_VALUE;
   private long position;
+
+  /** Where it began to read this window. */
+  private long enteredAt;
+
+  private long shedBeforeWindow;
 
   // Which log the position is in, and the epoch of its present leader.
   private String topicId;
@@ -65,13 +77,12 @@ public final class Cursor {
   private long readToMs;
   private long heardMs;
   private double eventsPerSecond;
+  private double usualEventsPerSecond;
+  private double blockOffsets;
+  private Vouched vouched = Vouched.NOTHING;
   private long parkedUntilMs;
 
-  private int strataOfLastWindow;
   private long digested;
-  private long countedWindowMs = -1;
-  private long windowEvents;
-  private long windowOpened;
 
   Cursor(Owner owner, Scanner scanner, int partition, long windowLengthMs, Checkpoint at) {
     this.owner = owner;
@@ -84,10 +95,11 @@ public final class Cursor {
   /** Forgets whatever is not reported yet. */
   void moveTo(Checkpoint at) {
     windowMs = at.windowMs();
-    position = at.offset();
+    position = enteredAt = at.offset();
     topicId = at.topicId();
     lastEpoch = at.lastEpoch();
     startWasProven = false;
+    vouched = Vouched.NOTHING;
     beginSpan(at.opens());
   }
 
@@ -128,6 +140,9 @@ public final class Cursor {
     if (!same) {
       truncated(0, nowMs);
     }
+    if (currentLeaderEpoch != leaderEpoch) {
+      vouched = Vouched.NOTHING; // A new leader may not have all that the last one had.
+    }
     topicId = currentTopicId;
     leaderEpoch = currentLeaderEpoch;
     return same;
@@ -166,8 +181,9 @@ public final class Cursor {
     if (visibleEnd >= 0 && nowMs > heardMs) {
       double elapsedMs = (double) (nowMs - heardMs);
       double seen = Math.max(0, offset - visibleEnd) * 1e3 / elapsedMs;
-      eventsPerSecond +=
-          (seen - eventsPerSecond) * (1 - Math.pow(0.5, elapsedMs / RATE_HALF_LIFE_MS));
+      eventsPerSecond = Decay.toward(eventsPerSecond, seen, elapsedMs, RATE_HALF_LIFE_MS);
+      usualEventsPerSecond =
+          Decay.toward(usualEventsPerSecond, seen, elapsedMs, USUAL_RATE_HALF_LIFE_MS);
     }
     if (visibleEnd < 0 || nowMs > heardMs) {
       visibleEnd = offset;
@@ -202,7 +218,8 @@ public final class Cursor {
     if (isDone()) {
       return false;
     }
-    boolean beforeWindow = isAtStart() && block.timestampMs() < windowMs;
+    boolean first = isAtStart();
+    boolean beforeWindow = first && block.timestampMs() < windowMs;
     position = block.nextOffset();
     lastEpoch = block.leaderEpoch();
     readToMs = block.timestampMs();
@@ -213,7 +230,8 @@ public final class Cursor {
       beginSpan(true);
     } else {
       beganMs = beganMs == 0 ? nowMs : beganMs;
-      count(block.events(), scanner.offer(block, budget));
+      // The first block had to be fetched anyway. With it, no partition's sample is ever empty.
+      scanner.offer(block, first ? new Budget(1, budget.effort()) : budget);
     }
     return true;
   }
@@ -244,7 +262,7 @@ public final class Cursor {
     int taken = scanner.offer(run.events(position, until), position, effort);
     moveUnseen(position + taken);
     digested += taken;
-    count(taken, true);
+
     readToMs = run.timestampMs();
     beganMs = beganMs == 0 ? nowMs : beganMs;
     if (Flushes.isFull(scanner)) {
@@ -252,23 +270,87 @@ public final class Cursor {
     }
   }
 
-  private void count(int events, boolean opened) {
-    if (countedWindowMs != windowMs) {
-      countedWindowMs = windowMs;
-      windowEvents = windowOpened = 0;
+  /**
+   * Takes the log's word on where a window ends, by which offsets can be passed without their
+   * blocks.
+   *
+   * @param until the first offset stamped at or after the end, or the visible end if there is none
+   */
+  public void vouch(long ofWindowMs, long until, long logVisibleEnd) {
+    vouched = new Vouched(ofWindowMs, until, until < logVisibleEnd);
+  }
+
+  /**
+   * The offsets from the position up to this one are known to be in the window. None is before the
+   * window's first block has been seen.
+   */
+  long vouchedUntil() {
+    return isVouchedFor() ? Math.max(position, vouched.until()) : position;
+  }
+
+  /** Whether {@link #vouchedUntil} is where the window ends. */
+  public boolean knowsWindowEnd() {
+    return isVouchedFor() && vouched.isWindowEnd() && position <= vouched.until();
+  }
+
+  /** False if it has read past what the log called the window's end, as a false stamp can cause. */
+  boolean maySkip() {
+    return isLocated() && !(isVouchedFor() && vouched.isWindowEnd() && position > vouched.until());
+  }
+
+  private boolean isVouchedFor() {
+    return vouched.windowMs() == windowMs && isLocated() && !isAtStart();
+  }
+
+  /** The part of the {@link #backlog} that may be in this window. */
+  public long backlogInWindow() {
+    return knowsWindowEnd() ? vouchedUntil() - position : backlog();
+  }
+
+  /** Passes the offsets that are vouched for and shed, up to the next that must be read. */
+  void skip(Budget budget, long nowMs) {
+    long reached = scanner.skip(position, vouchedUntil(), budget);
+    if (reached > position) {
+      moveUnseen(reached);
+      beganMs = beganMs == 0 ? nowMs : beganMs;
     }
-    windowEvents += events;
-    windowOpened += opened ? events : 0;
   }
 
-  /** The share of this window's events so far that were not in shed blocks. Never 0. */
-  double openedShare() {
-    return countedWindowMs == windowMs ? (windowOpened + 1.0) / (windowEvents + 1.0) : 1;
+  /**
+   * How many offsets to fetch for a cursor that sheds ranges, after {@link #skip}. It is 0 if the
+   * cursor must first hear more of where its window ends. A window is opened and closed by a block
+   * that was seen, so one is fetched at each edge.
+   */
+  long offsetsToFetch() {
+    if (isAtStart() || (knowsWindowEnd() && position == vouchedUntil())) {
+      return 1;
+    }
+    return Math.min(scanner.offsetsToRead(position), backlogInWindow());
   }
 
-  /** How many strata the partial had that closed the last window. */
-  int strataOfLastWindow() {
-    return strataOfLastWindow;
+  /** Notes the length of a block that was fetched. */
+  void sawBlock(Block block) {
+    blockOffsets += (block.nextOffset() - block.baseOffset() - blockOffsets) / 8;
+  }
+
+  /** The share of this window's offsets so far that were not shed. Never 0. */
+  double readShare() {
+    return 1
+        - (double) (scanner.offsetsEverShed() - shedBeforeWindow)
+            / (double) (position - enteredAt + 1);
+  }
+
+  /** A budget with ranges that suit this partition's windows. */
+  Budget inRanges(Budget budget) {
+    double toCome = (double) backlogInWindow();
+    if (!knowsWindowEnd() && heardMs > windowEndMs()) {
+      toCome *=
+          (double) windowLengthMs
+              / (double) (heardMs - windowMs); // Not all of it is this window's.
+    } else if (!knowsWindowEnd()) {
+      toCome += eventsPerSecond * (double) Math.min(windowLengthMs, windowEndMs() - heardMs) / 1e3;
+    }
+    return budget.inRangesFor((double) (position - enteredAt) + toCome, blockOffsets);
   }
 
   /** How many events it has ever taken from digests. */
@@ -323,7 +405,7 @@ public final class Cursor {
 
   private void close(boolean byProof) {
     Span span = span(true);
-    strataOfLastWindow = scanner.strata();
+
     windowMs += windowLengthMs;
     startWasProven = byProof;
     finish(span, true);
@@ -349,6 +431,10 @@ public final class Cursor {
 
   private void beginSpan(boolean opensWindow) {
     from = position;
+    if (opensWindow) {
+      enteredAt = position;
+      shedBeforeWindow = scanner.offsetsEverShed();
+    }
     epochBeforeFrom = lastEpoch;
     opens = opensWindow;
     lossy = false;
@@ -371,6 +457,7 @@ public final class Cursor {
   /** Lets a successor in the same partition start with what this one knows of the load. */
   void passRateTo(Cursor successor) {
     successor.eventsPerSecond = eventsPerSecond;
+    successor.usualEventsPerSecond = usualEventsPerSecond;
   }
 
   boolean isDone() {
@@ -387,6 +474,11 @@ public final class Cursor {
 
   public double eventsPerSecond() {
     return eventsPerSecond;
+  }
+
+  /** A steadier figure, by which partitions are compared. */
+  double usualEventsPerSecond() {
+    return usualEventsPerSecond;
   }
 
   /** How long the span in hand has had events. */

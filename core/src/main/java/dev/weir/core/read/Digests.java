@@ -21,14 +21,9 @@ public final class Digests {
   /** Of a round: over half, so that a digest which misses one fetch is awaited until the next. */
   private static final double WAIT_SHARE = 0.7;
 
-  /** What the log last said: offsets before {@code until} are not in any later window. */
-  private record Vouched(long windowMs, long until, boolean closed) {
-    static final Vouched NOTHING = new Vouched(-1, 0, false);
-  }
-
   private static final class Tapped {
     final Shelf shelf = new Shelf();
-    Vouched vouched = Vouched.NOTHING;
+
     boolean moreWaits;
     long trustedFromMs;
     long missedOffset = -1;
@@ -106,33 +101,22 @@ public final class Digests {
     heldBytes += tapped.shelf.bytes();
   }
 
-  /**
-   * Takes the log's word on where a window ends.
-   *
-   * @param until the first offset stamped at or after the end, or the visible end if there is none
-   */
-  public void vouch(int partition, long windowMs, long until, long visibleEnd) {
-    Tapped tapped = partitions.get(partition);
-    if (tapped != null) {
-      tapped.vouched = new Vouched(windowMs, until, until < visibleEnd);
-    }
-  }
-
   /** Ignores what was acknowledged before now, since a new leader may have lost some of it. */
   public void distrust(int partition, long nowMs) {
     Tapped tapped = partitions.get(partition);
     if (tapped != null) {
       tapped.trustedFromMs = nowMs;
-      tapped.vouched = Vouched.NOTHING;
     }
   }
 
   /** Whether a cursor should hold its fetches back for digests. */
   boolean areExpected(Cursor cursor) {
-    Tapped tapped = partitions.get(cursor.partition());
-    return tapped != null
-        && cursor.isLocated()
-        && (tapped.moreWaits || tapped.shelf.isWorthWaitingFor());
+    return cursor.isLocated() && !cursor.scanner().isInRange() && areComing(cursor.partition());
+  }
+
+  boolean areComing(int partition) {
+    Tapped tapped = partitions.get(partition);
+    return tapped != null && (tapped.moreWaits || tapped.shelf.isWorthWaitingFor());
   }
 
   /** Whether a cursor that expects digests, and has taken all that it can, must fetch. */
@@ -153,9 +137,7 @@ public final class Digests {
 
   /** Whether a cursor that expects digests is at an offset for which the log has vouched. */
   boolean canAdvance(Cursor cursor) {
-    Vouched vouched = partitions.get(cursor.partition()).vouched;
-    boolean inside = vouched.windowMs() == cursor.windowMs() && !cursor.isAtStart();
-    return inside && (cursor.position() < vouched.until() || vouched.closed());
+    return cursor.position() < cursor.vouchedUntil() || cursor.knowsWindowEnd();
   }
 
   /**
@@ -164,9 +146,9 @@ public final class Digests {
    */
   void advance(Cursor cursor, Budget budget, long nowMs) {
     Tapped tapped = partitions.get(cursor.partition());
-    advance(tapped, cursor, tapped.vouched.until(), budget, nowMs);
-    if (tapped.vouched.closed()) {
-      cursor.provenEnd(tapped.vouched.until(), cursor.windowEndMs());
+    advance(tapped, cursor, cursor.vouchedUntil(), budget, nowMs);
+    if (cursor.knowsWindowEnd()) {
+      cursor.provenEnd(cursor.vouchedUntil(), cursor.windowEndMs());
     }
     clear(tapped, cursor, nowMs);
   }
@@ -179,7 +161,11 @@ public final class Digests {
   boolean forestall(Cursor cursor, Block block, Budget budget, long nowMs) {
     Tapped tapped = partitions.get(cursor.partition());
     boolean inside = !cursor.isAtStart() && block.timestampMs() < cursor.windowEndMs();
-    if (tapped == null || !inside || block.events() == 0 || !block.isSound()) {
+    if (tapped == null
+        || !inside
+        || block.events() == 0
+        || !block.isSound()
+        || cursor.scanner().isInRange()) {
       return true;
     }
     advance(tapped, cursor, block.nextOffset(), budget, nowMs);
@@ -190,12 +176,12 @@ public final class Digests {
   }
 
   /**
-   * Shed blocks leave reservoirs emptier than taps suppose, so the reader would draw outlines, go
-   * to the log, and have to shed more blocks. Such a window has lost its tight bounds already, so
-   * it asks for less: in steps, to keep the trail short, and by more than any plan's boost.
+   * Taps decode the events that a reader would draw if it had seen the whole window. One that has
+   * shed ranges has lower thresholds, so it would draw events that digests only outline, fetch
+   * them, and have to shed more. So it lowers its effort by more than any plan's boost, in steps.
    */
   private static double effort(Cursor cursor, Budget budget) {
-    double share = cursor.openedShare();
+    double share = cursor.readShare();
     return share == 1
         ? budget.effort()
         : Math.min(budget.effort(), Math.scalb(1.0, Math.getExponent(share) - 5));

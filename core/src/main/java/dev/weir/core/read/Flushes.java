@@ -26,11 +26,16 @@ final class Flushes {
     return scanner.rowBytes() > MOST_ROW_BYTES;
   }
 
-  /** True only at the first tick of a period, so that partials go together and share requests. */
+  /**
+   * True only at the first tick of a period, so that partials go together and share requests. A
+   * range that is being read is left whole, since it is one unit of the sample.
+   */
   boolean isDue(Cursor cursor, long lastTickMs, long nowMs) {
     Scanner scanner = cursor.scanner();
     long worthwhile = (long) EVENTS_PER_STRATUM * scanner.strata() + scanner.rowBytes();
     long dueAgeMs = scanner.events() >= worthwhile ? periodMs / 2 : ANYWAY_AFTER_PERIODS * periodMs;
-    return nowMs / periodMs != lastTickMs / periodMs && cursor.spanAgeMs(nowMs) >= dueAgeMs;
+    return nowMs / periodMs != lastTickMs / periodMs
+        && cursor.spanAgeMs(nowMs) >= dueAgeMs
+        && !scanner.isReadingRange();
   }
 }

@@ -80,13 +80,13 @@ public final class Reader {
   /** Late cursors stay this close to the oldest unpublished window, to spare mergers' memory. */
   private static final int LATE_WINDOWS_AHEAD = 30;
 
-  /** A stratum with fewer events in a window than fill so many reservoirs has most decoded. */
-  private static final int SPARSE_RESERVOIRS = 3;
+  /** Above this keep probability, asking where a window ends costs more than fetching it all. */
+  private static final double WORTH_SKIPPING = 0.8;
 
   private final Setup setup;
   private final Controller controller;
   private final Schedule schedule;
-  private final double sparseEvents;
+
   private final Flushes flushes;
   private final Work work;
   private final Rehearsal rehearsal;
@@ -112,7 +112,7 @@ public final class Reader {
     controller = setup.controller();
     Layout layout = setup.scanning().layout();
     schedule = new Schedule(layout.job());
-    sparseEvents = SPARSE_RESERVOIRS * Plans.unplannedCapacity(layout);
+
     allocation = new Plans(layout, setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
     digests = new Digests(Rounds.of(layout.job()));
@@ -220,16 +220,16 @@ public final class Reader {
     if (blocks.isEmpty()) {
       return;
     }
-    Ruling ruling = controller.ruling();
+    cursor.sawBlock(blocks.get(0));
     if (rescues.owns(cursor)) {
       long opened = work.opened();
-      deliver(cursor, blocks, rescues.budget(ruling, nowMs), nowMs);
+      deliver(cursor, blocks, budgetFor(cursor, cursor.windowMs(), nowMs), nowMs);
       rescues.scanned(work.opened() - opened, nowMs);
       return;
     }
     if (live.get(cursor.partition()) != cursor) {
       lateReadMs = nowMs;
-      deliver(cursor, blocks, ruling.backlogBudget(), nowMs);
+      deliver(cursor, blocks, budgetFor(cursor, cursor.windowMs(), nowMs), nowMs);
       return;
     }
     long windowMs = windowOf(blocks.get(0).timestampMs());
@@ -237,11 +237,45 @@ public final class Reader {
     while (split < blocks.size() && windowOf(blocks.get(split).timestampMs()) == windowMs) {
       split++;
     }
-    deliver(cursor, blocks.subList(0, split), ruling.budgetFor(windowMs), nowMs);
+    deliver(cursor, blocks.subList(0, split), budgetFor(cursor, windowMs, nowMs), nowMs);
     if (split < blocks.size() && cursor.position() == blocks.get(split - 1).nextOffset()) {
       long lastWindowMs = windowOf(blocks.get(blocks.size() - 1).timestampMs());
-      deliver(cursor, blocks.subList(split, blocks.size()), ruling.budgetFor(lastWindowMs), nowMs);
+      deliver(
+          cursor,
+          blocks.subList(split, blocks.size()),
+          budgetFor(cursor, lastWindowMs, nowMs),
+          nowMs);
     }
+  }
+
+  /** Whether a cursor sheds enough ranges to be served through {@link #skip}. */
+  public boolean skips(Cursor cursor, long nowMs) {
+    Budget budget = budgetFor(cursor, cursor.windowMs(), nowMs);
+    return cursor.maySkip() && budget.rangeOffsets() > 0 && budget.blockKeep() < WORTH_SKIPPING;
+  }
+
+  /**
+   * Moves a cursor past the ranges that it sheds, as far as the log has vouched for them.
+   *
+   * @return how many offsets to fetch from its position; 0 if it must wait to hear more
+   */
+  public long skip(Cursor cursor, long nowMs) {
+    long from = cursor.position();
+    cursor.skip(budgetFor(cursor, cursor.windowMs(), nowMs), nowMs);
+    work.passed(cursor.position() - from);
+    return cursor.offsetsToFetch();
+  }
+
+  private Budget budgetFor(Cursor cursor, long windowMs, long nowMs) {
+    Ruling ruling = controller.ruling();
+    if (rescues.owns(cursor)) {
+      return cursor.inRanges(rescues.budget(ruling, nowMs));
+    } else if (live.get(cursor.partition()) != cursor) {
+      return cursor.inRanges(ruling.backlogBudget());
+    }
+    Budget budget = ruling.budgetFor(windowMs, cursor.usualEventsPerSecond());
+    // What digests leave out is drawn block by block, so that they can take over again at any.
+    return digests.areComing(cursor.partition()) ? budget : cursor.inRanges(budget);
   }
 
   private long windowOf(long timeMs) {
@@ -296,7 +330,7 @@ public final class Reader {
   public List<Cursor> followDigests(long nowMs) {
     for (Cursor cursor : liveToRead(nowMs)) {
       if (expectsDigests(cursor) && digests.canAdvance(cursor)) {
-        Budget budget = controller.ruling().budgetFor(cursor.windowMs());
+        Budget budget = budgetFor(cursor, cursor.windowMs(), nowMs);
         work.read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
       }
     }
@@ -305,7 +339,7 @@ public final class Reader {
 
   /** False if a live cursor is to read the log as if there were no digests. */
   public boolean expectsDigests(Cursor cursor) {
-    return !controller.ruling().budgetFor(cursor.windowMs()).decodesAll()
+    return !controller.ruling().budgetFor(cursor.windowMs(), 0).decodesAll()
         && digests.areExpected(cursor);
   }
 
@@ -325,11 +359,13 @@ public final class Reader {
     }
     rescues.expire(nowMs, settledBeforeMs);
     double rate = 0;
+    List<Double> usualRates = new ArrayList<>();
     long backlog = 0;
     long closeMs = schedule.endMs(windowOf(nowMs));
     for (Cursor cursor : live.values()) {
       if (nowMs - cursor.heardMs() < STALE_MS && !cursor.isParked(nowMs)) {
         rate += cursor.eventsPerSecond();
+        usualRates.add(cursor.usualEventsPerSecond());
         long unseenMs = Math.max(0, Math.min(SILENT_MS, nowMs - cursor.heardMs()));
         backlog += cursor.backlog() + (long) (cursor.eventsPerSecond() * unseenMs / 1e3);
         closeMs = cursor.backlog() > 0 ? Math.min(closeMs, cursor.windowEndMs()) : closeMs;
@@ -344,21 +380,12 @@ public final class Reader {
         new Controller.Load(
             nowMs,
             new Controller.Cpu(cores, usedCores, 0),
-            new Controller.Live(rate, backlog, closeMs),
+            new Controller.Live(rate, backlog, closeMs, usualRates),
             measureLate(nowMs),
-            settledBeforeMs == 0 && isSparse(rate));
+            allocation.areKeysHashed());
     controller.tick(load, work.lap(cpuNs - tickedCpuNs));
     tickedMs = nowMs;
     tickedCpuNs = cpuNs;
-  }
-
-  /**
-   * With no plan, each partition tries to meet the target alone. If its strata get too few events
-   * for that, keys are most likely spread. Never true before a window has closed.
-   */
-  private boolean isSparse(double eventsPerSecond) {
-    int strata = live.values().stream().mapToInt(Cursor::strataOfLastWindow).sum();
-    return eventsPerSecond * schedule.windowMs() / 1e3 < sparseEvents * strata;
   }
 
   /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */

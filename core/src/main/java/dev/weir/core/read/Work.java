@@ -15,16 +15,16 @@ final class Work {
   private long opened;
   private long digested;
   private long decoded;
-  private long eventsAtTick;
+  private long openedAtTick;
   private Usage usage = new Usage();
 
   Work(LongSupplier cpuNs) {
     this.cpuNs = cpuNs;
   }
 
-  /** Notes the events of a block of the log, opened or not. */
-  void passed(int blockEvents) {
-    events += blockEvents;
+  /** Notes events of the log that a cursor has passed, read or not. */
+  void passed(long logEvents) {
+    events += logEvents;
   }
 
   /** Runs something that moves a cursor on, and gives the number of events that it scanned. */
@@ -61,8 +61,8 @@ final class Work {
   /** Ends a tick, and puts whatever CPU time was not spent scanning down to fetching. */
   Usage lap(long spentNs) {
     Usage ended = usage;
-    ended.fetched(events - eventsAtTick, Math.max(0, spentNs - ended.scanningNs()));
-    eventsAtTick = events;
+    ended.fetched(opened - openedAtTick, Math.max(0, spentNs - ended.scanningNs()));
+    openedAtTick = opened;
     usage = new Usage();
     return ended;
   }

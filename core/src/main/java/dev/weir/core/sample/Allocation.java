@@ -11,4 +11,9 @@ public interface Allocation {
    * @param keyed whether these are the stratum's events that have keys, and so known counts
    */
   void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed);
+
+  /** Whether each stratum's events are known to be all in one partition, or very nearly. */
+  default boolean areKeysHashed() {
+    return false;
+  }
 }

@@ -1,8 +1,8 @@
 package dev.weir.core.sample;
 
 /**
- * A run of the log that is opened or shed as a whole: in Kafka, a record batch. All its events have
- * one timestamp, so a window never ends inside a block.
+ * A run of the log that is fetched as a whole: in Kafka, a record batch. All its events have one
+ * timestamp, so a window never ends inside a block.
  */
 public interface Block {
 
@@ -51,6 +51,11 @@ public interface Block {
     int valueStart();
 
     int valueLength();
+
+    /** The same view, ending before an offset. */
+    default Events until(long end) {
+      return new Slice.Head(this, end);
+    }
 
     /**
      * Without moving, finds the keys of the next few events, as far as they are in the buffer.

@@ -2,7 +2,6 @@ package dev.weir.core.sample;
 
 import dev.weir.core.digest.Digest;
 import dev.weir.core.estimate.OpenedBlock;
-import dev.weir.core.estimate.Unopened;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
@@ -36,11 +35,11 @@ public final class Scanner {
   private final Layout layout;
   private final Decoder decoder;
   private final int partition;
-  private final long intakeStream;
+
   private final long decodeStream;
   private final Strata strata;
   private final RowSampler rows;
-  private final BlockDraw blockDraw = new BlockDraw();
+  private final RangeSampler ranges;
   private final OpenedBlocks opened = new OpenedBlocks();
   private final Layout.Term[] terms;
   private final int[] fieldOfChannel;
@@ -61,9 +60,13 @@ public final class Scanner {
   private long events;
   private long decoded;
   private long invalid;
-  private Unopened unopened;
+  private RangeDraw firstDraw;
+
+  // Where the last partial ended.
+  private Span finished;
 
   private long everOpened;
+  private long everShed;
   private long decodedBefore;
 
   public Scanner(Setup setup, int partition) {
@@ -71,7 +74,7 @@ public final class Scanner {
     this.partition = partition;
     layout = setup.layout();
     decoder = setup.decoder();
-    intakeStream = Stage.INTAKE.stream(setup.seed(), partition);
+    ranges = new RangeSampler(setup.seed(), partition);
     decodeStream = Stage.DECODE.stream(setup.seed(), partition);
     strata = new Strata(layout, decoder, setup.shards());
     rows = new RowSampler(layout, setup.seed(), partition);
@@ -92,12 +95,16 @@ public final class Scanner {
    */
   public void begin(long windowMs, long readFrom, int room, Allocation allocation) {
     strata.beginPartial(windowMs, room, allocation, null);
+    boolean follows =
+        finished != null && finished.windowMs() == windowMs && finished.to() == readFrom;
+    ranges.begin(follows ? ranges.draw() : RangeDraw.FIRST, ranges.budget());
     reset(readFrom, room);
   }
 
   /** Starts a recorded partial again. Hand each block to {@link Trail#replay}. */
   public void begin(Trail trail) {
     strata.beginPartial(trail.span().windowMs(), trail.room(), null, new In(trail.reservoirs()));
+    ranges.begin(trail.firstDraw(), trail.budgets().get(trail.readFrom()));
     reset(trail.readFrom(), trail.room());
   }
 
@@ -108,42 +115,108 @@ public final class Scanner {
     budget = null;
     decodedBefore += decoded;
     events = decoded = invalid = 0;
-    unopened = Unopened.NONE;
-    blockDraw.reset();
+    firstDraw = ranges.draw();
+    finished = null;
     rows.reset();
     opened.reset();
   }
 
-  /** Accounts for a block, and says whether it was opened. */
+  /** Accounts for a block, and says whether any of it was opened. */
   public boolean offer(Block block, Budget allowed) {
+    long openedBefore = everOpened;
+    for (long from = block.baseOffset(), to; from < block.nextOffset(); from = to) {
+      to = block.nextOffset();
+      if (!ranges.enter(from, allowed, to - from)) {
+        rows.beginBlock(from, 1);
+        scan(Slice.of(block, from, to), allowed, false);
+        break;
+      }
+      to = Math.min(to, from + ranges.draw().left());
+      if (ranges.draw().open()) {
+        scanRange(Slice.of(block, from, to));
+      } else {
+        shedRange(from, to);
+      }
+    }
+    return everOpened > openedBefore;
+  }
+
+  /**
+   * Accounts for ranges that are shed, without their blocks.
+   *
+   * @return the first offset that must be read, or {@code until} if none before it must
+   */
+  public long skip(long from, long until, Budget allowed) {
+    long at = from;
+    while (at < until && ranges.enter(at, allowed, 0) && !ranges.draw().open()) {
+      long to = Math.min(until, at + ranges.draw().left());
+      shedRange(at, to);
+      at = to;
+    }
+    return at;
+  }
+
+  /** How many offsets from the next on have been drawn to be read, or most likely will be. */
+  public long offsetsToRead(long next) {
+    return ranges.isUnderWay() ? ranges.openAhead(next) : 0;
+  }
+
+  /** Whether the next offset is in a range that has been drawn, to be read or to be shed. */
+  public boolean isInRange() {
+    return ranges.isUnderWay();
+  }
+
+  /** Whether a partial that ended here would cut a range that is being read in two. */
+  public boolean isReadingRange() {
+    return ranges.passed() > 0 && ranges.draw().open();
+  }
+
+  private void shedRange(long from, long to) {
+    record(from, ranges.budget());
+    events += to - from;
+    everShed += to - from;
+    passInRange(to - from);
+  }
+
+  private void scanRange(Block part) {
+    if (ranges.passed() == 0) {
+      rows.beginBlock(part.baseOffset(), ranges.budget().blockKeep());
+      strata.closeGates(); // So that each cell sees its first event of the range.
+    }
+    scan(part, ranges.budget(), true);
+    passInRange(part.nextOffset() - part.baseOffset());
+  }
+
+  private void passInRange(long offsets) {
+    ranges.pass(offsets);
+    if (!ranges.isUnderWay()) {
+      endRange();
+    }
+  }
+
+  private void endRange() {
+    if (ranges.draw().open()) {
+      strata.closeGates();
+      opened.end(
+          new OpenedBlock(
+              ranges.passed(), ranges.budget().blockKeep(), ranges.unopened().events()));
+    }
+    ranges.count();
+  }
+
+  private void scan(Block block, Budget allowed, boolean thinned) {
+    record(block.baseOffset(), allowed);
     if (block.events() == 0) {
-      return false;
+      return;
     }
     strata.effort(allowed.effort());
-    record(block.baseOffset(), allowed);
     events += block.events();
-    double keep = allowed.blockKeep();
-    boolean opens = blockDraw.opens(keep, Stage.rank(intakeStream, block.baseOffset()));
-    if (keep < 1) {
-      unopened = unopened.plus(Unopened.block(block.events(), keep, opens));
-    }
-    if (!opens) {
-      return false;
-    }
     everOpened += block.events();
-    rows.beginBlock(block.baseOffset(), keep);
-    if (keep < 1) {
-      strata.closeGates(); // So that each cell sees its first event of the block.
-    }
     if (allowed.decodesAll()) {
-      decodeAll(block.open(), keep < 1);
+      decodeAll(block.open(), thinned);
     } else {
-      sample(block.open(), allowed.effort(), keep < 1);
+      sample(block.open(), allowed.effort(), thinned);
     }
-    if (keep < 1) {
-      endBlock(block.events(), keep);
-    }
-    return true;
   }
 
   /**
@@ -156,6 +229,9 @@ public final class Scanner {
   public int offer(Digest.Events at, long from, double effort) {
     if (Double.isInfinite(effort)) {
       throw new IllegalArgumentException("A digest is a sample, so it cannot give an exact answer");
+    }
+    if (ranges.isUnderWay()) {
+      throw new IllegalStateException("A range that was drawn must be finished from the log");
     }
     strata.effort(effort);
     rows.beginBlock(from, 1);
@@ -358,17 +434,16 @@ public final class Scanner {
     return channel == 0 ? 1 : (double) event.number(fieldOfChannel[channel]);
   }
 
-  private void endBlock(long length, double keep) {
-    strata.closeGates();
-    opened.end(new OpenedBlock(length, keep, unopened.events()));
-  }
-
   public long events() {
     return events;
   }
 
   public long eventsEverOpened() {
     return everOpened;
+  }
+
+  public long offsetsEverShed() {
+    return everShed;
   }
 
   public long eventsEverDecoded() {
@@ -386,12 +461,17 @@ public final class Scanner {
 
   /** Ends the partial. Call {@code begin} before offering more. */
   public Output finish(Span span) {
-    List<Partial> partials =
-        strata.partials(span, new Counts(events, decoded, invalid, unopened), opened.all());
+    if (ranges.passed() > 0) {
+      endRange();
+    }
+    finished = span;
+    Counts counts = new Counts(events, decoded, invalid, ranges.unopened());
+    List<Partial> partials = strata.partials(span, counts, opened.all());
     // Reservoirs decide draws, and the size of an invalid event. They are as long as the partials.
     boolean mattered = invalid > 0 || !budgets.values().stream().allMatch(Budget::decodesAll);
     byte[] reservoirs = mattered ? strata.record() : new byte[0];
     return new Output(
-        new Trail(span, readFrom, room, budgets, reservoirs, Partial.checksum(partials)), partials);
+        new Trail(span, readFrom, room, firstDraw, budgets, reservoirs, Partial.checksum(partials)),
+        partials);
   }
 }

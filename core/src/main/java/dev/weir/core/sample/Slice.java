@@ -1,8 +1,9 @@
 package dev.weir.core.sample;
 
 /**
- * Part of a block, as a block. A reader that draws an event which a digest only outlines takes up
- * the log from that very event, so spans and budgets may begin and end inside a record batch.
+ * Part of a block, as a block. Ranges are drawn without regard to blocks, and a reader that draws
+ * an event which a digest only outlines takes up the log from that very event. So spans and budgets
+ * may begin and end inside a record batch.
  */
 public record Slice(Block whole, long baseOffset, long nextOffset) implements Block {
 
@@ -46,16 +47,14 @@ public record Slice(Block whole, long baseOffset, long nextOffset) implements Bl
 
   @Override
   public Events open() {
-    return nextOffset == whole.nextOffset() ? skipToStart() : new Head(skipToStart(), nextOffset);
+    return nextOffset == whole.nextOffset() ? skipToStart() : skipToStart().until(nextOffset);
   }
 
-  /**
-   * Only replay cuts a block short, so a live reader's loops never meet this third kind of view.
-   */
-  private record Head(Events all, long until) implements Events {
+  /** A view that ends early. */
+  record Head(Events all, long end) implements Events {
     @Override
     public boolean next() {
-      return all.next() && all.offset() < until;
+      return all.next() && all.offset() < end;
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.TreeMap;
  *
  * @param readFrom the first offset that was read; after the span's start only if input was lost
  * @param room how many strata there was room for
+ * @param firstDraw the state of the draw of ranges at {@code readFrom}
  * @param budgets the budget in force from each offset on
  * @param reservoirs each reservoir's state when its stratum first appeared, in that order; empty if
  *     every event was decoded and valid
@@ -23,17 +24,18 @@ public record Trail(
     Span span,
     long readFrom,
     int room,
+    RangeDraw firstDraw,
     NavigableMap<Long, Budget> budgets,
     byte[] reservoirs,
     long checksum) {
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** Offers a scanner the span's share of a block, cut where the reader's budget changed. */
   public void replay(Block block, Scanner scanner) {
     long until = Math.min(span.to(), block.nextOffset());
     long from = Math.max(readFrom, block.baseOffset());
-    while (block.isSound() && block.events() > 0 && from < until) {
+    while (block.isSound() && from < until) {
       Long change = budgets.higherKey(from);
       long to = change == null ? until : Math.min(until, change);
       Map.Entry<Long, Budget> budget =
@@ -46,8 +48,14 @@ public record Trail(
   public byte[] toBytes() {
     Out out = new Out().number(VERSION);
     span.write(out);
-    out.number(readFrom).number(room).number(budgets.size());
-    budgets.forEach((at, budget) -> out.number(at).real(budget.blockKeep()).real(budget.effort()));
+    firstDraw.write(out.number(readFrom).number(room));
+    out.number(budgets.size());
+    budgets.forEach(
+        (at, budget) ->
+            out.number(at)
+                .real(budget.blockKeep())
+                .real(budget.effort())
+                .number(budget.rangeOffsets()));
     return out.bytes(reservoirs).word(checksum).seal();
   }
 
@@ -56,13 +64,20 @@ public record Trail(
   }
 
   private static Trail read(In in) {
-    return new Trail(Span.read(in), in.number(), in.integer(), budgets(in), in.bytes(), in.word());
+    return new Trail(
+        Span.read(in),
+        in.number(),
+        in.integer(),
+        RangeDraw.read(in),
+        budgets(in),
+        in.bytes(),
+        in.word());
   }
 
   private static NavigableMap<Long, Budget> budgets(In in) {
     NavigableMap<Long, Budget> budgets = new TreeMap<>();
     for (int left = in.integer(); left > 0; left--) {
-      budgets.put(in.number(), new Budget(in.real(), in.real()));
+      budgets.put(in.number(), new Budget(in.real(), in.real(), in.integer()));
     }
     return budgets;
   }

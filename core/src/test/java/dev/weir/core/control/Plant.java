@@ -20,26 +20,41 @@ final class Plant {
   private static final long TICK_MS = 100;
   private static final double FETCH_NS = 40;
 
+  double cores = 1;
   double scanNs = 200;
+  double peekNs;
   double decodeNs = 400;
   double decodeShare = 0.04;
-  boolean wantsPlan;
-  boolean hasDigests;
+
   Late late = Late.NONE;
-  double backlog;
+  private double backlog;
   double worstBacklogS;
   double worstLagAtCloseS;
 
   private final Controller controller;
-  private long nowMs = SCHEDULE.windowMs();
+  private final Schedule schedule;
+  private long nowMs;
+  private double arrivedInWindow;
 
   Plant(Controller controller) {
+    this(controller, SCHEDULE);
+  }
+
+  Plant(Controller controller, Schedule schedule) {
     this.controller = controller;
+    this.schedule = schedule;
+    nowMs = schedule.windowMs();
   }
 
   /** The start of the window after the one that the clock is in. */
   long nextWindowMs() {
-    return nowMs - nowMs % SCHEDULE.windowMs() + SCHEDULE.windowMs();
+    return nowMs - nowMs % schedule.windowMs() + schedule.windowMs();
+  }
+
+  /** Adds to, or takes from, what waits to be read of the window that the clock is in. */
+  void addBacklog(double events) {
+    backlog = Math.max(0, backlog + events);
+    arrivedInWindow += events;
   }
 
   /** Gives the budget after each tick. */
@@ -48,18 +63,21 @@ final class Plant {
     for (int tick = 0; tick < seconds * 1000 / TICK_MS; tick++) {
       nowMs += TICK_MS;
       backlog += eventsPerSecond * TICK_MS / 1e3;
+      arrivedInWindow += eventsPerSecond * TICK_MS / 1e3;
       Usage usage = new Usage();
       double usedCores = read(controller.ruling().budget(), usage);
       worstBacklogS = Math.max(worstBacklogS, backlog / eventsPerSecond);
-      long intoWindowMs = nowMs % SCHEDULE.windowMs();
+      long intoWindowMs = nowMs % schedule.windowMs();
       if (intoWindowMs == 0) {
+        arrivedInWindow = 0;
         worstLagAtCloseS =
-            Math.max(worstLagAtCloseS, backlog * eventNs(controller.ruling().budget()) / 1e9);
+            Math.max(
+                worstLagAtCloseS, backlog * eventNs(controller.ruling().budget()) / 1e9 / cores);
       }
-      boolean owesLastWindow = backlog / eventsPerSecond > intoWindowMs / 1e3;
-      long closeMs = nextWindowMs() - (owesLastWindow ? SCHEDULE.windowMs() : 0);
-      Live live = new Live(eventsPerSecond, (long) backlog, closeMs);
-      controller.tick(new Load(nowMs, new Cpu(1, usedCores, 0), live, late, wantsPlan), usage);
+      boolean owesLastWindow = backlog > arrivedInWindow + 1;
+      long closeMs = nextWindowMs() - (owesLastWindow ? schedule.windowMs() : 0);
+      Live live = new Live(eventsPerSecond, (long) backlog, closeMs, List.of(eventsPerSecond));
+      controller.tick(new Load(nowMs, new Cpu(cores, usedCores, 0), live, late, false), usage);
       budgets.add(controller.ruling().budget());
     }
     return budgets;
@@ -67,26 +85,26 @@ final class Plant {
 
   /** Gives the share of the core that it used. */
   private double read(Budget budget, Usage usage) {
-    long events = (long) Math.min(backlog, TICK_MS * 1e6 / eventNs(budget));
+    long events = (long) Math.min(backlog, cores * TICK_MS * 1e6 / eventNs(budget));
     long opened = (long) (events * budget.blockKeep());
     backlog -= (double) events;
-    usage.fetched(events, (long) (events * FETCH_NS));
+    usage.fetched(opened, (long) (opened * FETCH_NS));
     long cpuNs = (long) (opened * openedNs(budget));
     if (budget.decodesAll()) {
       usage.decodedAll(opened, cpuNs);
     } else {
       long decodes = (long) (opened * decoded(budget));
-      usage.sampled(opened, cpuNs, decodes, budget.effort(), hasDigests);
+      usage.sampled(opened, cpuNs, decodes, budget.effort(), false);
     }
     return events * eventNs(budget) / 1e6 / TICK_MS;
   }
 
   private double eventNs(Budget budget) {
-    return FETCH_NS + budget.blockKeep() * openedNs(budget);
+    return budget.blockKeep() * (FETCH_NS + openedNs(budget));
   }
 
   private double openedNs(Budget budget) {
-    return scanNs + decoded(budget) * decodeNs;
+    return scanNs + (budget.decodesAll() ? 0 : peekNs) + decoded(budget) * decodeNs;
   }
 
   private double decoded(Budget budget) {

@@ -17,7 +17,7 @@ class PoolTest {
   private static final long CLOSE_MS = 20_000;
 
   private Pool.Allowance allowance = new Pool.Allowance(1.3, true);
-  private final Pool pool = new Pool(new Governor(Plant.SCHEDULE, false), () -> allowance);
+  private final Pool pool = new Pool(new LoadShedder(Plant.SCHEDULE, false), () -> allowance);
   private final Controller hot = pool.join();
   private final Controller light = pool.join();
 
@@ -26,14 +26,14 @@ class PoolTest {
     report(light, 19_000, 0.2, 300_000, 0);
     assertThat(light.ruling().budget()).isEqualTo(Budget.EXACT);
 
-    report(hot, 19_000, 1, 2_500_000, 0);
+    reportForAWhile(hot, 19_400, 1, 2_500_000, 0);
     assertThat(light.ruling().budget()).isEqualTo(Budget.ON_TARGET);
   }
 
   @Test
   void aHotReaderKeepsItsBlocksWhileItsCoreAndTheNodeCanMakeTheDeadline() {
     report(light, 19_900, 0.3, 1_000_000, 0);
-    report(hot, 19_900, 1, 3_200_000, 2_000_000);
+    reportForAWhile(hot, 19_900, 1, 3_200_000, 2_000_000);
 
     assertThat(hot.ruling().budget().blockKeep()).isEqualTo(1);
   }
@@ -41,6 +41,7 @@ class PoolTest {
   @Test
   void aWindowThatIsAllButReadKeepsItsBlocksHoweverLate() {
     report(light, CLOSE_MS + 1100, 0.3, 1_000_000, 1_100_000);
+    report(hot, CLOSE_MS + 700, 1, 3_400_000, 2_540_000);
     report(hot, CLOSE_MS + 1100, 1, 3_400_000, 3_900_000);
 
     assertThat(hot.ruling().budget().blockKeep()).isEqualTo(1);
@@ -50,7 +51,7 @@ class PoolTest {
   void cpuThatTheSlowestReaderCannotUseIsNoHelp() {
     allowance = new Pool.Allowance(8, true);
     report(light, 19_900, 0.1, 100_000, 0);
-    report(hot, 19_900, 1, 6_000_000, 6_000_000);
+    reportForAWhile(hot, 19_900, 1, 6_000_000, 6_000_000);
 
     assertThat(hot.ruling().budget().blockKeep()).isLessThan(1);
   }
@@ -90,8 +91,16 @@ class PoolTest {
     assertThat(hot.ruling().mayRead()).isTrue();
   }
 
+  /** For long enough that a shortage is believed. */
+  private void reportForAWhile(
+      Controller reader, long untilMs, double used, double rate, long backlog) {
+    for (long nowMs = untilMs - 400; nowMs <= untilMs; nowMs += 100) {
+      report(reader, nowMs, used, rate, backlog);
+    }
+  }
+
   private void report(Controller reader, long nowMs, double used, double rate, long backlog) {
-    Live live = new Live(rate, backlog, CLOSE_MS);
+    Live live = new Live(rate, backlog, CLOSE_MS, List.of(rate));
     reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, false), new Usage());
   }
 }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.control.Controller;
-import dev.weir.core.control.Governor;
+import dev.weir.core.control.LoadShedder;
 import dev.weir.core.control.Plans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Layout;
@@ -411,30 +411,6 @@ class ReaderTest {
   }
 
   @Test
-  void aPlanIsWantedOnlyOnceAWindowHasShownItsStrataToBeSparse() {
-    read(block(0, 5, window(0)));
-    assertThat(wantsPlanAt(100)).as("while a new job catches up").isFalse();
-
-    nowMs = window(1);
-    read(block(5, 6, window(1)));
-    assertThat(wantsPlanAt(100_000)).as("with dense strata").isFalse();
-    assertThat(wantsPlanAt(10)).isTrue();
-
-    reader.follow(new Plans(Toy.LAYOUT, 1), window(1));
-    assertThat(wantsPlanAt(10)).as("once one has come").isFalse();
-  }
-
-  /** After three seconds in which so many events arrive in each. */
-  private boolean wantsPlanAt(long eventsPerSecond) {
-    for (int second = 0; second < 3; second++) {
-      nowMs += 1000;
-      live().sawEnd(live().position() + live().backlog() + eventsPerSecond, nowMs);
-    }
-    reader.tick(nowMs, 1);
-    return reader.load().wantsPlan();
-  }
-
-  @Test
   void onlyWeirsOwnCheckpointsAreBelieved() {
     assertThat(Stream.of(null, "", "12", "1,2,yes,1,,0", "1,2,true,99999999999999999999,,0"))
         .allMatch(text -> Checkpoint.parse(text).isEmpty());
@@ -462,7 +438,7 @@ class ReaderTest {
           partials.add(output.partials().get(0));
           checkpoint.ifPresent(checkpoints::add);
         };
-    Controller neverSheds = new Governor(new Schedule(layout.job()), true);
+    Controller neverSheds = new LoadShedder(new Schedule(layout.job()), true);
     Reader made =
         new Reader(
             new Reader.Setup(

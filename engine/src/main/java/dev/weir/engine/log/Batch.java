@@ -63,6 +63,11 @@ public final class Batch implements Block {
         && ControlRecordType.parse(header.iterator().next().key()) == ControlRecordType.ABORT;
   }
 
+  /** Its length in the log. */
+  public int bytes() {
+    return header.sizeInBytes();
+  }
+
   public boolean isTransactional() {
     return header.isTransactional();
   }

@@ -36,12 +36,22 @@ public final class Fetcher {
    *
    * @param lastEpoch the leader epoch of the batch before the offset, if known. It lets the broker
    *     notice that this reader has read records which the log has since lost.
+   * @param mostBytes if this is less than one batch, none may come
    */
-  public record Want(int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch) {
+  public record Want(
+      int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch, int mostBytes) {
+
+    public Want(int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch) {
+      this(partition, leaderEpoch, offset, lastEpoch, Integer.MAX_VALUE);
+    }
 
     /** The last epoch may be {@link Batch#UNKNOWN_EPOCH}. */
     public Want(int partition, int leaderEpoch, long offset, int lastEpoch) {
       this(partition, leaderEpoch, offset, Optional.of(lastEpoch).filter(epoch -> epoch >= 0));
+    }
+
+    public Want upTo(int bytes) {
+      return new Want(partition, leaderEpoch, offset, lastEpoch, bytes);
     }
   }
 
@@ -147,7 +157,7 @@ public final class Fetcher {
               brokers.topicId(topicName),
               want.offset(),
               FetchRequest.INVALID_LOG_START_OFFSET,
-              wants.size() == 1 ? Brokers.FETCH_BYTES : PARTITION_BYTES,
+              Math.min(want.mostBytes(), wants.size() == 1 ? Brokers.FETCH_BYTES : PARTITION_BYTES),
               Optional.of(want.leaderEpoch()),
               want.lastEpoch()));
     }

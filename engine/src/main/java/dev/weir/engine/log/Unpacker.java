@@ -45,6 +45,7 @@ final class Unpacker implements Block.Events {
   private ZstdFrames zstd;
   private Source source;
   private long baseOffset;
+  private long endOffset;
   private int recordsLeft;
   private int position;
   private int limit;
@@ -63,6 +64,7 @@ final class Unpacker implements Block.Events {
     closeSource();
     source = sourceOf(batch, records);
     baseOffset = batch.baseOffset();
+    endOffset = Long.MAX_VALUE;
     recordsLeft = batch.countOrNull();
     position = limit = nextRecord = 0;
     return this;
@@ -122,7 +124,14 @@ final class Unpacker implements Block.Events {
       valueLength = Math.max(0, varint());
       valueStart = position;
     }
-    return true;
+    return offset < endOffset;
+  }
+
+  /** Without a wrapper, so that the scan's loops meet only this one kind of view. */
+  @Override
+  public Block.Events until(long end) {
+    endOffset = end;
+    return this;
   }
 
   @Override

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * <p>Fetches never wait on the broker. The feed paces itself instead, which makes for few and full
  * responses, and leaves the connection free for other questions. When there is more to read, the
  * next fetch goes out before the last is scanned, so that broker and reader work at the same time.
+ *
+ * <p>A cursor that sheds ranges of offsets fetches only those that it draws. In place of the rest,
+ * its leader is asked where the window ends.
  */
 final class Feed {
 
@@ -43,16 +46,22 @@ final class Feed {
   private static final long CLOSE_LASTS_MS = 300;
 
   /** A broker this slow may be frozen, and someone else may lead its partitions by now. */
-  private static final long SUSPECT_AFTER_MS = 300;
+  static final long SUSPECT_AFTER_MS = 300;
 
   /** A leader that was deposed without knowing it goes on answering, with nothing new. */
   private static final long SUSPECT_SILENCE_MS = 400;
 
   private static final int EVENTS_AT_A_TIME = 3000;
 
-  /** A cursor as it stood when a broker was asked about it. */
+  private static final long ALL = Long.MAX_VALUE;
+
+  /**
+   * A cursor as it stood when a broker was asked about it.
+   *
+   * @param offsets how many it wants from its position on, or {@link #ALL}
+   */
   private record Asked(
-      Cursor cursor, int leaderEpoch, long windowMs, long position, int lastEpoch) {}
+      Cursor cursor, int leaderEpoch, long windowMs, long position, int lastEpoch, long offsets) {}
 
   private record Arrival(Asked asked, Fetcher.Fetched fetched) {}
 
@@ -60,6 +69,7 @@ final class Feed {
   private static final class Line {
     boolean busy;
     boolean moreWaits;
+    boolean progressed = true;
     long askedMs;
     long trustedMs;
     int turn;
@@ -71,11 +81,14 @@ final class Feed {
   private final Offsets offsets;
   private final LogClock clock;
   private final InputWatch input;
+  private final WindowEnds windowEnds;
+  private final FetchSizes sizes = new FetchSizes();
   private final Routes routes = new Routes();
   private final Map<Integer, Line> lines = new HashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
   private final Map<Cursor, Batch> fetchedTo = new HashMap<>();
   private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
+  private long endsAskedMs;
 
   Feed(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock, InputWatch input) {
     this.reader = reader;
@@ -84,28 +97,39 @@ final class Feed {
     this.clock = clock;
     this.input = input;
     offsets = new Offsets(brokers);
+    windowEnds = new WindowEnds(brokers, outOfRange::add);
   }
 
   /** Asks whatever is due for these cursors, and says when something next will be. */
   long ask(List<Cursor> cursors, long nowMs) {
     Map<Node, List<Asked>> byLeader = new HashMap<>();
+    List<Cursor> skipping = new ArrayList<>();
     for (Cursor cursor : cursors) {
       Optional<Brokers.Leader> leader = brokers.leaderOf(cursor.partition());
       if (leader.isPresent()) {
         follow(cursor, leader.get(), nowMs);
         Batch ahead = fetchedTo.get(cursor);
+        long wanted = ALL;
+        if (skips(cursor, nowMs)) {
+          skipping.add(cursor);
+          wanted = ahead == null ? reader.skip(cursor, nowMs) : 0;
+        }
         long position = ahead == null ? cursor.position() : ahead.nextOffset();
         int lastEpoch = ahead == null ? cursor.lastEpoch() : ahead.leaderEpoch();
         byLeader
             .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
-            .add(new Asked(cursor, leader.get().epoch(), cursor.windowMs(), position, lastEpoch));
+            .add(
+                new Asked(
+                    cursor, leader.get().epoch(), cursor.windowMs(), position, lastEpoch, wanted));
       }
     }
-    long nextMs = Long.MAX_VALUE;
     Map<Node, List<Asked>> byConnection = byConnection(byLeader);
     long pauseMs =
         Math.max(
             PAUSE_MS, Math.min(LONGEST_PAUSE_MS, PAUSE_FOR_EACH_LINE_MS * byConnection.size()));
+    long nextMs = askWindowEnds(skipping, 2 * pauseMs, nowMs);
+    byConnection.values().forEach(asked -> asked.removeIf(each -> each.offsets() == 0));
+    byConnection.values().removeIf(List::isEmpty);
     for (var entry : byConnection.entrySet()) {
       Line line = line(entry.getKey());
       if (line.busy) {
@@ -122,6 +146,29 @@ final class Feed {
       }
     }
     return nextMs;
+  }
+
+  private boolean skips(Cursor cursor, long nowMs) {
+    return reader.skips(cursor, nowMs)
+        && !outOfRange.contains(cursor)
+        && input.mayTrustUnseen(cursor.windowMs());
+  }
+
+  private long askWindowEnds(List<Cursor> skipping, long pauseMs, long nowMs) {
+    if (skipping.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long dueMs = Math.min(endsAskedMs, nowMs) + pauseMs;
+    for (Cursor cursor : skipping) {
+      boolean isUrgent = !cursor.knowsWindowEnd();
+      dueMs = Math.min(dueMs, isUrgent ? dueAtCloseMs(cursor, endsAskedMs) : dueMs);
+    }
+    if (dueMs > nowMs) {
+      return dueMs;
+    }
+    endsAskedMs = nowMs;
+    windowEnds.ask(skipping, nowMs);
+    return nowMs + pauseMs;
   }
 
   private void follow(Cursor cursor, Brokers.Leader leader, long nowMs) {
@@ -161,12 +208,18 @@ final class Feed {
   private static long dueMs(Line line, List<Asked> asked, long pauseMs, long nowMs) {
     long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + pauseMs;
     for (Asked each : asked) {
-      long endMs = each.cursor().windowEndMs();
-      if (line.askedMs < endMs + CLOSE_LASTS_MS) {
-        dueMs = Math.min(dueMs, Math.max(endMs, line.askedMs) + PAUSE_AT_CLOSE_MS);
-      }
+      boolean rangeWaits = each.offsets() != ALL && each.cursor().backlog() > 0 && line.progressed;
+      dueMs = Math.min(dueMs, rangeWaits ? nowMs : dueAtCloseMs(each.cursor(), line.askedMs));
     }
     return dueMs;
+  }
+
+  /** For a moment after a window's end, its partitions are asked more often. */
+  private static long dueAtCloseMs(Cursor cursor, long askedMs) {
+    long endMs = cursor.windowEndMs();
+    return askedMs < endMs + CLOSE_LASTS_MS
+        ? Math.max(endMs, askedMs) + PAUSE_AT_CLOSE_MS
+        : Long.MAX_VALUE;
   }
 
   private void ask(Node broker, Line line, List<Asked> asked, long nowMs) {
@@ -193,17 +246,19 @@ final class Feed {
         asked.stream().map(this::want).toList(),
         answers -> {
           line.busy = false;
-          boolean progressed = false;
+          line.progressed = false;
           for (Asked each : asked) {
             Fetcher.Fetched fetched = answers.get(each.cursor().partition());
             if (fetched != null) {
-              progressed |= !fetched.batches().isEmpty();
-              line.moreWaits |= fetched.nextOffset(each.position()) < fetched.visibleEnd();
+              line.progressed |= !fetched.batches().isEmpty();
+              line.moreWaits |=
+                  each.offsets() == ALL
+                      && fetched.nextOffset(each.position()) < fetched.visibleEnd();
               arrive(each, fetched, nowMs);
             }
           }
-          line.moreWaits &= progressed;
-          if (progressed) {
+          line.moreWaits &= line.progressed;
+          if (line.progressed) {
             line.trustedMs = nowMs;
           } else if (nowMs - line.trustedMs > SUSPECT_SILENCE_MS) {
             line.trustedMs = nowMs;
@@ -216,6 +271,7 @@ final class Feed {
     arrivals.add(new Arrival(asked, fetched));
     if (fetched.outcome() == Fetcher.Outcome.READ) {
       asked.cursor().sawEnd(fetched.visibleEnd(), askedMs); // It may have lain unread since.
+      sizes.learn(asked.cursor().partition(), fetched.batches());
     }
     if (!fetched.batches().isEmpty()) {
       fetchedTo.put(asked.cursor(), fetched.batches().get(fetched.batches().size() - 1));
@@ -243,8 +299,10 @@ final class Feed {
   }
 
   private Fetcher.Want want(Asked asked) {
-    return new Fetcher.Want(
-        asked.cursor().partition(), asked.leaderEpoch(), asked.position(), asked.lastEpoch());
+    int partition = asked.cursor().partition();
+    var want =
+        new Fetcher.Want(partition, asked.leaderEpoch(), asked.position(), asked.lastEpoch());
+    return asked.offsets() == ALL ? want : want.upTo(sizes.bytesFor(partition, asked.offsets()));
   }
 
   private void take(Cursor cursor, Fetcher.Fetched fetched, Runnable meanwhile) {

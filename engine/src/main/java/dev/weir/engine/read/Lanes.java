@@ -1,7 +1,7 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.control.Balance;
-import dev.weir.core.control.Governor;
+import dev.weir.core.control.LoadShedder;
 import dev.weir.core.control.Plans;
 import dev.weir.core.control.Pool;
 import dev.weir.core.job.Layout;
@@ -62,8 +62,8 @@ public final class Lanes implements AutoCloseable {
   public Lanes(Context context, CpuLimit cpu, Supplier<Plans> plans) {
     this.context = context;
     mostLanes = lanesFor(cpu.cpus());
-    Governor governor = new Governor(new Schedule(context.layout().job()), context.exact());
-    LockedPool pool = new LockedPool(new Pool(governor, cpu::forLanes));
+    LoadShedder shedder = new LoadShedder(new Schedule(context.layout().job()), context.exact());
+    LockedPool pool = new LockedPool(new Pool(shedder, cpu::forLanes));
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
     shared =
         new Lane.Shared(

@@ -78,7 +78,7 @@ final class Bench {
   List<Measurement> measure(String title, List<Contender> contenders, Workload workload)
       throws IOException, InterruptedException {
     List<Measurement> measurements = new ArrayList<>();
-    int room = options.producers.tapped ? 0 : cores.count() - workload.loadCores();
+    int room = options.producers.tapped ? 0 : cores.count() - options.loadCores(workload);
     for (List<Contender> heat : heats(contenders, room)) {
       out.println();
       out.println(title + ": " + workload);

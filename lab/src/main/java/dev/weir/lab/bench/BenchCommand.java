@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = "Measure good answers for each CPU-second, on real processes and a fresh broker.",
     subcommands = {
+      OverloadCommand.class,
       UniformCommand.class,
       SubscribersCommand.class,
       PeekBench.class,
@@ -40,7 +41,7 @@ import picocli.CommandLine.Spec;
     })
 public final class BenchCommand {
 
-  private static final String SYSTEMS =
+  static final String SYSTEMS =
       "ENGINE or ENGINE:CPUS, of weir, exact, checkout, uniform, flink, flink-fastest and"
           + " flink-sql. CPUS is a number; a percentage of what exact uses in the burst; or 'flink'"
           + " for what Flink uses at normal load. Without it, an engine has cores to spare.";

@@ -89,6 +89,18 @@ final class BenchOptions {
           "For output and Kafka's log, which takes about 200 bytes an event while a trial lasts. Default: .weir/bench.")
   private Path workDir;
 
+  @Option(
+      names = "--cold",
+      description =
+          "Hold each contender to its CPU from its start, and not only after the warm-up.")
+  boolean cold;
+
+  @Option(
+      names = "--load-cores",
+      paramLabel = "N",
+      description = "For the generator and the broker. Default: one for 200,000 events/s.")
+  private Integer loadCores;
+
   @Mixin Producers producers = new Producers();
 
   /** The usual scale depends on the command. */
@@ -102,6 +114,10 @@ final class BenchOptions {
       throw new SetupException("--burst, its factor and --nodes must be at least 1.");
     }
     return new Workload(load.at(scale), scenarios, burstFactor, seed + 2L * run);
+  }
+
+  int loadCores(Workload workload) {
+    return Objects.requireNonNullElse(loadCores, workload.loadCores());
   }
 
   Path workDir() {

@@ -11,21 +11,28 @@ import java.util.List;
  * User and system time as the kernel counts it.
  *
  * @param compilerSeconds the part of it that the JIT's threads used, which shows if a JVM was warm
+ * @param bytesRead what the process read meanwhile, from sockets and files
  */
-record CpuTime(double seconds, double compilerSeconds) {
+record CpuTime(double seconds, double compilerSeconds, double bytesRead) {
 
   /** For any JVM that is metered, or the time of a compiler thread that ended would be lost. */
   static final String KEEP_COMPILERS = "-XX:-UseDynamicNumberOfCompilerThreads";
 
-  static final CpuTime ZERO = new CpuTime(0, 0);
-  static final CpuTime UNKNOWN = new CpuTime(Double.NaN, Double.NaN);
+  static final CpuTime ZERO = new CpuTime(0, 0, 0);
+  static final CpuTime UNKNOWN = new CpuTime(Double.NaN, Double.NaN, Double.NaN);
 
   CpuTime plus(CpuTime other) {
-    return new CpuTime(seconds + other.seconds, compilerSeconds + other.compilerSeconds);
+    return new CpuTime(
+        seconds + other.seconds,
+        compilerSeconds + other.compilerSeconds,
+        bytesRead + other.bytesRead);
   }
 
   CpuTime minus(CpuTime other) {
-    return new CpuTime(seconds - other.seconds, compilerSeconds - other.compilerSeconds);
+    return new CpuTime(
+        seconds - other.seconds,
+        compilerSeconds - other.compilerSeconds,
+        bytesRead - other.bytesRead);
   }
 
   /** Reads one JVM's times from /proc. */
@@ -52,7 +59,14 @@ record CpuTime(double seconds, double compilerSeconds) {
 
     /** Unknown once the process has ended. */
     CpuTime read() {
-      return new CpuTime(seconds(process), compilers.stream().mapToDouble(Meter::seconds).sum());
+      return new CpuTime(
+          seconds(process), compilers.stream().mapToDouble(Meter::seconds).sum(), bytesRead());
+    }
+
+    /** The first line is {@code rchar: BYTES}; see proc_pid_io(5). */
+    private double bytesRead() {
+      String[] words = read(process.resolve("io")).split("\\s", -1);
+      return words.length < 2 ? Double.NaN : Double.parseDouble(words[1]);
     }
 
     private static double seconds(Path task) {
@@ -66,8 +80,12 @@ record CpuTime(double seconds, double compilerSeconds) {
     }
 
     private static String stat(Path task) {
+      return read(task.resolve("stat"));
+    }
+
+    private static String read(Path file) {
       try {
-        return Files.readString(task.resolve("stat"));
+        return Files.readString(file);
       } catch (IOException ended) {
         return "";
       }

@@ -14,6 +14,7 @@ import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -94,10 +95,20 @@ final class Judge {
         sum(published, Report.Window::eventsDecoded) / sum(published, Report.Window::events),
         Spread.of(published, w -> w.medianArm() == null ? Double.POSITIVE_INFINITY : w.medianArm())
             .median(),
+        burst.stream().map(Judge::bounds).toList(),
+        inBurst.bytesRead(),
         burst.stream().map(window -> delayMs(entrant, window)).sorted().toList(),
         burst.size() - published.size(),
         report.violations(),
         rerun);
+  }
+
+  private static Measurement.Bounds bounds(Report.Window window) {
+    return new Measurement.Bounds(
+        Objects.requireNonNullElse(window.medianArms().get("spend"), Double.POSITIVE_INFINITY),
+        Objects.requireNonNullElse(window.medianArms().get("ctr"), Double.POSITIVE_INFINITY),
+        window.spendWithinTarget(),
+        window.reasons().contains("missing_input"));
   }
 
   private long delayMs(Entrant entrant, Report.Window window) {

@@ -15,6 +15,8 @@ import java.util.List;
  *     for; not a number if that result never came
  * @param compilerShare the part of {@code burstCpus} that went to the JIT
  * @param medianArm the median over windows of the typical row's widest relative arm
+ * @param windows the bounds of each window, oldest first
+ * @param burstBytes what the contender read from the broker while the burst lasted
  * @param delaysMs from each close to arrival, ascending; for a result that never came, to giving up
  * @param absent how many results never came
  * @param violations the promises that were broken in any window, the warm-up's included
@@ -34,10 +36,21 @@ record Measurement(
     double goodBySpend,
     double decodedShare,
     double medianArm,
+    List<Bounds> windows,
+    double burstBytes,
     List<Long> delaysMs,
     long absent,
     List<Report.Violation> violations,
     Rerun rerun) {
+
+  /**
+   * How wide one window's bounds are, as shares of their estimates. An open one counts as infinite.
+   *
+   * @param spend the median over groups
+   * @param clickRate the same
+   * @param spendWithinTarget the share of all spend whose own bound is within the target
+   */
+  record Bounds(double spend, double clickRate, double spendWithinTarget, boolean missesInput) {}
 
   static final double GOOD_ENOUGH = 0.99;
 

@@ -1,6 +1,7 @@
 package dev.weir.lab.bench;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import dev.weir.lab.verify.audit.Report;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 
 /** Measurements as text. */
 final class Tables {
@@ -55,6 +57,33 @@ final class Tables {
     if (!measurements.stream().allMatch(Measurement::heldToBudget)) {
       out.println("* No CPU quota could be set here, so the kernel held it only to whole cores.");
     }
+  }
+
+  /** The bounds of each window of the burst, and what the broker served. */
+  static void bounds(List<Measurement> measurements, PrintWriter out) {
+    out.println();
+    out.println(
+        "                        CPUs  bytes/event  max ms  missing | median spend bound, % | spend on target, % | median ctr bound, %");
+    for (Measurement m : measurements) {
+      out.printf(
+          Locale.ROOT,
+          "%-22s %5.2f %12.0f %7d %8d | %s | %s | %s%n",
+          m.name(),
+          m.cpus(),
+          m.burstBytes() / (double) m.burstEvents(),
+          m.longestDelayMs(),
+          m.windows().stream().filter(Measurement.Bounds::missesInput).count(),
+          byWindow(m, Measurement.Bounds::spend, "%6.2f"),
+          byWindow(m, Measurement.Bounds::spendWithinTarget, "%4.0f"),
+          byWindow(m, Measurement.Bounds::clickRate, "%5.1f"));
+    }
+  }
+
+  private static String byWindow(
+      Measurement m, ToDoubleFunction<Measurement.Bounds> share, String format) {
+    return m.windows().stream()
+        .map(window -> String.format(Locale.ROOT, format, 100 * share.applyAsDouble(window)))
+        .collect(joining(" "));
   }
 
   /** Each budget over all runs, and then each engine's good capacity. */

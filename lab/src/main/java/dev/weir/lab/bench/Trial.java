@@ -54,7 +54,7 @@ final class Trial {
       throws IOException, InterruptedException, Spoiled {
     Cores spare = cores.skip(contenders.stream().mapToInt(Contender::cores).sum());
     // A machine that is too small still gives a figure, but contenders then share with the load.
-    Cores forLoad = spare.count() < workload.loadCores() ? cores : spare;
+    Cores forLoad = spare.count() < options.loadCores(workload) ? cores : spare;
     try (FreshBroker broker = new FreshBroker(folder, forLoad)) {
       LocalKafka kafka = broker.kafka();
       workload.topic(INPUT).ensure(kafka.settings());
@@ -111,8 +111,9 @@ final class Trial {
             options.burstSeconds * 1000L);
     Child generator = startLoad(kafka.bootstrap(), schedule, cores);
 
-    // Sharing one core with its work, a JIT needs minutes. So nobody is confined until now.
-    watch(schedule.warmMs(), () -> false);
+    // Sharing one core with its work, a JIT needs minutes. So as a rule nobody is confined until
+    // now.
+    watch(options.cold ? 0 : schedule.warmMs(), () -> false);
     for (Entrant entrant : entrants) {
       entrant.confine();
     }

@@ -73,6 +73,8 @@ class BenchTest {
         bySpend,
         1,
         0,
+        List.of(),
+        0,
         List.of(100L),
         0,
         violations,

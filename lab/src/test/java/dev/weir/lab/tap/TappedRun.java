@@ -217,7 +217,7 @@ final class TappedRun {
             .findFirst()
             .orElse(end);
     cursor.sawEnd(end, nowMs);
-    reader.digests().vouch(cursor.partition(), cursor.windowMs(), until, end);
+    cursor.vouch(cursor.windowMs(), until, end);
   }
 
   /** What the engine's two feeds do. */

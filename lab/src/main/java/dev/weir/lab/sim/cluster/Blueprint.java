@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.control.Controller;
-import dev.weir.core.control.Governor;
+import dev.weir.core.control.LoadShedder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Schedule;
 import dev.weir.lab.sim.model.Producers;
@@ -30,8 +30,8 @@ public record Blueprint(
   /** With the product's controller, prompt plans, and no memory of input once it is read. */
   public static Blueprint of(
       Job job, Producers producers, List<Machine> machines, int shards, Prices prices, long seed) {
-    Supplier<Controller> governors = () -> new Governor(new Schedule(job), false);
-    return new Blueprint(job, producers, machines, shards, prices, governors, 0, false, seed);
+    Supplier<Controller> shedders = () -> new LoadShedder(new Schedule(job), false);
+    return new Blueprint(job, producers, machines, shards, prices, shedders, 0, false, seed);
   }
 
   public Blueprint withControllers(Supplier<Controller> other) {

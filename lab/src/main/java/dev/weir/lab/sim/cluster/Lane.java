@@ -170,6 +170,11 @@ final class Lane {
   /** Says whether the cursor moved. */
   private boolean readBlock(Cursor cursor, long nowMs) {
     Partition log = cluster.partition(cursor.partition());
+    if (reader.skips(cursor, nowMs)) {
+      long windowEnd = Math.min(log.firstOffsetOf(cursor.windowEndMs()), log.visibleEnd());
+      cursor.vouch(cursor.windowMs(), windowEnd, log.visibleEnd());
+      reader.skip(cursor, nowMs);
+    }
     long position = cursor.position();
     if (position < log.visibleEnd()) {
       EventBlock block = log.blockAt(position);

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import java.util.Objects;
 import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
 import java.util.ArrayDeque;
@@ -60,13 +61,14 @@ final class Partition {
     return first == null ? end : first.getValue();
   }
 
+  /** The block that holds an offset. */
   EventBlock blockAt(long offset) {
-    return blocks.get(offset);
+    return blocks.floorEntry(offset).getValue();
   }
 
   /** For the checks, which see even what retention has taken. */
   Collection<EventBlock> between(long from, long to) {
-    return blocks.subMap(from, to).values();
+    return blocks.subMap(Objects.requireNonNullElse(blocks.floorKey(from), from), to).values();
   }
 
   long start() {
@@ -87,6 +89,6 @@ final class Partition {
 
   /** Saves the simulator's own memory. */
   void forgetBefore(long offset) {
-    blocks.headMap(offset).clear();
+    blocks.headMap(Objects.requireNonNullElse(blocks.floorKey(offset), offset)).clear();
   }
 }

@@ -9,7 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class BlockDrawTest {
+class RangeDrawTest {
 
   private static final double[] KEEPS = {0.3, 0.9, 0.005, 1, 0.5, 0.5, 0.295, 0.5, 0.99, 0.05, 0.7};
 
@@ -17,12 +17,12 @@ class BlockDrawTest {
   void eachBlockIsOpenedWithItsOwnKeepProbability() {
     int runs = 200_000;
     int[] opened = new int[KEEPS.length];
-    BlockDraw draw = new BlockDraw();
     for (int seed = 0; seed < runs; seed++) {
-      draw.reset();
+      RangeDraw draw = RangeDraw.FIRST;
       for (int block = 0; block < KEEPS.length; block++) {
         double rank = Stage.rank(Stage.INTAKE.stream(seed, 0), 100L * block);
-        opened[block] += draw.opens(KEEPS[block], rank) ? 1 : 0;
+        draw = draw.next(KEEPS[block], rank, 100);
+        opened[block] += draw.open() ? 1 : 0;
       }
     }
 
@@ -37,11 +37,12 @@ class BlockDrawTest {
   @Property(tries = 100)
   void theBlocksOpenedStayWithinOneOfTheBlocksOwed(@ForAll long seed) {
     Random random = new Random(seed);
-    BlockDraw draw = new BlockDraw();
+    RangeDraw draw = RangeDraw.FIRST;
     double surplus = 0;
     for (int block = 0; block < 1000; block++) {
       double keep = KEEPS[random.nextInt(KEEPS.length)];
-      surplus += (draw.opens(keep, 1 - random.nextDouble()) ? 1 : 0) - keep;
+      draw = draw.next(keep, 1 - random.nextDouble(), 100);
+      surplus += (draw.open() ? 1 : 0) - keep;
       assertThat(surplus).isCloseTo(0, within(1 + 1e-9));
     }
   }

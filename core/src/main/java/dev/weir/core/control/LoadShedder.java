@@ -1,0 +1,209 @@
+package dev.weir.core.control;
+
+import dev.weir.core.job.Schedule;
+import dev.weir.core.sample.Budget;
+
+/**
+ * Weir's {@link Controller}. From the arrival rate, the backlog, the CPU and the {@link CostModel}
+ * it makes a {@link Forecast} of the lag, and from that works out what an event may cost. It has no
+ * integral term to wind up and waits for no other machine. Its settings are in {@link Tuning}.
+ *
+ * <p>One rule takes it from each {@link Mode} to the next: the CPU is busy, and for a few ticks the
+ * lag has been more than that mode is worth, both now and by the forecast for the close. Waiting
+ * for real lag is what lets a spike or cold code pass. If the shortage is real, the wait costs
+ * little, because the backlog is then sampled like the rest.
+ */
+public final class LoadShedder implements Controller {
+
+  /** What a node is doing about its load. */
+  public enum Mode {
+    /** Decodes every event. */
+    EXACT,
+    /** Reads every event, and decodes what the accuracy target needs. */
+    ON_TARGET,
+    /** Meets the deadline with whatever accuracy the CPU buys: fewer decodes, then fewer ranges. */
+    OVERLOADED
+  }
+
+  /** Efforts are powers of this, since each change makes a reader work out its thresholds anew. */
+  private static final double EFFORT_STEP = 1.2;
+
+  private final Schedule schedule;
+  private final Tuning tuning;
+  private final boolean neverSheds;
+  private final CostModel costs = new CostModel();
+  private final Debounce affordable = new Debounce(Double.POSITIVE_INFINITY);
+
+  private Mode mode = Mode.EXACT;
+  private Load load = Load.NONE;
+  private Forecast forecast;
+  private Ruling ruling;
+
+  // How long the conditions for leaving the mode have held.
+  private long shortMs;
+  private long exactFitsMs;
+
+  public LoadShedder(Schedule schedule, boolean neverSheds) {
+    this.schedule = schedule;
+    this.neverSheds = neverSheds;
+    tuning = Tuning.of(schedule);
+    forecast = forecast();
+    ruling = rule();
+  }
+
+  @Override
+  public void tick(Load now, Usage usage) {
+    long elapsedMs = load.nowMs() == 0 ? 0 : Math.max(0, now.nowMs() - load.nowMs());
+    boolean newWindow = now.live().closeMs() > load.live().closeMs();
+    load = now;
+    costs.learn(usage, Decay.kept((double) elapsedMs, tuning.costHalfLifeMs()));
+    forecast = forecast();
+    shortMs = isBusy() && !bears(mode) ? shortMs + elapsedMs : 0;
+    exactFitsMs = exactFits() ? exactFitsMs + elapsedMs : 0;
+    Mode next = neverSheds ? Mode.EXACT : nextMode(newWindow);
+    shortMs = next == mode ? shortMs : 0;
+    mode = next;
+    ruling = rule();
+  }
+
+  private Mode nextMode(boolean newWindow) {
+    if (shortMs >= tuning.confirmMs()) {
+      return bears(Mode.ON_TARGET) ? Mode.ON_TARGET : Mode.OVERLOADED;
+    } else if (exactFitsMs >= tuning.returnMs()) {
+      return Mode.EXACT;
+    } else if (mode == Mode.OVERLOADED && newWindow && !isOverloadLasting()) {
+      return Mode.ON_TARGET;
+    }
+    return mode;
+  }
+
+  private boolean bears(Mode tried) {
+    return switch (tried) {
+      case EXACT ->
+          samplingPays()
+              ? forecast.utilisation(costs.exactNs()) <= 1
+                  && costs.exactNs() <= forecast.bearableNs(tuning.forExact())
+              : costs.exactNs() <= forecast.bearableNs(tuning.forTarget());
+      case ON_TARGET -> costs.sampledNs(1) <= forecast.bearableNs(tuning.forTarget());
+      case OVERLOADED -> true;
+    };
+  }
+
+  private boolean exactFits() {
+    if (!samplingPays()) {
+      return !isOverloadLasting()
+          && costs.exactNs() <= forecast.onTimeNs(tuning.forTarget().atCloseS());
+    }
+    return forecast.utilisation(costs.exactNs()) <= tuning.exactShare()
+        && costs.exactNs() <= forecast.affordableNs(tuning.horizonS() / 3, 0);
+  }
+
+  /** It does not where groups are so small that most events are peeked at and then decoded. */
+  private boolean samplingPays() {
+    return costs.sampledNs(1) < costs.exactNs();
+  }
+
+  /** A reader that is behind with CPU to spare is waiting for a broker. */
+  private boolean isBusy() {
+    return load.cpu().usedCores() >= tuning.busyShare() * forecast.cores()
+        || forecast.debtCpuS() > 0;
+  }
+
+  private boolean isOverloadLasting() {
+    return forecast.utilisation(Math.min(costs.sampledNs(1), costs.exactNs()))
+        > tuning.lastingOverload();
+  }
+
+  @Override
+  public Ruling ruling() {
+    return ruling;
+  }
+
+  public Mode mode() {
+    return mode;
+  }
+
+  private Ruling rule() {
+    double horizonS = Math.max(tuning.horizonS(), forecast.untilCloseS());
+    double steadyNs = forecast.affordableNs(horizonS, tuning.steadyLagS());
+    double oldestNs = affordable.of(Math.min(steadyNs, forecast.onTimeNs(2 * tuning.steadyLagS())));
+    Budget oldest =
+        switch (mode) {
+          case EXACT -> Budget.EXACT;
+          case ON_TARGET -> onTarget();
+          case OVERLOADED -> costing(oldestNs);
+        };
+    Budget later =
+        mode != Mode.OVERLOADED
+            ? oldest
+            : isOverloadLasting() ? costing(steadyNs) : Budget.ON_TARGET;
+    double eventNs = oldest.blockKeep() * costs.sampledNs(Math.min(1, oldest.effort()));
+    double mostDebtS = (neverSheds ? schedule.readerLagMs() / 1e3 : Pool.MOST_DEBT_S) / 2;
+    return new Ruling(
+        byPartition(oldest),
+        load.live().closeMs(),
+        byPartition(later),
+        backlogBudget(oldest),
+        forecast.debtCpuS() < mostDebtS * forecast.cores(),
+        eventNs < forecast.affordableNs(0, tuning.steadyLagS() / (mode == Mode.OVERLOADED ? 1 : 2)),
+        costs.exactNs(),
+        costs.sampledNs(Math.min(1, oldest.effort())));
+  }
+
+  /**
+   * A threshold climbs through its window, and a bound rests on the highest. So an effort as low as
+   * the share of the window that has passed costs no accuracy, unless the burst ends soon after.
+   */
+  private Budget onTarget() {
+    double passed = 1 - 1e3 * forecast.untilCloseS() / schedule.windowMs();
+    double effort = costs.effortCosting(forecast.bearableNs(tuning.forFullReservoirs()));
+    return new Budget(1, inSteps(Math.max(passed, effort)));
+  }
+
+  /** The most accurate budget under which an event of the input costs so much on average. */
+  private Budget costing(double eventNs) {
+    double effort =
+        inSteps(
+            Math.max(costs.effortCosting(eventNs), costs.effortSpending(tuning.decodeCpuShare())));
+    boolean cutsSuffice = eventNs >= costs.sampledNs(effort / EFFORT_STEP) && effort < 1;
+    double keep = cutsSuffice ? 1 : eventNs / costs.sampledNs(effort);
+    return new Budget(Math.max(tuning.leastKeep(), Math.min(1, keep)), effort);
+  }
+
+  /** Rounds up, to at most 1. */
+  private double inSteps(double effort) {
+    double least = Math.max(tuning.leastKeep(), effort);
+    return Math.min(1, Math.pow(EFFORT_STEP, Math.ceil(Math.log(least) / Math.log(EFFORT_STEP))));
+  }
+
+  private PartitionBudgets byPartition(Budget mean) {
+    double leastKeep = Math.max(tuning.leastKeep(), tuning.heavyKeepShare() * mean.blockKeep());
+    return load.keysAreHashed()
+        ? PartitionBudgets.favouringLight(mean, load.live().partitionRates(), leastKeep)
+        : PartitionBudgets.level(mean);
+  }
+
+  private Forecast forecast() {
+    return new Forecast(
+        load.live().eventsPerSecond(),
+        (double) load.live().backlogEvents(),
+        load.cpu().cores() * (backlogOverdueS() > 0 ? 1 - tuning.backlogCpuShare() : 1),
+        load.cpu().debtCpuS(),
+        (load.live().closeMs() - load.nowMs()) / 1e3,
+        tuning.lastChanceS());
+  }
+
+  private double backlogOverdueS() {
+    return load.late().groundLostMs() / 1e3 - tuning.backlogS();
+  }
+
+  private Budget backlogBudget(Budget live) {
+    double spareCores = forecast.cores() * (1 - forecast.utilisation(costs.exactNs()));
+    double exactCpuS = load.late().backlogEvents() * costs.exactNs() / 1e9;
+    if (neverSheds || (mode == Mode.EXACT && exactCpuS <= tuning.backlogS() * spareCores)) {
+      return Budget.EXACT;
+    }
+    double keep = Math.min(live.blockKeep(), Decay.kept(backlogOverdueS(), tuning.backlogS() / 5));
+    return new Budget(Math.max(tuning.leastKeep(), keep), Math.min(1, live.effort()));
+  }
+}
