@@ -8,19 +8,23 @@ package dev.weir.core.control;
  */
 final class CostModel {
 
-  /** What a decode adds to a scan, until it is measured and once that is forgotten. */
-  private static final double DECODE_OVER_SCAN = 0.8;
+  /** How many scans it costs to decode an event, until that is measured. */
+  private static final double EXACT_OVER_SCAN = 1.6;
 
-  /** Exact reading is not measured while sampling, so its guess counts for many events. */
-  private static final double EXACT_GUESS_EVENTS = 50_000;
+  /** The ratio is taken to be no less, since it cannot be measured while scans decode nearly all. */
+  private static final double LEAST_EXACT_OVER_SCAN = 1.3;
 
+  private static final double LONGEST_TRUST_MS = 60_000;
+
+  /** A guess counts for this many events. */
   private static final double GUESS_EVENTS = 500;
 
   /** All that is not scanning: requests, sockets, checksums and partials. */
   private final Mean fetch = new Mean();
 
   private final Mean exact = new Mean();
-  private final Mean scan = new Mean();
+  
+ private final Mean scan = new Mean();
   private final Mean decodes = new Mean();
   private final Mean decodesAtFullEffort = new Mean();
 
@@ -28,16 +32,21 @@ final class CostModel {
   private final Mean logScan = new Mean();
   private final Mean logDecodes = new Mean();
 
-  /** Fetching an event and decoding it. */
+  private double exactOverScan = EXACT_OVER_SCAN;
+  private double lastExactNs = Double.POSITIVE_INFINITY;
+ private long exactMs;
+  private boolean isSampling;
+
+  /** Fetching an event and decoding it. While sampling this cannot be measured, so it is the last figure, or less if scans have become cheaper since. */
   double exactNs() {
-    double guess = logScan.or(250) * (1 + DECODE_OVER_SCAN * (1 - logDecodes.or(0)));
-    return fetchNs() + exact.or(guess, EXACT_GUESS_EVENTS);
+    double inferred = bareScanNs() * exactOverScan;
+ return fetchNs() + (isSampling ? Math.min(inferred, lastExactNs) : exact.or(inferred));
   }
 
   /** Fetching it, counting it, peeking at it, and its share of the decodes at some effort. */
   double sampledNs(double effort) {
     double moreDecodes = Math.min(1, effort * decodesWanted()) - decodes.or(0);
-    return fetchNs() + Math.max(scanNs() / 2, scanNs() + moreDecodes * decodeNs());
+    return fetchNs() + Math.max(scanNs() / exactOverScan, scanNs() + moreDecodes * decodeNs());
   }
 
   /** The effort at which an event would cost so much. It may be below 0 or above 1. */
@@ -51,17 +60,20 @@ final class CostModel {
   }
 
   private double fetchNs() {
-    return fetch.or(40, 10 * GUESS_EVENTS);
+    return fetch.or(40);
   }
 
   private double scanNs() {
     return scan.or(250);
   }
 
-  /** The floor is for when a scan decodes nearly all, and the two costs cannot be told apart. */
+  /** A scan of the log that decodes nothing. */
+  private double bareScanNs() {
+    return logScan.or(250) / (1 + logDecodes.or(0) * (exactOverScan - 1));
+  }
+
   private double decodeNs() {
-    double ns = exactNs() - fetchNs();
-    return Math.min(ns, Math.max(ns / 3, (ns - scanNs()) / Math.max(0.1, 1 - decodes.or(0))));
+    return bareScanNs() * (exactOverScan - 1);
   }
 
   /** The share of events that full effort would decode, were it in proportion to the effort. */
@@ -69,16 +81,26 @@ final class CostModel {
     return decodesAtFullEffort.or(0.05);
   }
 
-  /** Takes in a tick's work, after fading all that is older to a share of its weight. */
-  void learn(Usage usage, double kept) {
+  /** Takes in a tick's work. */ void learn(Usage usage, long elapsedMs, double halfLifeMs) { double kept = Decay.kept((double) elapsedMs, halfLifeMs);
     long scanned = usage.logScans.events + usage.digestScans.events;
-    fetch.add(kept, usage.fetching.events, usage.fetching.cpuNs);
-    exact.add(kept, usage.exact.events, usage.exact.cpuNs);
+    isSampling = usage.exact.events == 0 && (isSampling || usage.sampledEvents > 0);
+ fetch.add(kept, usage.fetching.events, usage.fetching.cpuNs);
+    exact.add(isSampling ? 0 : kept, usage.exact.events, usage.exact.cpuNs);
     scan.add(kept, scanned, usage.logScans.cpuNs + usage.digestScans.cpuNs);
     decodes.add(kept, scanned, usage.decodes);
     decodesAtFullEffort.add(kept, usage.sampledEvents, usage.decodesAtFullEffort);
     logScan.add(kept, usage.logScans.events, usage.logScans.cpuNs);
     logDecodes.add(kept, usage.logScans.events, usage.logDecodes);
+    if (isSampling) {
+      // A ratio is believed for as long as it was measured. So one from cold code is soon tried
+      // again, and each try that fails makes the next wait longer.
+      double trustMs = Math.min(LONGEST_TRUST_MS, 1 + (double) exactMs);
+      exactOverScan = Decay.toward(exactOverScan, EXACT_OVER_SCAN, (double) elapsedMs, trustMs);
+    } else if (usage.exact.events > 0) {
+      exactMs += elapsedMs;
+      lastExactNs = exactNs() - fetchNs();
+ exactOverScan = Math.max(LEAST_EXACT_OVER_SCAN, lastExactNs / bareScanNs());
+    }
   }
 
   /** A mean over events, which tends to a guess as they fade. */
@@ -96,11 +118,7 @@ final class CostModel {
     }
 
     double or(double guess) {
-      return or(guess, GUESS_EVENTS);
-    }
-
-    double or(double guess, double guessEvents) {
-      return (total + guessEvents * guess) / (events + guessEvents);
+      return (total + GUESS_EVENTS * guess) / (events + GUESS_EVENTS);
     }
   }
 }

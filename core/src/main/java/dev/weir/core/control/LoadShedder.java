@@ -56,7 +56,7 @@ public final class LoadShedder implements Controller {
     long elapsedMs = load.nowMs() == 0 ? 0 : Math.max(0, now.nowMs() - load.nowMs());
     boolean newWindow = now.live().closeMs() > load.live().closeMs();
     load = now;
-    costs.learn(usage, Decay.kept((double) elapsedMs, tuning.costHalfLifeMs()));
+    costs.learn(usage, elapsedMs, tuning.costHalfLifeMs());
     forecast = forecast();
     shortMs = isBusy() && !bears(mode) ? shortMs + elapsedMs : 0;
     exactFitsMs = exactFits() ? exactFitsMs + elapsedMs : 0;

@@ -71,7 +71,7 @@ public record Tuning(
         /* returnMs= */ 1000,
         /* costHalfLifeMs= */ 2000,
         /* busyShare= */ 0.6,
-        /* exactShare= */ 0.9,
+        /* exactShare= */ 0.93,
         /* lastingOverload= */ 1.1,
         /* decodeCpuShare= */ 0.15,
         /* leastKeep= */ 0.002,

@@ -19,10 +19,10 @@ public final class Usage {
   final Spent logScans = new Spent();
   final Spent digestScans = new Spent();
 
+  long decodes; long logDecodes;
+
   // Of live samples, which leaves rehearsals out.
   long sampledEvents;
-  long decodes;
-  long logDecodes;
   double decodesAtFullEffort;
 
   /** Notes CPU time that went on anything but scanning, and the events that were read meanwhile. */
@@ -45,8 +45,7 @@ public final class Usage {
     decodesAtFullEffort += (double) decoded / effort;
   }
 
-  public void rehearsed(long events, long cpuNs) {
-    logScans.add(events, cpuNs);
+  public void rehearsed(long events, long cpuNs, long decoded) { logScans.add(events, cpuNs); decodes += decoded; logDecodes += decoded;
   }
 
   /** The CPU time that has been put down to anything but fetching. */

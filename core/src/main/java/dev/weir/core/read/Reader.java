@@ -291,7 +291,7 @@ public final class Reader {
         && !setup.keepsOrder()
         && rehearsal.isDue(scanned)
         && first.events() > 0) {
-      work.rehearse(() -> rehearsal.run(first));
+      work.rehearse(rehearsal, first);
     }
   }
 

@@ -21,7 +21,7 @@ final class Rehearsal {
   private static final int ONE_IN = 200;
   private static final int EVENTS_PER_PARTIAL = 50_000;
   private static final int ROOM = 2048;
-  private static final Budget[] BUDGETS = {new Budget(1, 0.01), new Budget(0.9, 0.01)};
+  private static final Budget[] BUDGETS = {new Budget(1, 0.001), new Budget(0.9, 0.01)};
 
   private final Scanner scanner;
   private final Allocation allocation;
@@ -42,7 +42,9 @@ final class Rehearsal {
     return credit > 0;
   }
 
-  /** Gives the number of events that it scanned. */
+  long decoded() { return scanner.eventsEverDecoded(); }
+
+ /** Gives the number of events that it scanned. */
   int run(Block block) {
     if (scanner.events() > EVENTS_PER_PARTIAL) {
       scanner.finish(new Span(0, 0, 0, 0, 0, false, false, false));

@@ -1,5 +1,6 @@
 package dev.weir.core.read;
 
+import dev.weir.core.sample.Block;
 import dev.weir.core.control.Usage;
 import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Scanner;
@@ -51,11 +52,11 @@ final class Work {
     return newlyOpened;
   }
 
-  /** Runs a rehearsal, which gives the number of events that it scanned. */
-  void rehearse(IntSupplier rehearsing) {
+  void rehearse(Rehearsal rehearsal, Block block) {
+    long decodedSoFar = rehearsal.decoded();
     long startNs = cpuNs.getAsLong();
-    int scanned = rehearsing.getAsInt();
-    usage.rehearsed(scanned, cpuNs.getAsLong() - startNs);
+    int scanned = rehearsal.run(block);
+    usage.rehearsed(scanned, cpuNs.getAsLong() - startNs, rehearsal.decoded() - decodedSoFar);
   }
 
   /** Ends a tick, and puts whatever CPU time was not spent scanning down to fetching. */

@@ -209,7 +209,7 @@ public final class Scanner {
     if (block.events() == 0) {
       return;
     }
-    strata.effort(allowed.effort());
+    strata.effort(allowed.effort(), allowed.blockKeep());
     events += block.events();
     everOpened += block.events();
     if (allowed.decodesAll()) {
@@ -233,7 +233,7 @@ public final class Scanner {
     if (ranges.isUnderWay()) {
       throw new IllegalStateException("A range that was drawn must be finished from the log");
     }
-    strata.effort(effort);
+    strata.effort(effort, 1);
     rows.beginBlock(from, 1);
     Sieve gates = strata.gatesForDigest(at.labels());
     int taken = 0;

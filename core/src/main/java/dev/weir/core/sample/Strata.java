@@ -37,7 +37,7 @@ final class Strata {
 
   private long windowMs;
   private int roomLeft;
-  private double effort;
+  private double rowShare;
   private Allocation allocation;
   private In recorded;
   private Out record;
@@ -72,8 +72,8 @@ final class Strata {
     record = new Out();
   }
 
-  void effort(double effort) {
-    this.effort = effort;
+  /** Fewer rows are held as fewer ranges are read, and as fewer events are decoded. */
+ void effort(double effort, double blockKeep) { rowShare = Math.min(1, effort) * blockKeep;
     keyed.effort(effort);
     unkeyed.effort(effort);
   }
@@ -206,7 +206,7 @@ final class Strata {
   }
 
   private RowReservoir.Capacity rowCapacity() {
-    int rows = (int) Math.ceil(layout.job().rowsPerStratum() * Math.min(1, effort));
+    int rows = (int) Math.ceil(layout.job().rowsPerStratum() * rowShare);
     return new RowReservoir.Capacity(layout.job().labelsPerStratum(), Math.max(FEWEST_ROWS, rows));
   }
 

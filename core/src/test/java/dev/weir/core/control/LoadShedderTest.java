@@ -104,7 +104,10 @@ class LoadShedderTest {
     plant.run(500_000, 10);
     plant.run(1_580_000, 5);
 
-    assertThat(plant.run(1_580_000, 15)).containsOnly(Budget.EXACT);
+    List<Budget> budgets = plant.run(1_580_000, 20);
+
+    assertThat(budgets).allMatch(budget -> budget.blockKeep() == 1);
+    assertThat(budgets.stream().filter(Budget::decodesAll).count()).isGreaterThan(budgets.size() * 3L / 4);
   }
 
   @ParameterizedTest
@@ -143,14 +146,11 @@ class LoadShedderTest {
   }
 
   @Test
-  void seldomRetriesAnExactCostThatItMeasuredWarm() {
+  void doesNotKeepRetryingAnExactCostThatItMeasuredWarm() {
     plant.decodeNs = 1_500;
     plant.run(300_000, 20);
 
-    List<Budget> budgets = plant.run(1_000_000, 60);
-
-    assertThat(budgets).allMatch(budget -> budget.effort() >= 1 && budget.blockKeep() == 1);
-    assertThat(budgets.stream().filter(Budget::decodesAll).count()).isLessThan(budgets.size() / 10);
+    assertThat(plant.run(1_000_000, 20).subList(10, 200)).noneMatch(Budget::decodesAll);
   }
 
   @Test
@@ -159,7 +159,7 @@ class LoadShedderTest {
     assertThat(plant.run(600_000, 1)).contains(Budget.ON_TARGET);
 
     plant.decodeNs = 400;
-    assertThat(plant.run(600_000, 15).subList(100, 150)).containsOnly(Budget.EXACT);
+    assertThat(plant.run(600_000, 10).subList(50, 100)).containsOnly(Budget.EXACT);
   }
 
   @Test

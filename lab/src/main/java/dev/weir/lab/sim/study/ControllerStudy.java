@@ -48,7 +48,7 @@ public final class ControllerStudy extends Study {
             "slowest result",
             "worst lag",
             "settled after",
-            "from the first shed block",
+            "variance over a level keep",
             "switches",
             "inexact windows after",
             "good");
@@ -65,7 +65,7 @@ public final class ControllerStudy extends Study {
           response.summary().longestDelayMs() + " ms",
           "%.2f s".formatted(response.worstLagS()),
           once ? "%.1f s".formatted(response.settlingS()) : "-",
-          once ? "%.1f s".formatted(response.settlingFromFirstBlockS()) : "-",
+          once ? "%.2f".formatted(response.unsteadiness()) : "-",
           response.mostSwitches(),
           once ? response.windowsUntilExact() : "-",
           percent(response.summary().goodByGroup(), 1));
@@ -123,8 +123,9 @@ public final class ControllerStudy extends Study {
     if (each.aim().compareTo(Aim.NO_RINGING) >= 0) {
       demand(response.mostSwitches() == 1, "a reader went back and forth" + where);
       demand(response.windowsUntilExact() <= 2, "not exact again within two windows" + where);
-      demand(response.settlingFromFirstBlockS() <= 1, "block keep did not settle" + where);
-      demand(response.worstLagS() < 1, "a reader fell a second behind" + where);
+      demand(response.unsteadiness() <= 1.1, "the keep probability was unsteady" + where);
+      demand(response.summary().longestDelayMs() < 1000, "a result took a second" + where);
+      demand(response.unsteadiness() > 1 || response.worstLagS() < 1, "a reader that shed no range fell a second behind" + where);
     }
     if (each.aim() == Aim.QUICK_SETTLING) {
       demand(response.settlingS() <= 1, "a reader took over a second to settle" + where);

@@ -42,8 +42,7 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
       cluster.runUntil(cluster.elapsedMs() + SAMPLE_MS);
       atEachSample.accept(cluster);
     }
-    return new Response(
-        blueprint.producers().traffic().bursts(), samples, cluster.witness().report(windows));
+     return new Response( blueprint.producers().traffic().bursts(), samples, cluster.witness().report(windows));
   }
 
   Report.Summary summary() {
@@ -77,14 +76,21 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
     return readersInBurst().mapToDouble(Response::settlingS).max().orElseThrow();
   }
 
-  /** The same from the moment at which each reader first shed a block; 0 if none did. */
-  double settlingFromFirstBlockS() {
+  /**
+   * How many times the variance of the least steady reader's sample exceeds that of one with the
+   * same size and a level keep probability, from the moment at which it first shed a range.
+   */
+  double unsteadiness() {
     return readersInBurst()
-        .map(all -> all.stream().dropWhile(r -> r.stats().budget().blockKeep() == 1).toList())
+        .map(all -> all.stream().dropWhile(r -> blockKeep(r) == 1).toList())
         .filter(shedding -> !shedding.isEmpty())
-        .mapToDouble(Response::settlingS)
+        .mapToDouble(shedding -> mean(shedding, Response::blockKeep) * mean(shedding, r -> 1 / blockKeep(r)))
         .max()
-        .orElse(0);
+        .orElse(1);
+  }
+
+  private static double blockKeep(Reading reader) {
+    return reader.stats().budget().blockKeep();
   }
 
   private Stream<List<Reading>> readersInBurst() {
