@@ -11,7 +11,9 @@ final class CostModel {
   /** How many scans it costs to decode an event, until that is measured. */
   private static final double EXACT_OVER_SCAN = 1.6;
 
-  /** The ratio is taken to be no less, since it cannot be measured while scans decode nearly all. */
+  /**
+   * The ratio is taken to be no less, since it cannot be measured while scans decode nearly all.
+   */
   private static final double LEAST_EXACT_OVER_SCAN = 1.3;
 
   private static final double LONGEST_TRUST_MS = 60_000;
@@ -23,8 +25,8 @@ final class CostModel {
   private final Mean fetch = new Mean();
 
   private final Mean exact = new Mean();
-  
- private final Mean scan = new Mean();
+
+  private final Mean scan = new Mean();
   private final Mean decodes = new Mean();
   private final Mean decodesAtFullEffort = new Mean();
 
@@ -34,13 +36,16 @@ final class CostModel {
 
   private double exactOverScan = EXACT_OVER_SCAN;
   private double lastExactNs = Double.POSITIVE_INFINITY;
- private long exactMs;
+  private long exactMs;
   private boolean isSampling;
 
-  /** Fetching an event and decoding it. While sampling this cannot be measured, so it is the last figure, or less if scans have become cheaper since. */
+  /**
+   * Fetching an event and decoding it. While sampling this cannot be measured, so it is the last
+   * figure, or less if scans have become cheaper since.
+   */
   double exactNs() {
     double inferred = bareScanNs() * exactOverScan;
- return fetchNs() + (isSampling ? Math.min(inferred, lastExactNs) : exact.or(inferred));
+    return fetchNs() + (isSampling ? Math.min(inferred, lastExactNs) : exact.or(inferred));
   }
 
   /** Fetching it, counting it, peeking at it, and its share of the decodes at some effort. */
@@ -81,10 +86,12 @@ final class CostModel {
     return decodesAtFullEffort.or(0.05);
   }
 
-  /** Takes in a tick's work. */ void learn(Usage usage, long elapsedMs, double halfLifeMs) { double kept = Decay.kept((double) elapsedMs, halfLifeMs);
+  /** Takes in a tick's work. */
+  void learn(Usage usage, long elapsedMs, double halfLifeMs) {
+    double kept = Decay.kept((double) elapsedMs, halfLifeMs);
     long scanned = usage.logScans.events + usage.digestScans.events;
     isSampling = usage.exact.events == 0 && (isSampling || usage.sampledEvents > 0);
- fetch.add(kept, usage.fetching.events, usage.fetching.cpuNs);
+    fetch.add(kept, usage.fetching.events, usage.fetching.cpuNs);
     exact.add(isSampling ? 0 : kept, usage.exact.events, usage.exact.cpuNs);
     scan.add(kept, scanned, usage.logScans.cpuNs + usage.digestScans.cpuNs);
     decodes.add(kept, scanned, usage.decodes);
@@ -99,7 +106,7 @@ final class CostModel {
     } else if (usage.exact.events > 0) {
       exactMs += elapsedMs;
       lastExactNs = exactNs() - fetchNs();
- exactOverScan = Math.max(LEAST_EXACT_OVER_SCAN, lastExactNs / bareScanNs());
+      exactOverScan = Math.max(LEAST_EXACT_OVER_SCAN, lastExactNs / bareScanNs());
     }
   }
 

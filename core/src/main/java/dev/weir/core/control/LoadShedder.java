@@ -162,11 +162,12 @@ public final class LoadShedder implements Controller {
 
   /** The most accurate budget under which an event of the input costs so much on average. */
   private Budget costing(double eventNs) {
-    double effort =
-        inSteps(
-            Math.max(costs.effortCosting(eventNs), costs.effortSpending(tuning.decodeCpuShare())));
-    boolean cutsSuffice = eventNs >= costs.sampledNs(effort / EFFORT_STEP) && effort < 1;
-    double keep = cutsSuffice ? 1 : eventNs / costs.sampledNs(effort);
+    double leastEffort = costs.effortSpending(tuning.decodeCpuShare());
+    if (costs.effortCosting(eventNs) >= leastEffort) {
+      return new Budget(1, inSteps(costs.effortCosting(eventNs)));
+    }
+    double effort = inSteps(leastEffort);
+    double keep = eventNs / costs.sampledNs(effort);
     return new Budget(Math.max(tuning.leastKeep(), Math.min(1, keep)), effort);
   }
 

@@ -19,7 +19,8 @@ public final class Usage {
   final Spent logScans = new Spent();
   final Spent digestScans = new Spent();
 
-  long decodes; long logDecodes;
+  long decodes;
+  long logDecodes;
 
   // Of live samples, which leaves rehearsals out.
   long sampledEvents;
@@ -45,7 +46,10 @@ public final class Usage {
     decodesAtFullEffort += (double) decoded / effort;
   }
 
-  public void rehearsed(long events, long cpuNs, long decoded) { logScans.add(events, cpuNs); decodes += decoded; logDecodes += decoded;
+  public void rehearsed(long events, long cpuNs, long decoded) {
+    logScans.add(events, cpuNs);
+    decodes += decoded;
+    logDecodes += decoded;
   }
 
   /** The CPU time that has been put down to anything but fetching. */

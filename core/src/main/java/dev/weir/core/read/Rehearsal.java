@@ -42,9 +42,11 @@ final class Rehearsal {
     return credit > 0;
   }
 
-  long decoded() { return scanner.eventsEverDecoded(); }
+  long decoded() {
+    return scanner.eventsEverDecoded();
+  }
 
- /** Gives the number of events that it scanned. */
+  /** Gives the number of events that it scanned. */
   int run(Block block) {
     if (scanner.events() > EVENTS_PER_PARTIAL) {
       scanner.finish(new Span(0, 0, 0, 0, 0, false, false, false));

@@ -1,10 +1,9 @@
 package dev.weir.core.read;
 
-import dev.weir.core.sample.Block;
 import dev.weir.core.control.Usage;
+import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Scanner;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** Counts what a reader's cursors read, and what CPU time that took. */

@@ -73,7 +73,8 @@ final class Strata {
   }
 
   /** Fewer rows are held as fewer ranges are read, and as fewer events are decoded. */
- void effort(double effort, double blockKeep) { rowShare = Math.min(1, effort) * blockKeep;
+  void effort(double effort, double blockKeep) {
+    rowShare = Math.min(1, effort) * blockKeep;
     keyed.effort(effort);
     unkeyed.effort(effort);
   }

@@ -9,7 +9,7 @@ class DigestCostsTest {
 
   private static final double HALF_LIFE_MS = Tuning.of(Plant.SCHEDULE).costHalfLifeMs();
 
- private final CostModel costs = new CostModel();
+  private final CostModel costs = new CostModel();
 
   @Test
   void scansOfEmptyReservoirsAndOfColdCodeDoNotMakeAnExactReadLookDear() {

@@ -107,7 +107,8 @@ class LoadShedderTest {
     List<Budget> budgets = plant.run(1_580_000, 20);
 
     assertThat(budgets).allMatch(budget -> budget.blockKeep() == 1);
-    assertThat(budgets.stream().filter(Budget::decodesAll).count()).isGreaterThan(budgets.size() * 3L / 4);
+    assertThat(budgets.stream().filter(Budget::decodesAll).count())
+        .isGreaterThan(budgets.size() * 3L / 4);
   }
 
   @ParameterizedTest

@@ -92,7 +92,7 @@ final class Plant {
     long cpuNs = (long) (opened * openedNs(budget));
     if (budget.decodesAll()) {
       usage.decodedAll(opened, cpuNs);
- usage.rehearsed(opened / 200, (long) (opened / 200.0 * (scanNs + peekNs)), 0);
+      usage.rehearsed(opened / 200, (long) (opened / 200.0 * (scanNs + peekNs)), 0);
     } else {
       long decodes = (long) (opened * decoded(budget));
       usage.sampled(opened, cpuNs, decodes, budget.effort(), false);

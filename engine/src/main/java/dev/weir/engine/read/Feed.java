@@ -49,7 +49,7 @@ final class Feed {
   static final long SUSPECT_AFTER_MS = 300;
 
   /** A leader that was deposed without knowing it goes on answering, with nothing new. */
-  private static final long SUSPECT_SILENCE_MS = 400;
+  static final long SUSPECT_SILENCE_MS = 400;
 
   private static final int EVENTS_AT_A_TIME = 3000;
 

@@ -23,6 +23,7 @@ final class WindowEnds {
   private final Offsets offsets;
   private final Consumer<Cursor> onBeyondEnd;
   private final Map<Node, Long> busySinceMs = new HashMap<>();
+  private final Map<Node, Long> trustedMs = new HashMap<>();
 
   /**
    * Has asked nothing yet.
@@ -69,6 +70,12 @@ final class WindowEnds {
         reaches -> {
           busySinceMs.remove(broker);
           asked.forEach(each -> hear(each, reaches.get(each.cursor().partition()), nowMs));
+          if (asked.stream().anyMatch(each -> each.cursor().backlog() > 0)) {
+            trustedMs.put(broker, nowMs);
+          } else if (nowMs - trustedMs.getOrDefault(broker, 0L) > Feed.SUSPECT_SILENCE_MS) {
+            trustedMs.put(broker, nowMs);
+            brokers.doubt(broker);
+          }
         });
   }
 

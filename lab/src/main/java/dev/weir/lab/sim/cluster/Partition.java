@@ -1,12 +1,12 @@
 package dev.weir.lab.sim.cluster;
 
-import java.util.Objects;
 import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -113,8 +113,8 @@ public final class FeedbackStudy extends Study {
     demand(most.opened() < least.opened() / 2, "intake did not shrink");
     demand(most.decoded() / most.opened() < least.decoded() / 2, "decoding did not shrink");
     // Rows of ranges that might be shed are not summed, so only such partials can be compared.
- Squeeze first = squeezes.stream().filter(each -> each.opened() < 1).findFirst().orElse(least);
- demand(most.bytesEach() < first.bytesEach(), "the reservoirs of rows did not shrink");
+    Squeeze first = squeezes.stream().filter(each -> each.opened() < 1).findFirst().orElse(least);
+    demand(most.bytesEach() < first.bytesEach(), "the reservoirs of rows did not shrink");
   }
 
   private Squeeze squeeze(double overload) {

@@ -42,7 +42,8 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
       cluster.runUntil(cluster.elapsedMs() + SAMPLE_MS);
       atEachSample.accept(cluster);
     }
-     return new Response( blueprint.producers().traffic().bursts(), samples, cluster.witness().report(windows));
+    return new Response(
+        blueprint.producers().traffic().bursts(), samples, cluster.witness().report(windows));
   }
 
   Report.Summary summary() {
@@ -84,7 +85,8 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
     return readersInBurst()
         .map(all -> all.stream().dropWhile(r -> blockKeep(r) == 1).toList())
         .filter(shedding -> !shedding.isEmpty())
-        .mapToDouble(shedding -> mean(shedding, Response::blockKeep) * mean(shedding, r -> 1 / blockKeep(r)))
+        .mapToDouble(
+            shedding -> mean(shedding, Response::blockKeep) * mean(shedding, r -> 1 / blockKeep(r)))
         .max()
         .orElse(1);
   }
