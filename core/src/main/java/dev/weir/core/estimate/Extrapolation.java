@@ -6,7 +6,8 @@ package dev.weir.core.estimate;
  *
  * <p>As in a {@link Tally}, an arm has a variance and an allowance for phantoms. Here a phantom is
  * a skipped block that is as far from the average as the furthest that was opened. Its <i>reach</i>
- * is that residual times (odds + ½), for the odds against opening a block where it could be.
+ * is that residual times the {@linkplain PartitionSample#exposure exposure} of the partitions where
+ * it could be.
  */
 public final class Extrapolation {
 
@@ -27,10 +28,11 @@ public final class Extrapolation {
   private double linear;
   private double quadratic;
 
-  // The two largest residuals, and how many skipped blocks the first one stands for.
+  // The two largest residuals, and of the first one's block, how many it stands for and its worth.
   private double highest;
   private double secondHighest;
   private double highestStandsFor;
+  private double highestWorth;
 
   /** The largest of the negative residuals, as a positive number. */
   private double lowest;
@@ -38,7 +40,7 @@ public final class Extrapolation {
   private double reachAbove;
   private double reachBelow;
   private double eventWorth;
-  private double odds = -0.5;
+  private double exposure;
 
   void add(double more, double itsVariance, double degreesOfFreedom) {
     amount += more;
@@ -56,17 +58,18 @@ public final class Extrapolation {
     quadratic += quadraticPart;
   }
 
-  void addResidual(double residual, double standsFor, double partitionOdds) {
+  void addBlock(double worth, double residual, double standsFor, double partitionExposure) {
     if (residual < 0) {
       lowest = Math.max(lowest, -residual);
-      reachBelow = Math.max(reachBelow, -residual * (partitionOdds + 0.5));
+      reachBelow = Math.max(reachBelow, -residual * partitionExposure);
       return;
     }
-    reachAbove = Math.max(reachAbove, residual * (partitionOdds + 0.5));
+    reachAbove = Math.max(reachAbove, residual * partitionExposure);
     if (residual > highest) {
       secondHighest = highest;
       highest = residual;
       highestStandsFor = standsFor;
+      highestWorth = worth;
     } else if (residual > secondHighest) {
       secondHighest = residual;
     }
@@ -79,25 +82,25 @@ public final class Extrapolation {
    * @param typical the mean event of all groups
    */
   public void describeEvents(double value, double events, double typical) {
-    double ordinary = Math.max(0, value - highest);
+    double ordinary = Math.max(0, value - highestWorth);
     eventWorth = Math.max(1, (ordinary + TYPICAL_EVENTS * typical) / (events + TYPICAL_EVENTS));
   }
 
-  /** Allows for blocks of any size that was seen, in partitions with such odds of being skipped. */
-  public void allowForBlocks(double partitionOdds) {
-    odds = Math.max(odds, partitionOdds);
-    reachAbove = Math.max(reachAbove, Math.max(highest, eventWorth) * (partitionOdds + 0.5));
-    reachBelow = Math.max(reachBelow, lowest * (partitionOdds + 0.5));
+  /** Allows for blocks of any size that was seen, in partitions with such an exposure. */
+  public void allowForBlocks(double partitionExposure) {
+    exposure = Math.max(exposure, partitionExposure);
+    reachAbove = Math.max(reachAbove, highest * partitionExposure);
+    reachBelow = Math.max(reachBelow, lowest * partitionExposure);
   }
 
-  /** Allows for single events, in partitions with such odds of being skipped. */
-  public void allowForEvents(double partitionOdds) {
-    odds = Math.max(odds, partitionOdds);
-    reachAbove = Math.max(reachAbove, eventWorth * (partitionOdds + 0.5));
+  /** Allows for single events, in partitions with such an exposure. */
+  public void allowForEvents(double partitionExposure) {
+    exposure = Math.max(exposure, partitionExposure);
+    reachAbove = Math.max(reachAbove, eventWorth * partitionExposure);
   }
 
-  /** Allows for a number of events that may have been sent to some other partition. */
-  public void allowForStrays(double events, Confidence confidence) {
+  /** Allows for a number of events, wherever they may be. */
+  public void allowForUpTo(double events, Confidence confidence) {
     reachAbove = Math.max(reachAbove, events * eventWorth / confidence.phantoms());
   }
 
@@ -111,32 +114,47 @@ public final class Extrapolation {
   }
 
   /**
-   * The variance, raised as Student's t is for few degrees of freedom. It is never below what the
-   * mere number of events would cause.
+   * The amount and its arms.
+   *
+   * @param reach of the phantom on the upper arm
    */
-  public double variance(Confidence confidence) {
+  public Arms arms(Confidence confidence, double reach) {
+    double raised = variance(confidence);
+    // A sum of a few things is skewed, and needs a little more above than the two parts give.
+    double skew = Math.max(0, reachAbove - reachBelow) / 2;
+    return new Arms(
+        amount, confidence.arm(raised, reachBelow), confidence.arm(raised, reach) + skew);
+  }
+
+  /**
+   * The variance, raised about as Student's t is for few degrees of freedom. It is never below what
+   * the mere number of events would cause.
+   */
+  private double variance(Confidence confidence) {
     double perDegree = variance == 0 ? 0 : unsteadiness / (variance * variance);
-    double zz = confidence.z() * confidence.z();
-    double student = 1 + (zz + 1) / 4 * perDegree * (1 + (zz + 1) / 4 * perDegree);
+    double excess = (confidence.z() * confidence.z() + 1) / 4 * perDegree;
+    double student = 1 + excess + excess * excess;
     return Math.max(variance * student * student, eventWorth * linear - quadratic);
   }
 
-  public double reachAbove() {
+  /** The reach of the phantom that the group's own blocks in this window suggest. */
+  public double reach() {
     return reachAbove;
   }
 
-  public double reachBelow() {
-    return reachBelow;
-  }
-
-  /** The reach of a block with a given residual; 0 if the group is only where all was read. */
-  public double reachOf(double residual) {
-    return residual * (odds + 0.5);
+  /** The highest of the partitions where the group could be; 0 if those were read in full. */
+  public double exposure() {
+    return exposure;
   }
 
   /** The largest residual. */
   public double highest() {
     return highest;
+  }
+
+  /** What the block with the largest residual adds to the estimate. */
+  double highestAmount() {
+    return highestWorth * (1 + highestStandsFor);
   }
 
   /** How many skipped blocks the one with the largest residual stands for. */
@@ -146,7 +164,8 @@ public final class Extrapolation {
 
   /** The largest residual that would be known had the largest one's block been skipped. */
   double highestOfTheRest(double remembered) {
-    return Math.max(Math.max(secondHighest, eventWorth), remembered);
+    double ofChance = Math.sqrt(eventWorth * Math.max(eventWorth, highestWorth - highest));
+    return Math.max(Math.max(secondHighest, ofChance), remembered);
   }
 
   /** Whether a residual is no larger than this window's ordinary ones. */

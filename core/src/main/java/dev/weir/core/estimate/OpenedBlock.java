@@ -12,6 +12,11 @@ import dev.weir.core.wire.Out;
  */
 public record OpenedBlock(long length, double keep, long skippedBefore) {
 
+  /** The odds that it had of being skipped. */
+  double odds() {
+    return (1 - keep) / keep;
+  }
+
   public void write(Out out) {
     out.number(length).real(keep).number(skippedBefore);
   }

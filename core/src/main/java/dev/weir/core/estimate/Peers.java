@@ -1,6 +1,7 @@
 package dev.weir.core.estimate;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,13 +11,16 @@ import java.util.Map;
  *
  * <p>A group's own sample cannot show an outlier that was skipped. But each outlier that some group
  * did see stands for 1/q − 1 that others did not, which is the argument of Good and Turing. So each
- * pool of groups gets a floor under its phantom allowance: the least at which the outliers that
- * would break it are expected in only a small share of the pool.
+ * pool of groups gets a floor under its phantom allowance: the least that would cover nearly all of
+ * them, if those unseen outliers were dealt out at random.
  */
 public final class Peers {
 
   /** The share of the stated miss rate that unseen outliers may take. */
-  private static final double SHARE_OF_MISSES = 0.4;
+  private static final double SHARE_OF_MISSES = 0.3;
+
+  /** Outliers are taken to be this much more common, since some groups have more than others. */
+  private static final double UNEVENNESS = 2;
 
   /** Sizes are classed by powers of 4, and a pool is a class with its two neighbours. */
   private static final int CLASS_BITS = 2;
@@ -54,7 +58,7 @@ public final class Peers {
    * @param remembered its largest residual in earlier windows
    */
   public void add(Extrapolation group, double estimate, boolean isNew, double remembered) {
-    if (group.reachOf(1) == 0) {
+    if (group.exposure() == 0) {
       return;
     }
     Members members = classes.computeIfAbsent(classOf(group, estimate, isNew), c -> new Members());
@@ -70,16 +74,16 @@ public final class Peers {
   public double reach(Extrapolation group, double estimate, boolean isNew) {
     Floor floor = floors.computeIfAbsent(classOf(group, estimate, isNew), this::floor);
     return Math.min(
-        floor.allowance() / confidence.phantoms(), group.reachOf(floor.largestOutlier()));
+        floor.allowance() / confidence.phantoms(), group.exposure() * floor.largestOutlier());
   }
 
   private double allowance(Extrapolation group, double residual) {
-    return confidence.phantoms() * group.reachOf(residual);
+    return confidence.phantoms() * group.exposure() * residual;
   }
 
   /** Without the highest block, so that a group's class does not depend on its having seen one. */
   private static SizeClass classOf(Extrapolation group, double estimate, boolean isNew) {
-    double size = estimate - group.highest() * (1 + group.highestStandsFor());
+    double size = estimate - group.highestAmount();
     return new SizeClass(Math.getExponent(Math.max(1, size)) / CLASS_BITS, isNew);
   }
 
@@ -93,27 +97,41 @@ public final class Peers {
     if (pool.outliers.isEmpty()) {
       return new Floor(0, 0);
     }
+    pool.outliers.sort(Comparator.comparingDouble(Outlier::residual).reversed());
     double[] allowances = pool.allowances.stream().mapToDouble(a -> a).sorted().toArray();
-    double floor = 1;
+    double floor = allowances[0];
     for (int raised = 0; ; floor *= STEP) {
       while (raised < allowances.length && allowances[raised] <= floor) {
         raised++;
       }
-      if (expectedBreaks(pool.outliers, floor) <= allowedShare * raised) {
-        double largest = pool.outliers.stream().mapToDouble(Outlier::residual).max().orElseThrow();
-        return new Floor(floor, largest);
+      if (needed(pool.outliers, floor, raised) <= floor) {
+        return new Floor(floor, pool.outliers.get(0).residual());
       }
     }
   }
 
-  /** By Markov's inequality, since several small outliers together can break a floor too. */
-  private static double expectedBreaks(List<Outlier> outliers, double floor) {
-    double breaks = 0;
+  /**
+   * What the groups that rest on a floor need for the outliers that would exceed it: the mean and
+   * spread of a compound Poisson sum, and one outlier as large as all but the rarest. Those rarest
+   * are the misses that are allowed, so they count for no more than the floor.
+   *
+   * @param outliers the largest first
+   */
+  private double needed(List<Outlier> outliers, double floor, int groups) {
+    double larger = 0;
+    double single = 0;
+    double mean = 0;
+    double variance = 0;
     for (Outlier outlier : outliers) {
       if (outlier.allowance() > floor) {
-        breaks += outlier.standsFor() * Math.min(1, outlier.residual() / floor);
+        double perGroup = outlier.standsFor() / Math.max(1, groups);
+        larger += perGroup;
+        single = single == 0 && larger > allowedShare ? outlier.residual() : single;
+        double size = single == 0 ? Math.min(outlier.residual(), floor) : outlier.residual();
+        mean += UNEVENNESS * perGroup * size;
+        variance += UNEVENNESS * perGroup * size * size;
       }
     }
-    return breaks;
+    return mean + Math.sqrt(confidence.z() * confidence.z() * variance + single * single);
   }
 }

@@ -48,9 +48,9 @@ final class BlockSamples {
     return owners.get(slot);
   }
 
-  /** The odds against seeing an event, on average over the skipped offsets. */
-  double odds() {
-    return samples.stream().mapToDouble(sample -> sample.odds() * sample.skipped()).sum()
+  /** The {@linkplain PartitionSample#exposure exposure}, on average over the skipped offsets. */
+  double exposure() {
+    return samples.stream().mapToDouble(sample -> sample.exposure() * sample.skipped()).sum()
         / samples.stream().mapToDouble(PartitionSample::skipped).sum();
   }
 }

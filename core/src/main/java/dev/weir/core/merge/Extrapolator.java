@@ -27,10 +27,13 @@ final class Extrapolator {
   /** Even if none was seen, this share of a group's events may be in other partitions. */
   private static final double UNSEEN_STRAYS = 0.001;
 
+  /** A spread group may be this much more common in the skipped offsets than in all. */
+  private static final double UNEVENNESS = 2;
+
   private final Layout.Output output;
   private final Confidence confidence;
   private final BlockSamples samples;
-  private final double windowOdds;
+  private final double windowExposure;
   private final double strayShare;
   private final double skippedShare;
   private final int[] termOf;
@@ -49,7 +52,7 @@ final class Extrapolator {
     this.output = output;
     confidence = Confidence.stated(output.query().confidence());
     samples = sums.samples();
-    windowOdds = samples.odds();
+    windowExposure = samples.exposure();
     strayShare = sums.strayShare();
     skippedShare = sums.unopened().events() / (double) sums.counts().events();
     termOf = output.sources().stream().mapToInt(Layout.Source::term).toArray();
@@ -142,20 +145,28 @@ final class Extrapolator {
   private void allowForTheUnseen(Group group, int source, Extrapolation sum) {
     double events = 0;
     double strays = 0;
+    double home = 0;
     for (StratumSums stratum : group.strata()) {
       if (group.addsTo(stratum, source)) {
         events += stratum.estimatedEvents();
         strays += stratum.estimatedEvents() - stratum.mostEventsInPartition();
-        stratum.fullestPartition().ifPresent(home -> sum.allowForEvents(home.odds()));
+        home =
+            Math.max(home, stratum.fullestPartition().map(PartitionSample::exposure).orElse(0.0));
       }
     }
     if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
-      sum.allowForBlocks(windowOdds);
+      // Where little was skipped, the group's rate elsewhere limits what single events can add.
+      double unseen = confidence.phantoms() / (1 - skippedShare);
+      double limit = poissonLimit(UNEVENNESS * skippedShare * (events + unseen));
+      sum.allowForBlocks(windowExposure);
+      sum.allowForUpTo(
+          Math.min(confidence.phantoms() * windowExposure, Math.max(1, limit)), confidence);
     } else if (group.strataIn(source) < Math.max(1, mostStrata[source])) {
-      sum.allowForEvents(windowOdds);
+      sum.allowForEvents(Math.max(home, windowExposure));
     } else {
-      double expected = strayShare * skippedShare * events;
-      sum.allowForStrays(Math.max(UNSEEN_STRAYS * events, poissonLimit(expected)), confidence);
+      double limit = poissonLimit(strayShare * skippedShare * events);
+      sum.allowForEvents(home);
+      sum.allowForUpTo(Math.max(UNSEEN_STRAYS * events, limit), confidence);
     }
   }
 

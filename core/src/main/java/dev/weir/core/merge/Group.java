@@ -133,6 +133,6 @@ final class Group {
   /** How much each value that was scanned stands for. */
   double scale(int source) {
     double scanned = tallies[source].scannedEstimate();
-    return scanned > 0 ? estimate(source) / scanned : 1 + extrapolations[source].reachOf(1);
+    return scanned > 0 ? estimate(source) / scanned : 1 + extrapolations[source].exposure();
   }
 }

@@ -15,11 +15,13 @@ import java.util.TreeMap;
  * @param published runs of published windows, from a start to the first start not in the run. The
  *     first run begins at 0. There is more than one only while a backlog is being worked off.
  * @param resumeOffset no partial before this offset is of a window that is still unpublished
+ * @param outliers what those windows taught the bounds on later ones
  */
-public record Ledger(NavigableMap<Long, Long> published, long resumeOffset) {
+public record Ledger(
+    NavigableMap<Long, Long> published, long resumeOffset, OutlierMemory outliers) {
 
   public static Ledger startingAt(long firstWindowMs) {
-    return new Ledger(new TreeMap<>(Map.of(0L, firstWindowMs)), 0);
+    return new Ledger(new TreeMap<>(Map.of(0L, firstWindowMs)), 0, OutlierMemory.EMPTY);
   }
 
   public boolean has(long windowMs) {
@@ -43,14 +45,18 @@ public record Ledger(NavigableMap<Long, Long> published, long resumeOffset) {
     Map.Entry<Long, Long> before = runs.floorEntry(windowMs);
     long start = before.getValue() == windowMs ? before.getKey() : windowMs;
     runs.put(start, endOfNext != null ? endOfNext : windowEndMs);
-    return new Ledger(runs, newResumeOffset);
+    return new Ledger(runs, newResumeOffset, outliers);
+  }
+
+  Ledger remembering(OutlierMemory learned) {
+    return new Ledger(published, resumeOffset, learned);
   }
 
   /** This one with every window before a time, and these later ones. */
   public Ledger including(long beforeMs, List<Long> windowsMs, long windowLengthMs) {
     NavigableMap<Long, Long> runs = new TreeMap<>(published.tailMap(beforeMs, false));
     runs.put(0L, Math.max(beforeMs, published.floorEntry(beforeMs).getValue()));
-    Ledger all = new Ledger(runs, resumeOffset);
+    Ledger all = new Ledger(runs, resumeOffset, outliers);
     for (long windowMs : windowsMs) {
       all = all.has(windowMs) ? all : all.plus(windowMs, windowMs + windowLengthMs, resumeOffset);
     }
@@ -60,7 +66,11 @@ public record Ledger(NavigableMap<Long, Long> published, long resumeOffset) {
   public byte[] toBytes() {
     Out out = new Out().number(published.size());
     published.forEach((start, end) -> out.number(start).number(end));
-    return out.number(resumeOffset).seal();
+    out.number(resumeOffset);
+    if (!outliers.residuals().isEmpty()) {
+      outliers.write(out);
+    }
+    return out.seal();
   }
 
   /** Empty if it is corrupt. It may have been the latest, so an earlier one will not do instead. */
@@ -73,6 +83,9 @@ public record Ledger(NavigableMap<Long, Long> published, long resumeOffset) {
     for (int left = in.integer(); left > 0; left--) {
       runs.put(in.number(), in.number());
     }
-    return in.last(new Ledger(runs, in.number()));
+    long resumeOffset = in.number();
+    boolean remembers = in.remaining() > Integer.BYTES; // More than the checksum is left.
+    return in.last(
+        new Ledger(runs, resumeOffset, remembers ? OutlierMemory.read(in) : OutlierMemory.EMPTY));
   }
 }

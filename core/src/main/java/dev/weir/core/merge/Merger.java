@@ -237,7 +237,7 @@ public final class Merger {
               .toList();
       RunningSums all = addUp(windowMs, tilings);
       WindowSums sums = all.sums();
-      Doubts doubts = planner.doubts(sums);
+      Doubts doubts = planner.doubts(sums, ledger.outliers());
       window.draft =
           new Draft(
               Answering.result(layout, windowMs, settings.shard(), sums, doubts),
@@ -287,7 +287,11 @@ public final class Merger {
         resume = Math.min(resume, entry.getValue().firstOffset);
       }
     }
-    return ledger.plus(windowMs, schedule.endMs(windowMs), resume);
+    Draft draft = pending(windowMs).draft;
+    OutlierMemory outliers = ledger.outliers();
+    return ledger
+        .plus(windowMs, schedule.endMs(windowMs), resume)
+        .remembering(draft == null ? outliers : outliers.after(layout, draft.sums()));
   }
 
   /** Takes a committed ledger, its own or another's, and learns from the windows in it. */

@@ -46,7 +46,7 @@ public final class Planner {
   private final List<Roughness> roughness;
   private final List<PastShares> shares;
 
-  private final OutlierMemory outliers = new OutlierMemory();
+  private boolean lastSkipped;
   private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
 
   public Planner(Layout layout) {
@@ -58,7 +58,7 @@ public final class Planner {
   }
 
   /** What earlier windows say against this one. Changes nothing. */
-  public Doubts doubts(WindowSums sums) {
+  public Doubts doubts(WindowSums sums, OutlierMemory outliers) {
     List<BitSet> tooSmall = new ArrayList<>();
     List<History> histories = new ArrayList<>();
     for (int q = 0; q < layout.outputs().size(); q++) {
@@ -82,14 +82,14 @@ public final class Planner {
         invalid > 0 ? 0 : Math.min(windowsSinceInvalid + 1, INVALID_MEMORY_WINDOWS);
     // One group's sample may be too small to show a broken producer; all of them together are not.
     double invalidShare = invalid / Math.max(1.0, (double) sums.counts().decoded());
+    // One such window may be a hiccup, and the plan after it must still meet the target.
+    boolean skipping = lastSkipped && sums.skipsAny();
+    lastSkipped = sums.skipsAny();
     List<Claim> claims = new ArrayList<>(sums.strata().size());
     sums.strata().forEach(stratum -> claims.add(new Claim(stratum, layout.channels())));
     for (int q = 0; q < layout.outputs().size(); q++) {
       Layout.Output output = layout.outputs().get(q);
-      roughness.get(q).learn(sums.groups(output), invalidShare, raising(claims, output));
-      if (sums.skipsAny()) {
-        outliers.learn(q, sums.groups(output));
-      }
+      roughness.get(q).learn(sums.groups(output), invalidShare, skipping, raising(claims, output));
       if (output.breakdown()) {
         shares.get(q).learn(sums.breakdown(output));
       }

@@ -2,6 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.control.Plans;
 import dev.weir.core.estimate.Confidence;
+import dev.weir.core.estimate.Extrapolation;
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
@@ -32,6 +33,12 @@ final class Roughness {
 
   /** The arm of a ratio is made of two, which only rarely point the same way in full. */
   private static final double AIM_IN_RATIO = 0.7;
+
+  /** An arm of this share of the one from skipping widens the whole by about 5%. */
+  private static final double SHARE_OF_SKIPPING = 1 / 3.0;
+
+  /** Smaller samples would save little, and the first window after a burst still has this plan. */
+  private static final double MOST_LEEWAY = 5;
 
   /** A source that some measure reads, with the arm that it must keep to. */
   private record Demand(int source, Confidence confidence, double aim) {}
@@ -102,8 +109,9 @@ final class Roughness {
    * Remembers a window's groups, and says what they need in the next.
    *
    * @param invalidShare among the events decoded in all groups
+   * @param skipping whether the next window is expected to skip offsets as this one did
    */
-  void learn(List<Group> groups, double invalidShare, Needs needs) {
+  void learn(List<Group> groups, double invalidShare, boolean skipping, Needs needs) {
     Map<List<String>, double[]> before = byGroup;
     byGroup = new HashMap<>(2 * groups.size());
     typical = new double[typical.length];
@@ -116,9 +124,23 @@ final class Roughness {
           }
           for (Demand demand : demands) {
             int source = demand.source();
-            needs.atLeast(group, source, need(group.tally(source), rough[source], demand));
+            double aim = demand.aim() * (skipping ? leeway(group, source) : 1);
+            needs.atLeast(
+                group, source, need(group.tally(source), rough[source], demand.confidence(), aim));
           }
         });
+  }
+
+  /**
+   * A factor on the aim, given the error that skipping alone causes. Within the target, decoding
+   * must fit in what that leaves. Far outside it, precise decoding would be wasted.
+   */
+  private double leeway(Group group, int source) {
+    Extrapolation skipped = group.extrapolation(source);
+    double arm = skipped.arms(confidence, skipped.reach()).above();
+    double ofTarget = arm / (query.target() * Math.max(1, group.estimate(source)));
+    double left = Math.sqrt(Math.max(0, 1 - ofTarget * ofTarget));
+    return Math.max(left, Math.min(MOST_LEEWAY, SHARE_OF_SKIPPING * ofTarget / Plans.AIM));
   }
 
   /** Quick to believe that a group has become rough, and slow to believe that it has not. */
@@ -137,12 +159,12 @@ final class Roughness {
    * The capacity n, over all partitions, at which the arm meets the aim. Relative to the total
    * size, the arm's square is z²·roughness/n from variance, plus (phantoms/n)² from phantoms.
    */
-  private static double need(Tally tally, double roughness, Demand demand) {
+  private static double need(Tally tally, double roughness, Confidence confidence, double aim) {
     double ratio = tally.size() == 0 ? 1 : tally.scannedEstimate() / tally.size();
-    double allowed = demand.aim() * ratio;
-    double z = demand.confidence().z();
+    double allowed = aim * ratio;
+    double z = confidence.z();
     double linear = z * z * VARIANCE_SHARE * roughness;
-    double phantoms = demand.confidence().phantoms() * Math.max(ratio, 1 - ratio);
+    double phantoms = confidence.phantoms() * Math.max(ratio, 1 - ratio);
     double root = Math.sqrt(linear * linear + 4 * allowed * allowed * phantoms * phantoms);
     return allowed == 0 ? Double.POSITIVE_INFINITY : (linear + root) / (2 * allowed * allowed);
   }

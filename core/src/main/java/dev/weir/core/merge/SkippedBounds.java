@@ -54,9 +54,9 @@ final class SkippedBounds {
     for (Group group : groups) {
       Extrapolation skipped = group.extrapolation(source);
       boolean isNew = history.newGroups().get(group.number());
-      double ofPast = skipped.reachOf(history.outlier(group.number(), source));
+      double ofPast = skipped.exposure() * history.outlier(group.number(), source);
       double ofPeers = peers.reach(skipped, group.estimate(source), isNew);
-      reaches[source][group.number()] = Math.max(skipped.reachAbove(), Math.max(ofPast, ofPeers));
+      reaches[source][group.number()] = Math.max(skipped.reach(), Math.max(ofPast, ofPeers));
     }
   }
 
@@ -68,11 +68,11 @@ final class SkippedBounds {
   /** The error of the extrapolation, together with that of decoding only some events. */
   Arms arms(Group group, int source, Confidence confidence) {
     Extrapolation skipped = group.extrapolation(source);
-    double variance = skipped.variance(confidence);
-    double below = confidence.arm(variance, skipped.reachBelow());
-    double above = confidence.arm(variance, reach(group, source));
-    Arms ofBlocks =
-        new Arms(skipped.amount(), learned ? below : below + skipped.thinAmount(), above);
+    Arms ofBlocks = skipped.arms(confidence, reach(group, source));
+    if (!learned) {
+      ofBlocks =
+          new Arms(skipped.amount(), ofBlocks.below() + skipped.thinAmount(), ofBlocks.above());
+    }
     return group.tally(source).arms(confidence, group.scale(source)).plus(ofBlocks);
   }
 

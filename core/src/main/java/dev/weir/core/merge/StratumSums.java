@@ -27,8 +27,9 @@ public final class StratumSums {
    * @param sample null if the partition skipped nothing
    * @param firstSlot the sample's slot for the partial's first opened block
    * @param opened how many blocks the partial opened that it might have skipped
+   * @param place the partial's place among its partition's
    */
-  record Origin(int partition, PartitionSample sample, int firstSlot, int opened) {}
+  record Origin(int partition, PartitionSample sample, int firstSlot, int opened, int place) {}
 
   /** For each partial, a first slot and then what each slot from there on added to each term. */
   private Out blocks;
@@ -72,9 +73,9 @@ public final class StratumSums {
       }
     }
     if (needsWhole) {
-      Out whole = new Out(FIRST_BLOCK_BYTES).number(origin.opened());
+      Out whole = new Out(FIRST_BLOCK_BYTES).number(0);
       Arrays.stream(tallies).forEach(tally -> tally.endBlock(whole));
-      keep(origin.firstSlot(), whole.toBytes());
+      keep(sample.slotOfPartial(origin.place()), whole.toBytes());
     }
   }
 

@@ -86,10 +86,11 @@ public final class WindowSums {
     unread += readAny ? 0 : skipped;
     PartitionSample sample = readAny && skipped > 0 ? samples.add(partials) : null;
     int slot = sample == null ? 0 : sample.firstSlot();
-    for (Partial partial : partials) {
+    for (int place = 0; place < partials.size(); place++) {
+      Partial partial = partials.get(place);
       int opened = partial.opened().size();
-      add(partial, new StratumSums.Origin(partial.span().partition(), sample, slot, opened));
-      slot += opened + 1;
+      add(partial, new StratumSums.Origin(partial.span().partition(), sample, slot, opened, place));
+      slot += opened;
     }
   }
 

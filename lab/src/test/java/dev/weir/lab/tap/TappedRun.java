@@ -11,6 +11,7 @@ import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.OutlierMemory;
 import dev.weir.core.merge.Planner;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Tiling;
@@ -242,7 +243,8 @@ final class TappedRun {
     List<Tiling> tilings = partitions().mapToObj(p -> Tiling.of(partials(windowMs, p))).toList();
     if (tilings.stream().allMatch(Tiling::isFinished)) {
       WindowSums sums = new WindowSums(layout, tilings, ROOM);
-      results.add(Answering.result(layout, windowMs, 0, sums, planner.doubts(sums)));
+      results.add(
+          Answering.result(layout, windowMs, 0, sums, planner.doubts(sums, OutlierMemory.EMPTY)));
       Plan plan = Plan.parse(planner.learn(sums).toBytes()).orElseThrow();
       reader.follow(new Plans(layout, 1).with(0, plan), 0);
       taps.forEach(tap -> tap.follow(0, plan));
@@ -283,7 +285,8 @@ final class TappedRun {
       tilings.add(Tiling.of(scanner.finish(span).partials()));
     }
     WindowSums sums = new WindowSums(roomy, tilings, ROOM);
-    return Answering.result(roomy, windowMs, 0, sums, new Planner(roomy).doubts(sums));
+    return Answering.result(
+        roomy, windowMs, 0, sums, new Planner(roomy).doubts(sums, OutlierMemory.EMPTY));
   }
 
   private List<MemoryBatch> batches(int partition, long from, long to) {

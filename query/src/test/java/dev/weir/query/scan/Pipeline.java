@@ -4,6 +4,7 @@ import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.OutlierMemory;
 import dev.weir.core.merge.Planner;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Tiling;
@@ -124,7 +125,8 @@ final class Pipeline {
         outputs.stream().map(all -> Tiling.of(all.stream().map(received).toList())).toList();
     WindowSums sums = new WindowSums(layout, tilings, mergerRoom);
     Planner planner = planners.get(shard);
-    Result result = Answering.result(layout, windowMs, shard, sums, planner.doubts(sums));
+    Result result =
+        Answering.result(layout, windowMs, shard, sums, planner.doubts(sums, OutlierMemory.EMPTY));
     plans = plans.with(shard, Plan.parse(planner.learn(sums).toBytes()).orElseThrow());
     return result;
   }

@@ -68,6 +68,11 @@ public final class Jobs {
     return JobFile.parse(SCHEMA + pacingQuery(confidence) + "peek: false\n");
   }
 
+  /** The contract's job, assuming nothing of what is skipped. */
+  public static Job pacingForTheWorstCase(int confidence) {
+    return JobFile.parse(SCHEMA + pacingQuery(confidence) + "bounds: worst-case\n");
+  }
+
   /** Only a decode shows which events count, so sizes predict values badly. */
   public static Job filtered(int confidence) {
     return JobFile.parse(SCHEMA + filteredQuery(confidence));
@@ -90,6 +95,13 @@ public final class Jobs {
             + pacingQuery(confidence)
             + breakdownQuery(confidence, target)
             + "labels_per_stratum: 1\n");
+  }
+
+  /** Groups that each have many strata, whose errors may go together. */
+  public static Job byCampaign(int confidence) {
+    String measures = SPEND + ", " + IMPRESSIONS + " AS impressions, AVG(cost_micros) AS price";
+    return JobFile.parse(
+        SCHEMA + QUERY.formatted("by_campaign", 1, confidence, "campaign_id", measures));
   }
 
   /** Has a query of each name that the others use. */
