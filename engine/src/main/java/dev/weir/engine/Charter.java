@@ -29,7 +29,7 @@ public record Charter(
     @JsonProperty("input_id") String inputId) {
 
   /** Empty for anything else that somebody has written to the job topic. */
-  static Optional<Charter> parse(byte[] json) {
+  public static Optional<Charter> parse(byte[] json) {
     return Json.parse(json, Charter.class)
         .filter(found -> found.jobFile != null && found.firstWindowMs >= 0 && found.shards > 0);
   }

@@ -1,5 +1,6 @@
 package dev.weir.core.rescue;
 
+import static java.util.Objects.requireNonNull;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
@@ -30,9 +31,11 @@ public record Progress(String node, double cpus, Map<Integer, Checkpoint> checkp
 
   /** Empty if it is corrupt, or of another version. */
   public static Optional<Progress> parse(byte[] bytes) {
-    return In.unseal(bytes)
-        .filter(in -> in.number() == VERSION)
-        .map(in -> new Progress(in.text(), in.real(), checkpoints(in)));
+    return In.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+  }
+
+  private static Progress read(In in) {
+    return new Progress(requireNonNull(in.text()), in.real(), checkpoints(in));
   }
 
   private static Map<Integer, Checkpoint> checkpoints(In in) {

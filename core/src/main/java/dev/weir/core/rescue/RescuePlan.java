@@ -1,5 +1,6 @@
 package dev.weir.core.rescue;
 
+import static java.util.Objects.requireNonNull;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
@@ -51,16 +52,14 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks) {
 
   /** Empty if it is corrupt, or of another version. */
   public static Optional<RescuePlan> parse(byte[] bytes) {
-    return In.unseal(bytes)
-        .filter(in -> in.number() == VERSION)
-        .map(in -> new RescuePlan(in.number(), tasks(in)));
+    return In.parse(bytes, in -> in.number() == VERSION ? new RescuePlan(in.number(), tasks(in)) : null);
   }
 
   private static Map<Integer, Task> tasks(In in) {
     Map<Integer, Task> tasks = new TreeMap<>();
     for (int left = in.integer(); left > 0; left--) {
       int partition = in.integer();
-      String node = in.text();
+      String node = requireNonNull(in.text());
       Checkpoint.parse(in.text()).ifPresent(from -> tasks.put(partition, new Task(node, from)));
     }
     return tasks;

@@ -169,15 +169,19 @@ final class ShardConsumer implements AutoCloseable {
     if (isKeyed(record, Publisher.CLAIM_KEY) && record.value() != null) {
       listener.claimed(new String(record.value(), UTF_8), record.offset());
     } else if (isKeyed(record, Publisher.LEDGER_KEY)) {
-      Optional<Ledger> read = Ledger.parse(record.value());
+      Optional<Ledger> read = Ledger.parse(record.value()).filter(this::isNoOlder);
       inDoubt = read.isEmpty();
       if (inDoubt) {
-        LOG.warn("The record at offset {} of {} is no ledger", record.offset(), ledger);
+        LOG.warn("The record at offset {} of {} is no ledger, or an old one", record.offset(), ledger);
       } else {
         lastLedger = read;
         listener.published(read.get());
       }
     }
+  }
+
+  private boolean isNoOlder(Ledger read) {
+    return read.windowsMs() >= lastLedger.map(Ledger::windowsMs).orElse(0L);
   }
 
   private static boolean isKeyed(ConsumerRecord<byte[], byte[]> record, String key) {

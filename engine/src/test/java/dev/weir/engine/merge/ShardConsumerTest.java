@@ -70,6 +70,36 @@ class ShardConsumerTest {
     assertThat(asked).containsExactly("any:9092", "successor:9092");
   }
 
+  @Test
+  void junkOrAnOldLedgerAfterTheLastGoodOneLeavesWhatWasPublishedInDoubt() {
+    Ledger good = Ledger.startingAt(20_000);
+    long offset = 0;
+    for (byte[] junk : new byte[][] {null, new byte[9], Ledger.startingAt(10_000).toBytes()}) {
+      hearLedger(offset++, good.toBytes());
+      assertThat(log.ledgerIsInDoubt()).isFalse();
+
+      hearLedger(offset++, junk);
+      assertThat(log.ledgerIsInDoubt()).isTrue();
+      assertThat(log.lastLedger()).contains(good);
+    }
+  }
+
+  @Test
+  void aClaimBeforeWhatWasReadMeansThatTheLedgerIsANewOne() {
+    hearLedger(40, Ledger.startingAt(20_000).toBytes());
+
+    log.expectClaimAt(3);
+
+    assertThat(log.ledgerPosition()).isZero();
+    assertThat(log.ledgerIsInDoubt()).isTrue();
+  }
+
+  private void hearLedger(long offset, byte[] value) {
+    byte[] key = Publisher.LEDGER_KEY.getBytes(UTF_8);
+    consumers.get("any:9092").addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, value));
+    log.poll(0, new Ear());
+  }
+
   private MockConsumer<byte[], byte[]> consumerFrom(String address) {
     asked.add(address);
     consumers.put(address, new MockConsumer<>("earliest"));

@@ -1,5 +1,8 @@
 package dev.weir.lab.e2e;
 
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.Admin;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.Child;
@@ -42,6 +45,19 @@ class MistakesIT {
       assertExplained(site.startNode(), site.input(), "message.timestamp.type=LogAppendTime");
       assertThat(doctor.awaitExit(Site.PATIENCE)).isEqualTo(1);
       assertThat(doctor.output()).contains("FATAL", "message.timestamp.type=LogAppendTime");
+    }
+  }
+
+  @Test
+  void aTopicThatKafkaWillNotCreate() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "LogAppendTime");
+      String clock = site.topics().clock();
+      // Kafka refuses a name that differs from another only in dots and underscores.
+      admin.createTopics(List.of(new NewTopic(clock.replace('.', '_'), 1, (short) 1))).all().get();
+
+      assertExplained(site.startNode(), "--topic " + clock + " --create", "--config message.timestamp.type=LogAppendTime");
     }
   }
 
