@@ -282,6 +282,14 @@ class ApiTest {
   }
 
   @Test
+  void aThreadThatDiesFailsTheHealthCheck() throws Exception {
+    served.gateway.threadDied(new Thread(() -> {}, "weir-results"), new IllegalStateException());
+
+    assertThat(served.get("/healthz").error()).isEqualTo("503 broken");
+    assertThat(served.get("/healthz").text()).contains("weir-results");
+  }
+
+  @Test
   void aNodeWithoutTheRoleIsReadyButServesNoResults() throws Exception {
     try (Served node = new Served(Gateway.Options.local(0))) {
       assertThat(node.get("/readyz").error()).isEqualTo("503 starting");

@@ -20,7 +20,19 @@ class JsonFuzzTest {
 
   private static final Pattern TOKEN = Pattern.compile("\"[^\"]*\"|\\[[^\\]]*]|[\\w.]+|.");
   private static final List<String> ODD =
-      List.of("", "null", "{}", "[]", "[null]", "-1", "1e999", "2147483647", "\"NaN\"", "\"\\u001b\"", "true", "9223372036854775807");
+      List.of(
+          "",
+          "null",
+          "{}",
+          "[]",
+          "[null]",
+          "-1",
+          "1e999",
+          "2147483647",
+          "\"NaN\"",
+          "\"\\u001b\"",
+          "true",
+          "9223372036854775807");
 
   private static final String ROW =
       """
@@ -37,7 +49,9 @@ class JsonFuzzTest {
   void results() {
     Summaries summaries = new Summaries();
     List<Result> read =
-        Stream.concat(junkLike(ROW), junkLike(WINDOW)).flatMap(junk -> Result.parse(junk, 20).stream()).toList();
+        Stream.concat(junkLike(ROW), junkLike(WINDOW))
+            .flatMap(junk -> Result.parse(junk, 20).stream())
+            .toList();
 
     assertThat(read)
         .isNotEmpty()
@@ -54,14 +68,18 @@ class JsonFuzzTest {
     List<Integer> some = List.of(1);
     NodeStatus report =
         new NodeStatus("n", 1, List.of("reader"), some, some, some, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
-    List<NodeStatus> read = junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
+    List<NodeStatus> read =
+        junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 
-    assertThat(new ClusterStatus("w", "in", 1, read, List.of(), List.of()).lines()).hasSizeGreaterThan(100);
+    assertThat(new ClusterStatus("w", "in", 1, read, List.of(), List.of()).lines())
+        .hasSizeGreaterThan(100);
   }
 
   @Test
   void charters() {
-    assertThat(junkLike(text(new Charter("job", 0, 1, 1, "id"))).flatMap(junk -> Charter.parse(junk).stream()))
+    assertThat(
+            junkLike(text(new Charter("job", 0, 1, 1, "id")))
+                .flatMap(junk -> Charter.parse(junk).stream()))
         .isNotEmpty()
         .allMatch(charter -> charter.jobFile() != null && charter.shards() > 0);
   }

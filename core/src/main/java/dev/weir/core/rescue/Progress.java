@@ -1,6 +1,7 @@
 package dev.weir.core.rescue;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;

@@ -1,6 +1,7 @@
 package dev.weir.core.rescue;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
@@ -52,7 +53,8 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks) {
 
   /** Empty if it is corrupt, or of another version. */
   public static Optional<RescuePlan> parse(byte[] bytes) {
-    return In.parse(bytes, in -> in.number() == VERSION ? new RescuePlan(in.number(), tasks(in)) : null);
+    return In.parse(
+        bytes, in -> in.number() == VERSION ? new RescuePlan(in.number(), tasks(in)) : null);
   }
 
   private static Map<Integer, Task> tasks(In in) {

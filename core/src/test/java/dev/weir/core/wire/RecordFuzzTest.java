@@ -92,8 +92,13 @@ class RecordFuzzTest {
     Scanner.Output read = scanner.finish(new Span(1, window(0), 0, 0, 9, true, true, false));
     Decision decision =
         new Decision(
-            window(0), 0, Decision.METHOD, List.of(new Decision.Used(0, List.of(1L), false)), 10,
-            Doubts.none(Toy.LAYOUT), List.of(false));
+            window(0),
+            0,
+            Decision.METHOD,
+            List.of(new Decision.Used(0, List.of(1L), false)),
+            10,
+            Doubts.none(Toy.LAYOUT),
+            List.of(false));
     Checkpoint at = Checkpoint.startOf(window(0));
     RescuePlan rescue = new RescuePlan(window(1), Map.of(0, new RescuePlan.Task("node", at)));
     return List.of(

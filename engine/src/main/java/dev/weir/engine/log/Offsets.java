@@ -1,5 +1,7 @@
 package dev.weir.engine.log;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +14,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
@@ -37,11 +40,12 @@ public final class Offsets {
    *
    * @param offset the first that is stamped at or after the time, or if none is visible yet, one
    *     that no such record can come before
+   * @param stampMs that of the record which was found; negative if none was
    */
-  public record Place(long offset, long logStart, long visibleEnd) {}
+  public record Place(long offset, long stampMs, long logStart, long visibleEnd) {}
 
   /** As much of a {@link Place} as two questions give. */
-  public record Reach(long offset, long visibleEnd) {}
+  public record Reach(long offset, long stampMs, long visibleEnd) {}
 
   private final Brokers brokers;
   private final String topicName;
@@ -57,7 +61,12 @@ public final class Offsets {
 
   /** How far each partition can be read. */
   public void ends(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
-    list(broker, at(questions, ListOffsetsRequest.LATEST_TIMESTAMP), handler);
+    list(
+        broker,
+        at(questions, ListOffsetsRequest.LATEST_TIMESTAMP),
+        found ->
+            handler.accept(
+                found.keySet().stream().collect(toMap(p -> p, p -> found.get(p).offset()))));
   }
 
   /** The order matters: the end is taken before the search. */
@@ -71,9 +80,10 @@ public final class Offsets {
           Map<Integer, Reach> reaches = new HashMap<>();
           ends.forEach(
               (partition, end) -> {
-                Long offset = found.get(partition);
-                if (offset != null) {
-                  reaches.put(partition, new Reach(offset < 0 ? end : offset, end));
+                ListOffsetsPartitionResponse first = found.get(partition);
+                if (first != null) {
+                  long offset = first.offset() < 0 ? end : first.offset();
+                  reaches.put(partition, new Reach(offset, first.timestamp(), end));
                 }
               });
           handler.accept(reaches);
@@ -93,7 +103,10 @@ public final class Offsets {
               (partition, start) -> {
                 Reach reach = reaches.get(partition);
                 if (reach != null) {
-                  places.put(partition, new Place(reach.offset(), start, reach.visibleEnd()));
+                  places.put(
+                      partition,
+                      new Place(
+                          reach.offset(), reach.stampMs(), start.offset(), reach.visibleEnd()));
                 }
               });
           handler.accept(places);
@@ -106,7 +119,10 @@ public final class Offsets {
         .toList();
   }
 
-  private void list(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+  private void list(
+      Node broker,
+      List<Question> questions,
+      Consumer<Map<Integer, ListOffsetsPartitionResponse>> handler) {
     ListOffsetsTopic topic = new ListOffsetsTopic().setName(topicName);
     for (Question question : questions) {
       topic
@@ -123,11 +139,11 @@ public final class Offsets {
             .setTargetTimes(List.of(topic)),
         ListOffsetsResponse.class,
         response -> {
-          Map<Integer, Long> offsets = new HashMap<>();
+          Map<Integer, ListOffsetsPartitionResponse> offsets = new HashMap<>();
           for (var answered : response.map(ListOffsetsResponse::topics).orElse(List.of())) {
             for (var part : answered.partitions()) {
               if (part.errorCode() == Errors.NONE.code()) {
-                offsets.put(part.partitionIndex(), part.offset());
+                offsets.put(part.partitionIndex(), part);
               } else {
                 brokers.refresh();
               }

@@ -172,7 +172,8 @@ final class ShardConsumer implements AutoCloseable {
       Optional<Ledger> read = Ledger.parse(record.value()).filter(this::isNoOlder);
       inDoubt = read.isEmpty();
       if (inDoubt) {
-        LOG.warn("The record at offset {} of {} is no ledger, or an old one", record.offset(), ledger);
+        LOG.warn(
+            "The record at offset {} of {} is no ledger, or an old one", record.offset(), ledger);
       } else {
         lastLedger = read;
         listener.published(read.get());

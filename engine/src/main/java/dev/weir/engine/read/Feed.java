@@ -7,6 +7,7 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.log.Batch;
 import dev.weir.engine.log.Brokers;
 import dev.weir.engine.log.Fetcher;
+import dev.weir.engine.log.Locator;
 import dev.weir.engine.log.Offsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,7 +79,7 @@ final class Feed {
   private final Reader reader;
   private final Brokers brokers;
   private final Fetcher fetcher;
-  private final Offsets offsets;
+  private final Locator locator;
   private final LogClock clock;
   private final InputWatch input;
   private final WindowEnds windowEnds;
@@ -96,8 +97,8 @@ final class Feed {
     this.fetcher = fetcher;
     this.clock = clock;
     this.input = input;
-    offsets = new Offsets(brokers);
     windowEnds = new WindowEnds(brokers, outOfRange::add);
+    locator = new Locator(brokers, fetcher);
   }
 
   /** Asks whatever is due for these cursors, and says when something next will be. */
@@ -337,11 +338,12 @@ final class Feed {
   }
 
   private void locate(Node broker, Line line, List<Asked> asked) {
-    offsets.locate(
+    locator.locate(
         broker,
         asked.stream()
             .map(a -> new Offsets.Question(a.cursor().partition(), a.leaderEpoch(), a.windowMs()))
             .toList(),
+        clock.nowMs(),
         places -> {
           line.busy = false;
           for (Asked each : asked) {

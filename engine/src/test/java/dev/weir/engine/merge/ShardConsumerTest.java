@@ -96,7 +96,9 @@ class ShardConsumerTest {
 
   private void hearLedger(long offset, byte[] value) {
     byte[] key = Publisher.LEDGER_KEY.getBytes(UTF_8);
-    consumers.get("any:9092").addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, value));
+    consumers
+        .get("any:9092")
+        .addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, value));
     log.poll(0, new Ear());
   }
 

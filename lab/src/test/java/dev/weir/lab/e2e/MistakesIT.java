@@ -1,14 +1,14 @@
 package dev.weir.lab.e2e;
 
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Ports;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,7 +57,10 @@ class MistakesIT {
       // Kafka refuses a name that differs from another only in dots and underscores.
       admin.createTopics(List.of(new NewTopic(clock.replace('.', '_'), 1, (short) 1))).all().get();
 
-      assertExplained(site.startNode(), "--topic " + clock + " --create", "--config message.timestamp.type=LogAppendTime");
+      assertExplained(
+          site.startNode(),
+          "--topic " + clock + " --create",
+          "--config message.timestamp.type=LogAppendTime");
     }
   }
 

@@ -57,13 +57,14 @@ class OperatorsIT {
   @Test
   void aProducersStampNeverPlacesOrClosesAWindow() throws Exception {
     site.createInput(1, "CreateTime");
-    sendStamped(System.currentTimeMillis() + 45_000);
+    sendStamped(System.currentTimeMillis() + 3_600_000);
     set(site.input(), STAMPS, "LogAppendTime");
     await().atMost(Site.PATIENCE).until(() -> sendStamped(1) > 1);
-    acknowledged.clear();
-    Thread.sleep(Site.WINDOW_MS); // So that the job begins in a later window.
+    for (long untilMs = System.currentTimeMillis() + 7000; System.currentTimeMillis() < untilMs; ) {
+      send(1); // A stretch of the log that a search by time cannot get past.
+    }
     Child node = site.startNode("--exact");
-    assertExactAgain(1);
+    assertThat(assertExactAgain(1)).allMatch(window -> window.reasons().isEmpty());
 
     set(site.input(), STAMPS, "CreateTime");
     await().atMost(Site.PATIENCE).until(() -> sendStamped(1) == 1);
