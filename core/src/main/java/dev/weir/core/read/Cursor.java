@@ -384,6 +384,11 @@ public final class Cursor {
     }
   }
 
+  /** Whether the log has answered it, and has shown no sign of having lost any of its window. */
+  boolean trustsLog() {
+    return isLocated() && visibleEnd >= 0 && !lossy && windowMs > blindUntilMs;
+  }
+
   /** Whether it has yet to meet a block of its window. */
   boolean isAtStart() {
     return opens && from == position;
@@ -414,8 +419,13 @@ public final class Cursor {
   /** Reports the offsets read so far, if there are any. */
   void flush() {
     if (isLocated() && position > from) {
-      finish(span(false), false);
+      report();
     }
+  }
+
+  /** Reports the span in hand, even if it is empty. */
+  void report() {
+    finish(span(false), false);
   }
 
   private Span span(boolean closes) {

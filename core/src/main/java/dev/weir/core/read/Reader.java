@@ -36,7 +36,7 @@ public final class Reader {
   public interface Outbox {
     /**
      * Must save the trail before any partial, and may commit the checkpoint once this and all
-     * earlier outputs of the partition are saved. A rescue has none.
+     * earlier outputs of the partition are saved. Only its own cursors have one.
      */
     void send(Scanner.Output output, Optional<Checkpoint> checkpoint);
   }
@@ -92,6 +92,7 @@ public final class Reader {
   private final Rehearsal rehearsal;
   private final Digests digests;
   private final Rescues rescues;
+  private final Gaps gaps;
   private final Cursor.Owner owner = new Owner();
   private final Map<Integer, Cursor> live = new TreeMap<>();
   private final Map<Integer, Cursor> late = new TreeMap<>();
@@ -118,7 +119,14 @@ public final class Reader {
     digests = new Digests(Rounds.of(layout.job()));
     flushes = new Flushes(schedule.windowMs());
     work = new Work(setup.cpuNs());
-    rescues = new Rescues(new RescueSchedule(schedule), this::cursor);
+    RescueSchedule times = new RescueSchedule(schedule);
+    rescues = new Rescues(times, this::cursor);
+    gaps =
+        new Gaps(
+            times,
+            setup.keepsOrder(),
+            this::cursor,
+            (c, nowMs) -> budgetFor(c, c.windowMs(), nowMs));
   }
 
   /** Takes on a partition, from where its last owner got to. */
@@ -180,6 +188,16 @@ public final class Reader {
   public List<Cursor> liveToRead(long nowMs) {
     Stream<Cursor> free = live.values().stream().filter(c -> !rescues.holdsBack(c, nowMs));
     return controller.ruling().mayRead() ? oldestFirst(free, nowMs) : List.of();
+  }
+
+  /** The cursors that may not finish in time, and whose windows' edges {@link #gaps} needs. */
+  public List<Cursor> toCount(long nowMs) {
+    return gaps.toCount(
+        Stream.concat(live.values().stream(), rescues.toRead(nowMs).stream()), nowMs);
+  }
+
+  public Gaps gaps() {
+    return gaps;
   }
 
   public Rescues rescues() {
@@ -462,8 +480,9 @@ public final class Reader {
 
     @Override
     public void report(Cursor cursor, Scanner.Output output) {
-      Cursor current = rescues.owns(cursor) ? null : live.get(cursor.partition());
-      setup.outbox().send(output, Optional.ofNullable(current).map(Reader.this::checkpoint));
+      Optional<Cursor> current = Optional.ofNullable(live.get(cursor.partition()));
+      boolean isOwn = owns(cursor) && !rescues.owns(cursor);
+      setup.outbox().send(output, current.filter(c -> isOwn).map(Reader.this::checkpoint));
     }
 
     @Override

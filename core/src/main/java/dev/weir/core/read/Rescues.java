@@ -5,6 +5,7 @@ import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.sample.Budget;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -115,16 +116,25 @@ public final class Rescues {
 
   /** What the next block may cost. */
   Budget budget(Ruling ruling, long nowMs) {
-    firstReadMs = firstReadMs == 0 ? nowMs : firstReadMs;
-    if (budget == null || nowMs - budgetedMs >= BUDGET_LASTS_MS) {
-      budgetedMs = nowMs;
-      budget = choose(ruling, nowMs);
+    if (budget != null && nowMs - budgetedMs < BUDGET_LASTS_MS) {
+      return budget;
     }
+    List<Cursor> unfinished = toRead(nowMs);
+    OptionalDouble usualBacklog =
+        unfinished.stream()
+            .filter(c -> c.heardMs() > 0)
+            .mapToLong(Cursor::backlogInWindow)
+            .average();
+    if (usualBacklog.isEmpty()) {
+      return ruling.budget(); // This decides only how the log is first asked.
+    }
+    firstReadMs = firstReadMs == 0 ? nowMs : firstReadMs;
+    budgetedMs = nowMs;
+    budget = choose(1 + usualBacklog.getAsDouble() * unfinished.size(), ruling, nowMs);
     return budget;
   }
 
-  private Budget choose(Ruling ruling, long nowMs) {
-    double left = 1 + toRead(nowMs).stream().mapToLong(Cursor::backlog).sum();
+  private Budget choose(double left, Ruling ruling, long nowMs) {
     long leftMs = Math.max(times.roundMs() / 2, times.dueMs(windowMs) - nowMs);
     double priorEvents = PRIOR_MS * 1e6 * cores / known(ruling.sampledNs());
     double affordable = (priorEvents + opened) * leftMs / (PRIOR_MS + (nowMs - firstReadMs));

@@ -2,6 +2,11 @@ package dev.weir.engine.log;
 
 import dev.weir.core.sample.Block;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -19,6 +24,27 @@ public final class Batch implements Block {
     this.records = records;
     this.visible = visible;
     this.unpacker = unpacker;
+  }
+
+  /**
+   * Those of some consecutive batches, fetched uncommitted, that a committed reader is sure to see:
+   * those in no transaction, and those whose commit marker is among them.
+   */
+  public static List<Batch> settled(List<Batch> batches) {
+    Deque<Batch> settled = new ArrayDeque<>();
+    Set<Long> committing = new HashSet<>();
+    for (int i = batches.size() - 1; i >= 0; i--) {
+      Batch batch = batches.get(i);
+      if (batch.isAbortMarker()) {
+        committing.remove(batch.producerId());
+      } else if (batch.isMarker()) {
+        committing.add(batch.producerId());
+      }
+      if (batch.isMarker() || !batch.isTransactional() || committing.contains(batch.producerId())) {
+        settled.addFirst(batch);
+      }
+    }
+    return List.copyOf(settled);
   }
 
   @Override

@@ -49,14 +49,25 @@ public final class Offsets {
 
   private final Brokers brokers;
   private final String topicName;
+  private final IsolationLevel isolation;
 
   public Offsets(Brokers brokers) {
     this(brokers, brokers.topic());
   }
 
   public Offsets(Brokers brokers, String topicName) {
+    this(brokers, topicName, IsolationLevel.READ_COMMITTED);
+  }
+
+  private Offsets(Brokers brokers, String topicName, IsolationLevel isolation) {
     this.brokers = brokers;
     this.topicName = topicName;
+    this.isolation = isolation;
+  }
+
+  /** Also sees what lies behind an open transaction. */
+  public static Offsets ofUncommitted(Brokers brokers) {
+    return new Offsets(brokers, brokers.topic(), IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** How far each partition can be read. */
@@ -135,8 +146,7 @@ public final class Offsets {
     }
     brokers.send(
         broker,
-        ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_COMMITTED)
-            .setTargetTimes(List.of(topic)),
+        ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(List.of(topic)),
         ListOffsetsResponse.class,
         response -> {
           Map<Integer, ListOffsetsPartitionResponse> offsets = new HashMap<>();

@@ -58,9 +58,11 @@ final class IdleProofs {
   private final Offsets offsets;
   private final Fetcher fetcher;
   private final LogClock clock;
+  private final WindowEdges edges;
   private final Map<Cursor, Long> nextAttemptMs = new WeakHashMap<>();
 
-  IdleProofs(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock) {
+  IdleProofs(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock, WindowEdges edges) {
+    this.edges = edges;
     this.reader = reader;
     this.brokers = brokers;
     this.fetcher = fetcher;
@@ -131,6 +133,7 @@ final class IdleProofs {
       boolean sameTopic = proof.leader.topicId().equals(proof.cursor.topicId());
       if (!proof.refuted && sameTopic && reader.owns(proof.cursor)) {
         proof.cursor.provenEnd(proof.logEnd, proof.clockMs);
+        edges.provenEnd(proof.cursor, proof.logEnd, proof.clockMs);
       }
     }
   }

@@ -62,6 +62,7 @@ final class Lane implements Worker.Task {
   private final List<Feed> feeds;
   private final DigestFeed digestFeed;
   private final IdleProofs proofs;
+  private final WindowEdges edges;
   private final CoreMeter meter = new CoreMeter();
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
@@ -98,7 +99,8 @@ final class Lane implements Worker.Task {
     feeds = List.of(liveFeed, rescueFeed, lateFeed);
     DigestFollower follower = new DigestFollower(context, shared.digests(), reader, brokers);
     digestFeed = new DigestFeed(reader, follower, brokers, context, shared.outboxBytes());
-    proofs = new IdleProofs(reader, brokers, fetcher, clock);
+    edges = new WindowEdges(reader, brokers, clock, context.input());
+    proofs = new IdleProofs(reader, brokers, fetcher, clock, edges);
     stats = reader.stats();
   }
 
@@ -182,6 +184,7 @@ final class Lane implements Worker.Task {
   private long ask(long nowMs) {
     long nextMs = tickedMs + Reader.TICK_MS;
     if (!outbox.isFull()) {
+      edges.attempt(nowMs);
       nextMs = Math.min(nextMs, serve(liveFeed, reader.liveToRead(nowMs), nowMs));
       nextMs = Math.min(nextMs, serve(rescueFeed, reader.rescues().toRead(nowMs), nowMs));
       nextMs = Math.min(nextMs, serve(lateFeed, reader.lateToRead(nowMs), nowMs));

@@ -3,11 +3,14 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.Child;
+import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.lab.faults.rig.Wait;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,5 +64,65 @@ class RescueIT {
       assertThat(survivor.output()).contains("Rescuing partitions");
       site.verify();
     }
+  }
+
+  @Test
+  void anOpenTransactionCostsOnlyItsOwnEventsAndANewPartitionNone() throws Exception {
+    try (Site site = new Site(folder, "2s");
+        Admin admin = site.kafka().admin();
+        var plain = Impressions.producer(Map.of());
+        var lingering = Impressions.producer(Map.of("transactional.id", site.input()))) {
+      site.createInput(2, "LogAppendTime");
+      lingering.initTransactions();
+      Impressions sent = new Impressions(site.input());
+      site.startNode();
+      site.awaitWindows(
+          windows -> {
+            sent.send(plain, 100, 2);
+            return windows.size() > 2 * WARM_WINDOWS;
+          });
+
+      // The transaction is in two windows' way, and nothing follows the second to close it.
+      long startMs = startOfNextWindow();
+      lingering.beginTransaction();
+      sent.send(plain, 100, 2);
+      sent.send(lingering, 5, 1);
+      sent.send(plain, 100, 2);
+      Wait.untilTime(startMs + Site.WINDOW_MS + 100);
+      sent.send(lingering, 3, 1);
+      sent.send(plain, 100, 2);
+      site.awaitWindowsPast(startMs);
+      lingering.commitTransaction();
+      assertThat(counts(site, startMs)).containsExactly(205L, 5L);
+      assertThat(counts(site, startMs + Site.WINDOW_MS)).containsExactly(103L, 3L);
+
+      // The group looks for new partitions only every five seconds.
+      long widenedMs = startOfNextWindow();
+      admin.createPartitions(Map.of(site.input(), NewPartitions.increaseTo(3))).all().get();
+      try (var informed = Impressions.producer(Map.of())) {
+        sent.send(informed, 90, 3);
+      }
+      assertThat(site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS))
+          .filteredOn(window -> window.windowStart() >= widenedMs)
+          .allMatch(window -> window.reasons().isEmpty() && !window.late());
+      site.verify();
+    }
+  }
+
+  private static long startOfNextWindow() {
+    long startMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+    Wait.untilTime(startMs + 50);
+    return startMs;
+  }
+
+  /** A window's events, and how many of them are missing; -1 if that is unknown. */
+  private static List<Long> counts(Site site, long windowMs) {
+    return site.results(site.topics().results()).stream()
+        .filter(result -> !result.isRow())
+        .map(Result::json)
+        .filter(json -> json.path("window_start").asLong() == windowMs)
+        .map(json -> List.of(json.path("events").asLong(), json.path("events_missing").asLong(-1)))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.lab.sim.cluster;
 import dev.weir.core.control.Plans;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
+import dev.weir.core.read.Gaps;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Partial;
@@ -127,12 +128,28 @@ final class Lane {
       reader.tick(nowMs, node.cores());
     }
     if (nowMs >= nextFetchMs && node.hears()) {
+      reader.toCount(nowMs).forEach(cursor -> count(cursor, nowMs));
       boolean more = fetch(nowMs);
       long windowMs = cluster.blueprint().job().windowMs();
       long intoWindowMs = nowMs % windowMs;
       long pauseMs =
           more || intoWindowMs < CLOSE_LASTS_MS ? 0 : Math.min(PAUSE_MS, windowMs - intoWindowMs);
       nextFetchMs = nowMs + pauseMs + (more ? 0 : node.delayMs());
+    }
+  }
+
+  /** Looks up the edges of a window that has a block after it. */
+  private void count(Cursor cursor, long nowMs) {
+    Partition log = cluster.partition(cursor.partition());
+    long start = log.firstOffsetOf(cursor.windowMs());
+    long end = log.firstOffsetOf(cursor.windowEndMs());
+    boolean isWhole = log.start() == 0 || log.start() < start;
+    if (log.leader().isUp(nowMs) && end < log.visibleEnd() && isWhole) {
+      cluster.mark(Mark.UNREAD_OFFSETS_COUNTED);
+      var unused =
+          reader
+              .gaps()
+              .count(cursor, Optional.of(start).filter(s -> Gaps.lacksStart(cursor)), end, nowMs);
     }
   }
 
