@@ -1,5 +1,6 @@
 package dev.weir.lab.sim;
 
+import dev.weir.lab.sim.study.RescueStudy;
 import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.ControllerStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       FaultStudy.class,
       FailoverStudy.class,
+      RescueStudy.class,
       CoverageStudy.class,
       MutationStudy.class,
       ControllerStudy.class,

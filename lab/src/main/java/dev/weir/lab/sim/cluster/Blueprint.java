@@ -23,6 +23,7 @@ public record Blueprint(
     Supplier<Controller> controllers,
     long planDelayMs,
     boolean keepsLog,
+    Backup backup,
     long seed) {
 
   public static final long NEVER = 1L << 40;
@@ -31,21 +32,25 @@ public record Blueprint(
   public static Blueprint of(
       Job job, Producers producers, List<Machine> machines, int shards, Prices prices, long seed) {
     Supplier<Controller> shedders = () -> new LoadShedder(new Schedule(job), false);
-    return new Blueprint(job, producers, machines, shards, prices, shedders, 0, false, seed);
+    return new Blueprint(job, producers, machines, shards, prices, shedders, 0, false, Backup.RESCUE, seed);
   }
 
   public Blueprint withControllers(Supplier<Controller> other) {
     return new Blueprint(
-        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
+        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, backup, seed);
   }
 
   public Blueprint withPlanDelayMs(long ms) {
-    return new Blueprint(job, producers, machines, shards, prices, controllers, ms, keepsLog, seed);
+    return new Blueprint(job, producers, machines, shards, prices, controllers, ms, keepsLog, backup, seed);
   }
 
   public Blueprint keepingLog() {
     return new Blueprint(
-        job, producers, machines, shards, prices, controllers, planDelayMs, true, seed);
+        job, producers, machines, shards, prices, controllers, planDelayMs, true, backup, seed);
+  }
+
+  public Blueprint withBackup(Backup other) {
+    return new Blueprint(job, producers, machines, shards, prices, controllers, planDelayMs, keepsLog, other, seed);
   }
 
   int partitions() {

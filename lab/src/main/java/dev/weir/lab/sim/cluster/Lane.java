@@ -1,5 +1,7 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.control.Controller;
 import dev.weir.core.control.Plans;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
@@ -48,6 +50,7 @@ final class Lane {
 
   private final Cluster cluster;
   private final Node node;
+  private final boolean isSecond;
   private final Prices prices;
   private final PackedDecoder decoder;
   private final Reader reader;
@@ -59,7 +62,9 @@ final class Lane {
   private long tickedMs;
   private long nextFetchMs;
 
-  Lane(Cluster cluster, Node node, SplittableRandom spanIds) {
+  /** {@code isSecond} is for a {@link StandingReader}. */
+  Lane(Cluster cluster, Node node, SplittableRandom spanIds, Controller controller, boolean isSecond) {
+ this.isSecond = isSecond;
     this.cluster = cluster;
     this.node = node;
     Blueprint blueprint = cluster.blueprint();
@@ -69,7 +74,7 @@ final class Lane {
         new Reader(
             new Reader.Setup(
                 cluster.scanning(decoder),
-                blueprint.controllers().get(),
+                controller,
                 false,
                 this::post,
                 spanIds::nextLong,
@@ -212,8 +217,13 @@ final class Lane {
   private void post(Scanner.Output output, Optional<Checkpoint> checkpoint) {
     chargedNs += output.partials().stream().mapToLong(Partial::strata).sum() * prices.cellNs();
     long busyMs = (long) (Math.max(0, cpuNs() - grantedNs) / node.cores() / 1e6);
-    outbox.add(
-        new Parcel(output, checkpoint, cluster.nowMs() + busyMs + SAVE_MS + 2 * node.delayMs()));
+    long dueMs = cluster.nowMs() + busyMs + SAVE_MS + 2 * node.delayMs();
+    if (isSecond) {
+      long heldMs = new RescueSchedule(cluster.blueprint().job()).dueMs(output.trail().span().windowMs());
+      outbox.add(new Parcel(output, Optional.empty(), Math.max(dueMs, heldMs)));
+    } else {
+      outbox.add(new Parcel(output, checkpoint, dueMs));
+    }
   }
 
   /** Saves the parcels that are due. One that is not acknowledged is sent again later. */

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import java.util.Optional;
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.engine.group.Placement;
@@ -26,6 +27,7 @@ final class Node {
   private final long startedMs;
   private final Lane lane;
   private final Rescuer rescuer;
+  private final Optional<StandingReader> standing;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Moment, Runnable> traps = new EnumMap<>(Moment.class);
   private final Plan[] planOfShard;
@@ -51,7 +53,8 @@ final class Node {
     startedMs = cluster.nowMs();
     planOfShard = new Plan[cluster.blueprint().shards()];
     plans = new Plans(cluster.layout(), planOfShard.length);
-    lane = new Lane(cluster, this, random);
+    lane = new Lane(cluster, this, random, cluster.blueprint().controllers().get(), false);
+    standing = Optional.of(cluster.blueprint().backup().standingKeep()).filter(keep -> keep > 0).map(keep -> new StandingReader(cluster, this, random.split(), keep));
     rescuer = new Rescuer(cluster, this);
   }
 
@@ -64,6 +67,7 @@ final class Node {
       cluster.group().shareOf(this).ifPresent(this::take);
     }
     replicas.values().forEach(replica -> replica.work(nowMs));
+    standing.ifPresent(second -> second.work(nowMs));
     if (!lane.reader().partitions().isEmpty() || !lane.reader().rescues().toRead(nowMs).isEmpty()) {
       boolean merging = replicas.values().stream().anyMatch(replica -> replica.isBusy(nowMs));
       lane.work(nowMs, merging ? cores() / 2 : cores());
@@ -79,13 +83,17 @@ final class Node {
       cluster.group().heartbeat(this);
     }
     lane.send(nowMs);
-    rescuer.step(nowMs, replicas.containsKey(0));
+    standing.ifPresent(second -> second.send(nowMs));
+    if (cluster.blueprint().backup().rescues()) {
+ rescuer.step(nowMs, replicas.containsKey(0));
+}
     replicas.values().forEach(replica -> replica.send(nowMs));
   }
 
   private void take(Placement.Share share) {
     generation = cluster.group().generation();
     lane.take(share.partitions());
+    standing.ifPresent(StandingReader::reassign);
     replicas.keySet().retainAll(share.seats().keySet());
     share
         .seats()
@@ -148,7 +156,8 @@ final class Node {
   }
 
   double cores() {
-    return machine.cores() * cpuShare;
+    double cores = machine.cores() * cpuShare;
+ return Math.max(cores / 2, cores - standing.map(StandingReader::usedCores).orElse(0.0));
   }
 
   /** A replica is one thread, and shares the CPU with the others and with the lane. */

@@ -1,0 +1,155 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.sim.cluster.Backup;
+import dev.weir.lab.sim.cluster.Blueprint;
+import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.Fault;
+import dev.weir.lab.sim.cluster.Machine;
+import dev.weir.lab.sim.cluster.Prices;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Scenario;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.audit.Report;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** What a fault near a close costs nodes that are sized for normal load, in a burst. */
+@Command(
+    name = "rescue",
+    description = "Strike nodes near a close, with rescue and with the designs that it beat.")
+public final class RescueStudy extends Study {
+
+  private static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.PAUSE, Fault.CUT_OFF);
+  private static final int STRUCK = 3;
+
+  /** The struck window and the one before it. */
+  private record Outcome(Report.Window before, Report.Window struck) {
+    double widening() {
+      return spendArm(struck) / spendArm(before);
+    }
+  }
+
+  @Option(names = "--faults", description = "Default: ${DEFAULT-VALUE}.")
+  private int faults = 100;
+
+  @Option(names = "--scale", description = "As for generate. Default: ${DEFAULT-VALUE}.")
+  private double scale = 0.005;
+
+  @Option(names = "--partitions", description = "Default: ${DEFAULT-VALUE}.")
+  private int partitions = 12;
+
+  @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+  private int nodes = 4;
+
+  @Option(names = "--shards", description = "Default: ${DEFAULT-VALUE}.")
+  private int shards = 1;
+
+  @Option(names = "--victims", description = "Nodes struck at once. Default: ${DEFAULT-VALUE}.")
+  private int victims = 1;
+
+  @Option(names = "--cpu-share", description = "Of what exact needs. Default: ${DEFAULT-VALUE}.")
+  private double cpuShare = 0.3;
+
+  @Option(names = "--scenario", description = "As for generate. Default: hashed keys.")
+  private Scenario scenario = Scenario.REFERENCE;
+
+  @Option(names = "--rivals", description = "Also run with no backup, and with second readers.")
+  private boolean rivals;
+
+  @Override
+  void run() {
+    List<Backup> backups = new ArrayList<>(List.of(Backup.RESCUE));
+    if (rivals) {
+      backups.addAll(List.of(Backup.NONE, Backup.standingReader(0.01), Backup.standingReader(0.05)));
+    }
+    Table table =
+        new Table(
+            "backup",
+            "late",
+            "missing input",
+            "open",
+            "spend bound before",
+            "struck",
+            "widening: median",
+            "90th percentile");
+    for (Backup backup : backups) {
+      List<Outcome> all =
+          inParallel(IntStream.range(0, faults).boxed().toList(), i -> strike(backup, i));
+      long late = count(all, window -> window.timing() != Report.Timing.ON_TIME);
+      long missing = count(all, window -> window.reasons().contains("missing_input"));
+      long open = count(all, window -> Double.isInfinite(spendArm(window)));
+      double widening = quantile(all, Outcome::widening, 0.5);
+      table.add(
+          backup,
+          late,
+          missing,
+          open,
+          percent(quantile(all, each -> spendArm(each.before()), 0.5), 2),
+          percent(quantile(all, each -> spendArm(each.struck()), 0.5), 2),
+          "%.2f".formatted(widening),
+          "%.2f".formatted(quantile(all, Outcome::widening, 0.9)));
+      if (backup.rescues()) {
+        demand(100 * late <= faults, "over 1% were late");
+        demand(20 * missing <= faults, "over 5% had missing input");
+        demand(open == 0, "a bound was open");
+        demand(widening <= 1.5, "the median bound grew by more than half");
+      }
+    }
+    print(table);
+  }
+
+  private Outcome strike(Backup backup, int index) {
+    long seed = seed() + index;
+    Load normal = Load.reference(scale);
+    Load peak = normal.withRate(5 * normal.eventsPerSecond()).withPartitions(partitions);
+    double cores = cpuShare * peak.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9;
+    Cluster cluster =
+        new Cluster(
+            Blueprint.of(
+                    Jobs.pacing(95),
+                    new Producers(new Traffic(peak, Bursts.NONE, Set.of(scenario), seed)),
+                    Collections.nCopies(nodes, Machine.of(cores / Math.min(nodes, partitions))),
+                    shards,
+                    Prices.MEASURED,
+                    seed)
+                .keepingLog()
+                .withBackup(backup));
+    long closeMs = (STRUCK + 1) * Jobs.WINDOW_MS;
+    cluster.runUntil(closeMs - 3000 + 4000L * index / faults);
+    SplittableRandom random = new SplittableRandom(seed);
+    long forMs = random.nextLong(500, 15_000);
+    for (int i = 0; i < victims; i++) {
+      (victims > 1 ? Fault.KILL : FAULTS.get(index % FAULTS.size())).strike(cluster, random, forMs);
+    }
+    for (long ms = 2000; !cluster.witness().hasAll(STRUCK + 1) && ms < 60_000; ms += 1000) {
+      cluster.runUntil(closeMs + ms);
+    }
+    Report report = cluster.witness().report(STRUCK + 1);
+    demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
+    return new Outcome(report.windows().get(STRUCK - 1), report.windows().get(STRUCK));
+  }
+
+  private static double spendArm(Report.Window window) {
+    return Objects.requireNonNullElse(window.medianArms().get("spend"), Double.POSITIVE_INFINITY);
+  }
+
+  private static long count(List<Outcome> all, Predicate<Report.Window> test) {
+    return all.stream().map(Outcome::struck).filter(test).count();
+  }
+
+  private static double quantile(List<Outcome> all, ToDoubleFunction<Outcome> value, double share) {
+    return all.stream().mapToDouble(value).sorted().toArray()[(int) (share * all.size())];
+  }
+}
