@@ -7,7 +7,8 @@ package dev.weir.core.job;
  * <pre>
  *   -0.3 s  nodes start to report their progress in every round
  *    0 s    from now on, the partitions of a silent node, or of no node, are rescued
- *    0.8 s  so is every partition that is still unfinished
+ *    0.6 s  a rescuer starts even if it has yet to finish its own partitions
+ *    0.8 s  every partition that is still unfinished is rescued, or at least counted
  *    1.0 s  rescuers mean to be done
  *    1.3 s  cutoff
  * </pre>
@@ -42,6 +43,10 @@ public record RescueSchedule(Schedule schedule) {
 
   public long rescueFromMs(long window) {
     return beforeCutoff(window, 13);
+  }
+
+  public long ownFirstUntilMs(long window) {
+    return beforeCutoff(window, 7);
   }
 
   public long slowFromMs(long window) {

@@ -193,11 +193,16 @@ public final class Reader {
   /** The cursors that may not finish in time, and whose windows' edges {@link #gaps} needs. */
   public List<Cursor> toCount(long nowMs) {
     return gaps.toCount(
-        Stream.concat(live.values().stream(), rescues.toRead(nowMs).stream()), nowMs);
+        Stream.concat(live.values().stream(), rescues.unfinished().stream()), nowMs);
   }
 
   public Gaps gaps() {
     return gaps;
+  }
+
+  /** The rescue cursors to read for now. */
+  public List<Cursor> rescuesToRead(long nowMs) {
+    return rescues.toRead(live.values(), nowMs);
   }
 
   public Rescues rescues() {
@@ -208,7 +213,7 @@ public final class Reader {
   public List<Cursor> lateToRead(long nowMs) {
     Ruling ruling = controller.ruling();
     boolean allowed = ruling.hasSpare() || nowMs - lateReadMs > LATE_TRICKLE_MS;
-    if (late.isEmpty() || !allowed || !ruling.mayRead() || !rescues.toRead(nowMs).isEmpty()) {
+    if (late.isEmpty() || !allowed || !ruling.mayRead() || rescues.isUnderWay()) {
       return List.of();
     }
     long limitMs =

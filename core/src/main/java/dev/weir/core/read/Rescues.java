@@ -3,6 +3,7 @@ package dev.weir.core.read;
 import dev.weir.core.control.Ruling;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.sample.Budget;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -74,7 +75,7 @@ public final class Rescues {
   }
 
   private void add(int partition, Checkpoint from, long nowMs) {
-    if (toRead(nowMs).isEmpty()) {
+    if (!isUnderWay()) {
       firstReadMs = opened = 0;
     }
     Cursor cursor = newCursor.apply(partition, from);
@@ -85,10 +86,28 @@ public final class Rescues {
   }
 
   /** The cursors that have yet to finish. */
-  public List<Cursor> toRead(long nowMs) {
+  List<Cursor> unfinished() {
     return cursors.isEmpty()
         ? List.of()
-        : cursors.values().stream().filter(c -> !c.isDone() && !c.isParked(nowMs)).toList();
+        : cursors.values().stream().filter(c -> !c.isDone()).toList();
+  }
+
+  public boolean isUnderWay() {
+    return !unfinished().isEmpty();
+  }
+
+  /**
+   * The cursors to read for now. A reader first finishes its own part of the window, as its
+   * controller has planned, unless that takes too long.
+   */
+  List<Cursor> toRead(Collection<Cursor> own, long nowMs) {
+    if (isUnderWay()
+        && nowMs < times.ownFirstUntilMs(windowMs)
+        && own.stream().anyMatch(c -> c.windowMs() == windowMs && c.backlog() > 0)) {
+      progressMs = nowMs;
+      return List.of();
+    }
+    return unfinished();
   }
 
   boolean owns(Cursor cursor) {
@@ -97,7 +116,7 @@ public final class Rescues {
 
   /** Whether one of the reader's own cursors should wait for the rescue. */
   boolean holdsBack(Cursor own, long nowMs) {
-    return own.windowMs() > windowMs && nowMs - progressMs < STUCK_MS && !toRead(nowMs).isEmpty();
+    return own.windowMs() > windowMs && nowMs - progressMs < STUCK_MS && isUnderWay();
   }
 
   /** Drops the cursors once their window is published or past its cutoff. */
@@ -119,7 +138,7 @@ public final class Rescues {
     if (budget != null && nowMs - budgetedMs < BUDGET_LASTS_MS) {
       return budget;
     }
-    List<Cursor> unfinished = toRead(nowMs);
+    List<Cursor> unfinished = unfinished();
     OptionalDouble usualBacklog =
         unfinished.stream()
             .filter(c -> c.heardMs() > 0)

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Reads all nodes' {@link Progress}, notices partitions that will not be reported by the cutoff,
@@ -81,24 +82,30 @@ public final class RescuePlanner {
       tasks = Map.of();
       return Optional.empty();
     }
-    boolean rescuesSlow = nowMs >= times.slowFromMs(window);
     Set<Integer> beingRead = new HashSet<>();
     alive().forEach(node -> beingRead.addAll(node.checkpoints().keySet()));
     Map<Integer, Task> next = new TreeMap<>();
-    Map<Integer, Checkpoint> needy = new TreeMap<>();
+    Map<Integer, Checkpoint> orphaned = new TreeMap<>();
+    Map<Integer, Checkpoint> slow = new TreeMap<>();
     unfinished(window)
         .forEach(
             (partition, from) -> {
               Task task = tasks.get(partition);
               if (task != null && task.from().windowMs() == window && isAlive(task.node())) {
                 next.put(partition, task);
-              } else if (rescuesSlow || !beingRead.contains(partition)) {
-                needy.put(partition, from);
+              } else {
+                (beingRead.contains(partition) ? slow : orphaned).put(partition, from);
               }
             });
-    // A node that is slow itself can help nobody.
-    share(
-        needy, alive().stream().filter(n -> !rescuesSlow || n.hasFinished(window)).toList(), next);
+    share(orphaned, alive(), next);
+    if (nowMs >= times.slowFromMs(window)) {
+      // A slow reader may yet finish, so it gets help only from nodes with nothing more urgent.
+      Set<String> busy = next.values().stream().map(Task::node).collect(Collectors.toSet());
+      share(
+          slow,
+          alive().stream().filter(n -> n.hasFinished(window) && !busy.contains(n.node())).toList(),
+          next);
+    }
     boolean changed = !next.equals(tasks);
     tasks = next;
     return changed ? Optional.of(new RescuePlan(nowMs, next)) : Optional.empty();

@@ -59,7 +59,7 @@ class RescueTest {
 
     assertThat(checkpoints).hasSize(1);
     assertThat(partials).allMatch(partial -> partial.span().windowMs() == window(0));
-    assertThat(rescuer.rescues().toRead(CLOSE_MS)).isEmpty();
+    assertThat(rescuer.rescues().isUnderWay()).isFalse();
   }
 
   @Test
@@ -69,6 +69,15 @@ class RescueTest {
 
     assertThat(rescuer.liveToRead(CLOSE_MS + 100)).isEmpty();
     assertThat(rescuer.liveToRead(CLOSE_MS + 500)).hasSize(1);
+  }
+
+  @Test
+  void aRescuerFinishesItsOwnPartOfTheWindowFirstButNotForEver() {
+    start(rescuer, 1, window(0)).sawEnd(1000, CLOSE_MS);
+    Cursor rescue = rescue(Checkpoint.startOf(window(0)));
+
+    assertThat(rescuer.rescuesToRead(CLOSE_MS + 100)).isEmpty();
+    assertThat(rescuer.rescuesToRead(CLOSE_MS + 700)).containsExactly(rescue);
   }
 
   @Test
@@ -142,7 +151,7 @@ class RescueTest {
 
   private Cursor rescue(Checkpoint from) {
     rescuer.rescues().take(Map.of(0, from), Set.of(0), 1, CLOSE_MS);
-    return rescuer.rescues().toRead(CLOSE_MS).get(0);
+    return rescuer.rescues().unfinished().get(0);
   }
 
   private void report(Block... blocks) {

@@ -186,7 +186,7 @@ final class Lane implements Worker.Task {
     if (!outbox.isFull()) {
       edges.attempt(nowMs);
       nextMs = Math.min(nextMs, serve(liveFeed, reader.liveToRead(nowMs), nowMs));
-      nextMs = Math.min(nextMs, serve(rescueFeed, reader.rescues().toRead(nowMs), nowMs));
+      nextMs = Math.min(nextMs, serve(rescueFeed, reader.rescuesToRead(nowMs), nowMs));
       nextMs = Math.min(nextMs, serve(lateFeed, reader.lateToRead(nowMs), nowMs));
     }
     return nextMs;

@@ -32,7 +32,8 @@ public record Blueprint(
   public static Blueprint of(
       Job job, Producers producers, List<Machine> machines, int shards, Prices prices, long seed) {
     Supplier<Controller> shedders = () -> new LoadShedder(new Schedule(job), false);
-    return new Blueprint(job, producers, machines, shards, prices, shedders, 0, false, Backup.RESCUE, seed);
+    return new Blueprint(
+        job, producers, machines, shards, prices, shedders, 0, false, Backup.RESCUE, seed);
   }
 
   public Blueprint withControllers(Supplier<Controller> other) {
@@ -41,7 +42,8 @@ public record Blueprint(
   }
 
   public Blueprint withPlanDelayMs(long ms) {
-    return new Blueprint(job, producers, machines, shards, prices, controllers, ms, keepsLog, backup, seed);
+    return new Blueprint(
+        job, producers, machines, shards, prices, controllers, ms, keepsLog, backup, seed);
   }
 
   public Blueprint keepingLog() {
@@ -50,7 +52,8 @@ public record Blueprint(
   }
 
   public Blueprint withBackup(Backup other) {
-    return new Blueprint(job, producers, machines, shards, prices, controllers, planDelayMs, keepsLog, other, seed);
+    return new Blueprint(
+        job, producers, machines, shards, prices, controllers, planDelayMs, keepsLog, other, seed);
   }
 
   int partitions() {

@@ -1,8 +1,8 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.control.Controller;
 import dev.weir.core.control.Plans;
+import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Gaps;
@@ -63,8 +63,13 @@ final class Lane {
   private long nextFetchMs;
 
   /** {@code isSecond} is for a {@link StandingReader}. */
-  Lane(Cluster cluster, Node node, SplittableRandom spanIds, Controller controller, boolean isSecond) {
- this.isSecond = isSecond;
+  Lane(
+      Cluster cluster,
+      Node node,
+      SplittableRandom spanIds,
+      Controller controller,
+      boolean isSecond) {
+    this.isSecond = isSecond;
     this.cluster = cluster;
     this.node = node;
     Blueprint blueprint = cluster.blueprint();
@@ -166,7 +171,7 @@ final class Lane {
   private boolean fetch(long nowMs) {
     List<Cursor> open = new ArrayList<>(reader.liveToRead(nowMs));
     open.forEach(cursor -> live.put(cursor.partition(), cursor));
-    open.addAll(reader.rescues().toRead(nowMs));
+    open.addAll(reader.rescuesToRead(nowMs));
     open.addAll(reader.lateToRead(nowMs));
     open.removeIf(cursor -> !cluster.partition(cursor.partition()).leader().isUp(nowMs));
     open.forEach(cursor -> place(cursor, nowMs));
@@ -219,7 +224,8 @@ final class Lane {
     long busyMs = (long) (Math.max(0, cpuNs() - grantedNs) / node.cores() / 1e6);
     long dueMs = cluster.nowMs() + busyMs + SAVE_MS + 2 * node.delayMs();
     if (isSecond) {
-      long heldMs = new RescueSchedule(cluster.blueprint().job()).dueMs(output.trail().span().windowMs());
+      long heldMs =
+          new RescueSchedule(cluster.blueprint().job()).dueMs(output.trail().span().windowMs());
       outbox.add(new Parcel(output, Optional.empty(), Math.max(dueMs, heldMs)));
     } else {
       outbox.add(new Parcel(output, checkpoint, dueMs));

@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.cluster;
 
-import java.util.Optional;
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.engine.group.Placement;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -54,7 +54,10 @@ final class Node {
     planOfShard = new Plan[cluster.blueprint().shards()];
     plans = new Plans(cluster.layout(), planOfShard.length);
     lane = new Lane(cluster, this, random, cluster.blueprint().controllers().get(), false);
-    standing = Optional.of(cluster.blueprint().backup().standingKeep()).filter(keep -> keep > 0).map(keep -> new StandingReader(cluster, this, random.split(), keep));
+    standing =
+        Optional.of(cluster.blueprint().backup().standingKeep())
+            .filter(keep -> keep > 0)
+            .map(keep -> new StandingReader(cluster, this, random.split(), keep));
     rescuer = new Rescuer(cluster, this);
   }
 
@@ -68,7 +71,7 @@ final class Node {
     }
     replicas.values().forEach(replica -> replica.work(nowMs));
     standing.ifPresent(second -> second.work(nowMs));
-    if (!lane.reader().partitions().isEmpty() || !lane.reader().rescues().toRead(nowMs).isEmpty()) {
+    if (!lane.reader().partitions().isEmpty() || lane.reader().rescues().isUnderWay()) {
       boolean merging = replicas.values().stream().anyMatch(replica -> replica.isBusy(nowMs));
       lane.work(nowMs, merging ? cores() / 2 : cores());
     }
@@ -85,8 +88,8 @@ final class Node {
     lane.send(nowMs);
     standing.ifPresent(second -> second.send(nowMs));
     if (cluster.blueprint().backup().rescues()) {
- rescuer.step(nowMs, replicas.containsKey(0));
-}
+      rescuer.step(nowMs, replicas.containsKey(0));
+    }
     replicas.values().forEach(replica -> replica.send(nowMs));
   }
 
@@ -157,7 +160,7 @@ final class Node {
 
   double cores() {
     double cores = machine.cores() * cpuShare;
- return Math.max(cores / 2, cores - standing.map(StandingReader::usedCores).orElse(0.0));
+    return Math.max(cores / 2, cores - standing.map(StandingReader::usedCores).orElse(0.0));
   }
 
   /** A replica is one thread, and shares the CPU with the others and with the lane. */

@@ -43,7 +43,10 @@ final class StandingReader {
   /** Takes its part of the partitions that the group has given to others. */
   void reassign() {
     lane.take(
-        IntStream.range(0, cluster.blueprint().partitions()).filter(this::backsUp).boxed().toList());
+        IntStream.range(0, cluster.blueprint().partitions())
+            .filter(this::backsUp)
+            .boxed()
+            .toList());
   }
 
   private boolean backsUp(int partition) {

@@ -72,7 +72,8 @@ public final class RescueStudy extends Study {
   void run() {
     List<Backup> backups = new ArrayList<>(List.of(Backup.RESCUE));
     if (rivals) {
-      backups.addAll(List.of(Backup.NONE, Backup.standingReader(0.01), Backup.standingReader(0.05)));
+      backups.addAll(
+          List.of(Backup.NONE, Backup.standingReader(0.01), Backup.standingReader(0.05)));
     }
     Table table =
         new Table(
