@@ -73,6 +73,8 @@ class BatchFetcherIT {
       admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(end - 1))).all().get();
       assertThatThrownBy(() -> fetch(fetcher, 0, end))
           .isInstanceOf(OffsetOutOfRangeException.class);
+      assertThatThrownBy(() -> fetcher.read(9, 0, 1, Duration.ofSeconds(60), batch -> {}))
+          .hasMessageContaining("no longer has");
       assertThat(fetch(fetcher, end - 1, end)).containsExactly(expected.get(expected.size() - 1));
     }
   }

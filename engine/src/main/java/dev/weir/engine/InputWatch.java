@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ public final class InputWatch implements Worker.Task {
   private static final Logger LOG = LoggerFactory.getLogger(InputWatch.class);
 
   private static final int EVERY_MS = 500;
+  private static final int STEPS_BETWEEN_IDS = 4;
   private static final int ANSWER_MS = 1000;
   private static final long REMINDER_MS = 30_000;
 
@@ -36,6 +38,8 @@ public final class InputWatch implements Worker.Task {
 
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
+  private volatile String topicId = "";
+  private long steps;
   private long warnedMs;
 
   /** The topic must have been found fit just now. */
@@ -88,6 +92,11 @@ public final class InputWatch implements Worker.Task {
     return originalId == null || originalId.equals(topicId);
   }
 
+  /** The input's id of a few seconds ago, or an empty one at first. For any thread. */
+  public String topicId() {
+    return topicId;
+  }
+
   @Override
   public void step() {
     Worker.rest(EVERY_MS);
@@ -97,6 +106,11 @@ public final class InputWatch implements Worker.Task {
       Config config =
           await(admin.describeConfigs(List.of(resource), options).values().get(resource));
       heard(faultOf(config, topic, kafka), clock.nowMs());
+      if (steps++ % STEPS_BETWEEN_IDS == 0) {
+        var soon = new DescribeTopicsOptions().timeoutMs(ANSWER_MS);
+        var found = await(admin.describeTopics(List.of(topic), soon).allTopicNames());
+        topicId = found.get(topic).topicId().toString();
+      }
     } catch (KafkaException e) {
       LOG.debug("The input's settings cannot be read", e);
     }

@@ -53,12 +53,13 @@ public final class Membership implements Worker.Task {
   private final MergerReplicas replicas;
   private final Supplier<Plans> plans;
   private final WarmUp warmUp;
-  private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<Integer, Checkpoint> uncommitted = new HashMap<>();
 
   /** Tells this job's checkpoints from those of an earlier one with the same names. */
   private final String stamp;
 
+  private KafkaConsumer<byte[], byte[]> consumer;
+  private String topicId = "";
   private Placement.Share share = Placement.Share.NOTHING;
   private int generation = -1;
   private boolean applied = true;
@@ -88,6 +89,10 @@ public final class Membership implements Worker.Task {
     balancer = new Balancer(context.charter().shards());
     statuses = new StatusFollower(context);
     stamp = context.charter().firstWindowMs() + "/" + context.charter().seed() + " ";
+    subscribe();
+  }
+
+  private void subscribe() {
     consumer =
         context
             .kafka()
@@ -164,6 +169,7 @@ public final class Membership implements Worker.Task {
 
   @Override
   public void step() {
+    followInput();
     try {
       consumer.poll(Duration.ofMillis(POLL_MS));
     } catch (WakeupException e) {
@@ -180,6 +186,20 @@ public final class Membership implements Worker.Task {
     } catch (RetriableException | WakeupException e) {
       LOG.debug("The group coordinator did not answer", e);
     }
+  }
+
+  /**
+   * Joins again with a new consumer if the input was deleted and created again. The old one has the
+   * old topic's leader epochs, and would never list a partition that is added with a lower one.
+   */
+  private void followInput() {
+    String current = context.input().topicId();
+    if (!topicId.isEmpty() && !topicId.equals(current)) {
+      consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+      committing = false;
+      subscribe();
+    }
+    topicId = current;
   }
 
   private void apply() {

@@ -31,6 +31,7 @@ public final class BatchFetcher implements AutoCloseable {
     position = from;
     asking = false;
     long reached = from;
+    int updates = brokers.updates();
     long progressNs = System.nanoTime();
     while (position < to) {
       Optional<Brokers.Leader> leader = brokers.leaderOf(partition);
@@ -38,6 +39,10 @@ public final class BatchFetcher implements AutoCloseable {
         ask(partition, leader.get(), to, each);
       }
       brokers.poll(50);
+      // What was known before this call may be older than the partition.
+      if (leader.isEmpty() && brokers.updates() > updates && lacks(partition)) {
+        throw new OffsetOutOfRangeException("The topic no longer has " + where(partition));
+      }
       if (position > reached) {
         reached = position;
         progressNs = System.nanoTime();
@@ -47,6 +52,12 @@ public final class BatchFetcher implements AutoCloseable {
         brokers.poll(10);
       }
     }
+  }
+
+  /** A topic that was created again may have fewer partitions. */
+  private boolean lacks(int partition) {
+    int partitions = brokers.partitionsOf(brokers.topic()).size();
+    return partitions > 0 && partition >= partitions;
   }
 
   private void ask(int partition, Brokers.Leader leader, long to, Consumer<Batch> each) {

@@ -27,7 +27,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
@@ -52,8 +51,6 @@ public final class Brokers implements AutoCloseable {
   static final int FETCH_BYTES = 4 << 20;
 
   private static final int REQUEST_TIMEOUT_MS = 5000;
-  private static final long METADATA_AGE_MS = 10_000;
-  private static final long METADATA_BACKOFF_MS = 100;
   private static final long DOUBT_BACKOFF_MS = 150;
   private static final int MOST_IN_FLIGHT = 10;
   private static final int SYSTEM_DEFAULT = -1;
@@ -89,18 +86,7 @@ public final class Brokers implements AutoCloseable {
     topics.add(topic);
     AdminClientConfig config = new AdminClientConfig(kafka.with(Map.of()));
     LogContext log = new LogContext("[weir-fetch] ");
-    metadata =
-        new Metadata(
-            METADATA_BACKOFF_MS,
-            METADATA_BACKOFF_MS,
-            METADATA_AGE_MS,
-            log,
-            new ClusterResourceListeners()) {
-          @Override
-          protected MetadataRequest.Builder newMetadataRequestBuilder() {
-            return new MetadataRequest.Builder(List.copyOf(topics), false);
-          }
-        };
+    metadata = new TopicMetadata(topics, log);
     metadata.bootstrap(
         ClientUtils.parseAndValidateAddresses(
             config.getList("bootstrap.servers"), config.getString("client.dns.lookup")));
@@ -199,6 +185,11 @@ public final class Brokers implements AutoCloseable {
     return number == 0
         ? broker
         : new Node(broker.id() ^ (number << 28), broker.host(), broker.port());
+  }
+
+  /** A count that rises with each answer to who leads what. */
+  int updates() {
+    return metadata.updateVersion();
   }
 
   /** Asks again who leads what. */

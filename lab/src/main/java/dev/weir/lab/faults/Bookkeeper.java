@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
@@ -45,6 +46,9 @@ final class Bookkeeper {
   private final LoadSource load;
   private final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
   private final Map<Long, Replayed> replays = new HashMap<>();
+
+  /** A replay that waits for dead brokers must not fill the common pool, which restarts need. */
+  private final ForkJoinPool replayers = new ForkJoinPool(3);
 
   private Set<Integer> partitions = Set.of();
   private AckTally acks = AckTally.NONE;
@@ -158,7 +162,7 @@ final class Bookkeeper {
   private Comparison compare(long fromMs, long toMs) {
     Comparison comparison = new Comparison();
     try (Replay replay = new Replay(kafka, charter)) {
-      replay.run(fromMs, toMs, comparison);
+      replayers.submit(() -> replay.run(fromMs, toMs, comparison)).join();
     }
     return comparison;
   }
