@@ -19,6 +19,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       RunCommand.class,
       ReplayCommand.class,
+      RecountCommand.class,
       TailCommand.class,
       StatusCommand.class,
       DoctorCommand.class,

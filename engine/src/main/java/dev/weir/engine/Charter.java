@@ -42,6 +42,11 @@ public record Charter(
     return record;
   }
 
+  /** False for a topic that has replaced the one on which the job began. */
+  public boolean isInput(String topicId) {
+    return inputId == null || inputId.equals(topicId);
+  }
+
   /** The charter in force, or empty if no node has ever run in this namespace. */
   public static Optional<Charter> read(KafkaSettings kafka, Topics topics) {
     try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {

@@ -28,9 +28,12 @@ public final class CpuLimit {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final double asked;
   private final AtomicLong laneCpuNs = new AtomicLong();
+  private final AtomicLong backgroundCpuNs = new AtomicLong();
   private volatile double granted = granted();
   private volatile double overhead;
   private volatile double used;
+  private volatile double usedInForeground;
+  private long measuredBackgroundNs;
   private long measuredNs = System.nanoTime();
   private long processCpuNs = system.getProcessCpuTime();
 
@@ -48,13 +51,30 @@ public final class CpuLimit {
     laneCpuNs.addAndGet(cpuNs);
   }
 
+  /** Notes CPU time used by work that gives way to all else, and so takes nothing from lanes. */
+  public void spentInBackground(long cpuNs) {
+    backgroundCpuNs.addAndGet(cpuNs);
+  }
+
+  public double backgroundSeconds() {
+    return (double) backgroundCpuNs.get() / 1e9;
+  }
+
+  /** What was left for background work when last measured. */
+  public double idleCores() {
+    return cpus() - usedInForeground;
+  }
+
   /** Call about once a second. */
   void measure() {
     long nowNs = System.nanoTime();
     long totalNs = system.getProcessCpuTime();
     double elapsedNs = (double) (nowNs - measuredNs);
     used = (totalNs - processCpuNs) / elapsedNs;
-    double others = Math.min(cpus(), used - laneCpuNs.getAndSet(0) / elapsedNs);
+    long backgroundNs = backgroundCpuNs.get();
+    usedInForeground = used - (double) (backgroundNs - measuredBackgroundNs) / elapsedNs;
+    measuredBackgroundNs = backgroundNs;
+    double others = Math.min(cpus(), usedInForeground - laneCpuNs.getAndSet(0) / elapsedNs);
     double kept = Math.pow(0.5, elapsedNs / 1e9 / OVERHEAD_HALF_LIFE_S);
     overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
     measuredNs = nowNs;

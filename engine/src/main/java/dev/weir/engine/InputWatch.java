@@ -33,7 +33,7 @@ public final class InputWatch implements Worker.Task {
   private final KafkaSettings kafka;
   private final Admin admin;
   private final String topic;
-  private final String originalId;
+  private final Charter charter;
   private final LogClock clock;
 
   private volatile long lookedMs;
@@ -48,7 +48,7 @@ public final class InputWatch implements Worker.Task {
     this.admin = admin;
     this.topic = topic;
     this.clock = clock;
-    originalId = charter.inputId();
+    this.charter = charter;
     lookedMs = clock.nowMs();
   }
 
@@ -89,7 +89,7 @@ public final class InputWatch implements Worker.Task {
 
   /** False for a topic that has replaced the one on which the job began. For any thread. */
   public boolean isOriginal(String topicId) {
-    return originalId == null || originalId.equals(topicId);
+    return charter.isInput(topicId);
   }
 
   /** The input's id of a few seconds ago, or an empty one at first. For any thread. */

@@ -31,12 +31,12 @@ public record Decision(
    */
   public static final int METHOD = 3;
 
-  /** The ids of a partition's spans, in log order. */
-  public record Used(int partition, List<Long> spans, boolean lossy) {
+  /** The ids of a partition's spans, in log order, and the offsets that they reach over. */
+  public record Used(int partition, List<Long> spans, boolean lossy, Extent extent) {
 
     static Used of(int partition, Tiling tiling) {
       return new Used(
-          partition, tiling.partials().stream().map(p -> p.span().id()).toList(), tiling.lossy());
+          partition, tiling.partials().stream().map(p -> p.span().id()).toList(), tiling.lossy(), tiling.extent());
     }
   }
 
@@ -50,7 +50,7 @@ public record Decision(
     for (Used each : used) {
       out.number(each.partition()).number(each.spans().size());
       each.spans().forEach(out::word);
-      out.flag(each.lossy());
+      each.extent().write(out.flag(each.lossy()));
     }
     doubts.write(out);
     late.forEach(out::flag);
@@ -77,7 +77,7 @@ public record Decision(
       for (int left = in.integer(); left > 0; left--) {
         spans.add(in.word());
       }
-      used.add(new Used(partition, spans, in.flag()));
+      used.add(new Used(partition, spans, in.flag(), Extent.read(in)));
     }
     Doubts doubts = Doubts.read(in);
     List<Boolean> late = new ArrayList<>();

@@ -39,7 +39,7 @@ public record Ledger(
     return published.entrySet().stream().mapToLong(run -> run.getValue() - run.getKey()).sum();
   }
 
-  Ledger plus(long windowMs, long windowEndMs, long newResumeOffset) {
+  public Ledger plus(long windowMs, long windowEndMs, long newResumeOffset) {
     NavigableMap<Long, Long> runs = new TreeMap<>(published);
     Long endOfNext = runs.remove(windowEndMs);
     Map.Entry<Long, Long> before = runs.floorEntry(windowMs);

@@ -84,6 +84,15 @@ public record Tiling(List<Partial> partials, long gaps, boolean bounded, boolean
     return 4 * (span.to() - span.from()) + (span.opens() ? 1 : 0) + (span.closes() ? 1 : 0);
   }
 
+  Extent extent() {
+    if (partials.isEmpty()) {
+      return Extent.UNKNOWN;
+    }
+    Span first = partials.get(0).span();
+    Span last = partials.get(partials.size() - 1).span();
+    return new Extent(first.opens() ? first.from() : Extent.UNKNOWN_START, last.to(), last.closes());
+  }
+
   /** Whether waiting could add nothing. */
   public boolean isFinished() {
     return bounded && gaps == 0;

@@ -131,6 +131,10 @@ public record Topics(String namespace) {
     return namespace + ".nodes";
   }
 
+  public String recountTransactionalId() {
+    return namespace + ".recounter";
+  }
+
   public String transactionalId(int shard) {
     return namespace + ".merger-" + shard;
   }

@@ -40,7 +40,7 @@ public final class MergerReplicas implements AutoCloseable {
       }
     }
     long heapEach = Runtime.getRuntime().maxMemory() / 3 / Math.max(1, shards.size());
-    int room = (int) Math.min(MOST_ROOM, heapEach / 2 / HEAP_BYTES_PER_STRATUM);
+    int room = roomIn(heapEach / 2);
     shards.forEach(
         (shard, nodes) -> {
           if (running.containsKey(shard)) {
@@ -50,6 +50,11 @@ public final class MergerReplicas implements AutoCloseable {
             running.put(shard, start(settings, nodes));
           }
         });
+  }
+
+  /** How many strata a merger may hold in so much of the heap. */
+  public static int roomIn(long heapBytes) {
+    return (int) Math.min(MOST_ROOM, heapBytes / HEAP_BYTES_PER_STRATUM);
   }
 
   private Running start(Merger.Settings settings, List<String> nodes) {

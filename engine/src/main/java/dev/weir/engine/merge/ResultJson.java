@@ -11,7 +11,11 @@ import dev.weir.core.merge.Result;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
+import dev.weir.core.job.Measure;
+import dev.weir.core.recount.Obstacle;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -75,12 +79,41 @@ public final class ResultJson {
   public static List<byte[]> records(Job job, int shards, Result result, List<Boolean> late) {
     List<byte[]> records = new ArrayList<>();
     for (int query = 0; query < result.answers().size(); query++) {
-      Result.Answer answer = result.answers().get(query);
-      ResultJson writer = new ResultJson(job, result, answer.query(), late.get(query));
-      answer.rows().forEach(row -> records.add(writer.row(row)));
-      records.add(writer.window(answer, shards));
+      records.addAll(records(job, shards, result, result.answers().get(query), late.get(query)));
     }
     return records;
+  }
+
+  private static List<byte[]> records(
+      Job job, int shards, Result result, Result.Answer answer, boolean late) {
+    ResultJson writer = new ResultJson(job, result, answer.query(), late);
+    List<byte[]> records = new ArrayList<>();
+    answer.rows().forEach(row -> records.add(writer.row(row)));
+    records.add(writer.end(writer.window(answer, shards), answer.reasons()).take());
+    return records;
+  }
+
+  /** One query's records for the recounts topic, where nothing is ever late. */
+  public static List<byte[]> recount(Job job, int shards, Result result, Result.Answer answer) {
+    return records(job, shards, result, answer, false);
+  }
+
+  /** A window record that promises nothing, and says why there will be no recount. */
+  public static byte[] unrecountable(
+      Job job, int shards, long windowMs, int shard, Query query, Obstacle why) {
+    Map<String, Result.Unlisted> open = new LinkedHashMap<>();
+    for (Measure measure : query.measures()) {
+      if (measure.denominator().isEmpty()) {
+        open.put(
+            measure.name(),
+            new Result.Unlisted(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
+      }
+    }
+    var answer = new Result.Answer(query, List.of(), open, Set.of(Result.Reason.MISSING_INPUT));
+    var nothing = new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, List.of(answer));
+    ResultJson writer = new ResultJson(job, nothing, query, false);
+    writer.window(answer, shards);
+    return writer.end(writer.field("unrecountable").string(why.code()), answer.reasons()).take();
   }
 
   private byte[] row(Result.Row row) {
@@ -107,7 +140,7 @@ public final class ResultJson {
     return end(new JsonText(), reasons).take();
   }
 
-  private byte[] window(Result.Answer answer, int shards) {
+  private JsonText window(Result.Answer answer, int shards) {
     boolean first = result.shard() == 0;
     start("window");
     field("shards").number(shards);
@@ -129,7 +162,7 @@ public final class ResultJson {
       json.raw("}");
       comma = ",";
     }
-    return end(json.raw("}"), answer.reasons()).take();
+    return json.raw("}");
   }
 
   private JsonText start(String kind) {

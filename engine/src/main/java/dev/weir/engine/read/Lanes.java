@@ -173,6 +173,10 @@ public final class Lanes implements AutoCloseable {
     return Set.copyOf(laneOf.keySet());
   }
 
+  public boolean haveSpare() {
+    return shared.pool().hasSpare();
+  }
+
   public synchronized List<Reader.Stats> stats() {
     return lanes.stream().map(Lane::stats).toList();
   }

@@ -15,6 +15,12 @@ final class LockedPool {
     this.pool = pool;
   }
 
+  /** Whether live windows leave time over, as they do before any lane has joined. */
+  boolean hasSpare() {
+    Ruling latest = ruling;
+    return latest == null || latest.hasSpare();
+  }
+
   synchronized Controller join() {
     Controller member = pool.join();
     ruling = member.ruling();

@@ -18,7 +18,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 
 /** Results as CSV (RFC 4180) for a spreadsheet. What JSON gives as null is an empty cell. */
-final class CsvFormat {
+public final class CsvFormat {
 
   /** Group names come from outside, and a spreadsheet runs a cell that starts like this. */
   private static final Pattern FORMULA = Pattern.compile("[\\t\\r\\n]|\\s*[=+\\-@]");
@@ -82,11 +82,14 @@ final class CsvFormat {
     StringJoiner line = newLine();
     line.add(Instant.ofEpochMilli(fromMs).toString()).add(Instant.ofEpochMilli(toMs).toString());
     for (int position = 0; position < fields.size(); position++) {
-      String value = group.value(position);
-      boolean isText = fields.get(position).type() == Field.Type.TEXT;
-      line.add(value == null ? "" : isText ? text(value) : value);
+      line.add(cell(fields.get(position), group.value(position)));
     }
     return line;
+  }
+
+  /** A group's value of a field, which may be null. */
+  public static String cell(Field field, String value) {
+    return value == null ? "" : field.type() == Field.Type.TEXT ? text(value) : value;
   }
 
   private String finish(

@@ -1,0 +1,115 @@
+package dev.weir.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.recount.RangeRecount;
+import dev.weir.gateway.http.CsvFormat;
+import dev.weir.query.JobFile;
+import java.io.BufferedWriter;
+import java.io.OutputStreamWriter;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "recount",
+    description = "Compute past windows exactly from the log, and print their totals as CSV.")
+final class RecountCommand implements Callable<Integer> {
+
+  /** It waits for a window that is open now, but not for the future. */
+  private static final long MOST_CLOCK_ERROR_MS = 5000;
+
+  @Mixin private KafkaOptions kafka = new KafkaOptions();
+  @Mixin private JobOptions jobOptions = new JobOptions();
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "TIME",
+      description = "Only windows that start at or after this.")
+  private String from;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "TIME",
+      description = "Only windows that start before this.")
+  private String to;
+
+  @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
+  private String queryName;
+
+  @Override
+  public Integer call() {
+    long askedFromMs = Times.parseMs("--from", from);
+    long askedToMs = Times.parseMs("--to", to);
+    KafkaSettings settings = kafka.connect();
+    Charter charter = jobOptions.charter(settings);
+    Job job = JobFile.parse(charter.jobFile());
+    Query query = query(job);
+    long fromMs = job.windowOf(askedFromMs + job.windowMs() - 1);
+    long toMs = job.windowOf(askedToMs + job.windowMs() - 1);
+    if (toMs <= fromMs) {
+      throw new SetupException("No window starts between --from and --to. Give a longer range.");
+    }
+    if (toMs - job.windowMs() > System.currentTimeMillis() + MOST_CLOCK_ERROR_MS) {
+      throw new SetupException("--to " + to + " is in the future. Give a time that has passed.");
+    }
+    ExactTotals totals = new RangeRecount(settings, charter, job, query, fromMs, toMs).run();
+    String range = Instant.ofEpochMilli(fromMs) + "," + Instant.ofEpochMilli(toMs);
+    boolean printed = print(job, query, range, totals);
+    if (totals.invalid() > 0) {
+      System.err.printf(
+          "weir: %d of the %d events are invalid, and add nothing to sums.%n",
+          totals.invalid(), totals.events());
+    }
+    return printed ? 0 : 1;
+  }
+
+  private Query query(Job job) {
+    List<String> names = job.queries().stream().map(Query::name).toList();
+    if (queryName != null && !names.contains(queryName)) {
+      throw new SetupException(
+          "The job has no query '%s'. Give --query one of %s.".formatted(queryName, names));
+    }
+    return job.queries().get(queryName == null ? 0 : names.indexOf(queryName));
+  }
+
+  /** Says whether all of it could be written. */
+  private static boolean print(Job job, Query query, String range, ExactTotals totals) {
+    List<Field> fields = query.groupBy().stream().map(job.fields()::get).toList();
+    StringJoiner header = new StringJoiner(",", "", "\n").add("from,to");
+    fields.forEach(field -> header.add(field.name()));
+    query.measures().forEach(measure -> header.add(measure.name()));
+    PrintWriter out = new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
+    out.print(header);
+    totals.rows().entrySet().stream()
+        .map(row -> line(range, fields, row.getKey(), row.getValue()))
+        .sorted()
+        .forEach(out::print);
+    return !out.checkError() && !System.out.checkError();
+  }
+
+  private static String line(
+      String range, List<Field> fields, List<String> group, List<BigDecimal> values) {
+    StringJoiner line = new StringJoiner(",", "", "\n").add(range);
+    for (int i = 0; i < fields.size(); i++) {
+      line.add(CsvFormat.cell(fields.get(i), group.get(i)));
+    }
+    values.forEach(value -> line.add(value == null ? "" : value.stripTrailingZeros().toPlainString()));
+    return line.toString();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Tiling;
+import dev.weir.core.merge.WindowSums;
+import java.util.List;
+
+/** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
+public final class ExactJob {
+
+  private ExactJob() {}
+
+  /** Compiles some queries over a job's input, with a sum for every value of a breakdown. */
+  public static Layout layout(Job job, List<Query> queries) {
+    return new Layout(job.with(queries, Integer.MAX_VALUE));
+  }
+
+  /**
+   * Adds up one shard's partials.
+   *
+   * @param room how many strata it may hold
+   */
+  public static Result result(
+      Layout layout, long windowMs, int shard, List<Tiling> tilings, int room) {
+    WindowSums sums = new WindowSums(layout, tilings, room);
+    return Answering.result(layout, windowMs, shard, sums, Doubts.none(layout));
+  }
+
+  /** False if something did not fit: a group, a name or a sum. */
+  public static boolean isExact(Result.Answer answer) {
+    return answer.reasons().stream().allMatch(reason -> reason == Result.Reason.INVALID_INPUT)
+        && answer.rows().stream().allMatch(row -> row.basis() == Result.Basis.EXACT)
+        && answer.unlisted().values().stream().allMatch(most -> most.together() == 0);
+  }
+}

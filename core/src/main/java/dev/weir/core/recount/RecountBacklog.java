@@ -1,0 +1,176 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Which windows await a recount, in what order, and which are settled: recounted, or in no need of
+ * it. It is saved in the same transaction as each recount, and says everything, so only the last
+ * one saved matters. Seeing a result again changes nothing. One thread owns an instance.
+ */
+public final class RecountBacklog {
+
+  /** How badly a result needs a recount, from the most to the least. */
+  public enum Need {
+    /** Input was missing. */
+    OPEN,
+    /** An estimate that is flagged for another reason. */
+    DEGRADED,
+    SAMPLED,
+    NONE;
+
+    public Need orWorse(Need other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+  }
+
+  private static final int VERSION = 1;
+
+  /** About eleven days of 10 s windows, and 300 kB when saved. */
+  private static final int MOST_WINDOWS = 100_000;
+
+  /** A window of which some shards have no result yet. */
+  private record Incomplete(BitSet shards, Need need) {}
+
+  private final Job job;
+  private final long[] resultOffsets;
+  private final NavigableMap<Long, Incomplete> incomplete = new TreeMap<>();
+  private final Map<Need, NavigableSet<Long>> waiting = new EnumMap<>(Need.class);
+
+  /** Its resume offset is in shard 0's partition of the recounts topic. */
+  private Ledger settled;
+
+  public RecountBacklog(Job job, int shards, long firstWindowMs) {
+    this.job = job;
+    resultOffsets = new long[shards];
+    settled = Ledger.startingAt(firstWindowMs);
+    Stream.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED).forEach(n -> waiting.put(n, new TreeSet<>()));
+  }
+
+  /** Takes one shard's result, which ends just before an offset of the results topic. */
+  public void saw(long windowMs, int shard, Need need, long nextOffset) {
+    resultOffsets[shard] = nextOffset;
+    if (settled.has(windowMs) || isWaiting(windowMs)) {
+      return;
+    }
+    Incomplete before = incomplete.getOrDefault(windowMs, new Incomplete(new BitSet(), need));
+    before.shards().set(shard);
+    Need worst = need.orWorse(before.need());
+    if (before.shards().cardinality() < resultOffsets.length) {
+      incomplete.put(windowMs, new Incomplete(before.shards(), worst));
+    } else if (worst == Need.NONE || (worst == Need.SAMPLED && job.recounts() != Job.Recounts.ALL)) {
+      settle(windowMs, settled.resumeOffset());
+    } else {
+      incomplete.remove(windowMs);
+      waiting.get(worst).add(windowMs);
+    }
+  }
+
+  private boolean isWaiting(long windowMs) {
+    return waiting.values().stream().anyMatch(windows -> windows.contains(windowMs));
+  }
+
+  /**
+   * Notes that a window will never be recounted again.
+   *
+   * @param recountsOffset every recount before this offset has been settled
+   */
+  public void settle(long windowMs, long recountsOffset) {
+    incomplete.remove(windowMs);
+    waiting.values().forEach(windows -> windows.remove(windowMs));
+    if (!settled.has(windowMs)) {
+      settled = settled.plus(windowMs, windowMs + job.windowMs(), recountsOffset);
+    }
+  }
+
+  /** The most needed windows, and among equals the oldest, whose input will expire first. */
+  public List<Long> next(int count) {
+    return waiting.values().stream().flatMap(NavigableSet::stream).limit(count).toList();
+  }
+
+  public int waiting(Need need) {
+    return waiting.get(need).size();
+  }
+
+  public OptionalLong oldestWaitingMs() {
+    return waiting.values().stream()
+        .filter(windows -> !windows.isEmpty())
+        .mapToLong(NavigableSet::first)
+        .min();
+  }
+
+  /** If so, further results should stay unread until some windows are settled. */
+  public boolean isFull() {
+    while (incomplete.size() > MOST_WINDOWS) {
+      incomplete.pollFirstEntry(); // The rest of its result has expired, or was deleted.
+    }
+    return waiting.values().stream().mapToInt(NavigableSet::size).sum() >= MOST_WINDOWS;
+  }
+
+  /** Where to go on reading a shard's results. */
+  public long resultOffset(int shard) {
+    return resultOffsets[shard];
+  }
+
+  public long recountsOffset() {
+    return settled.resumeOffset();
+  }
+
+  public byte[] toBytes() {
+    Out out = new Out().number(VERSION).bytes(settled.toBytes());
+    for (long offset : resultOffsets) {
+      out.number(offset);
+    }
+    for (NavigableSet<Long> windows : waiting.values()) {
+      out.number(windows.size());
+      long previousMs = 0;
+      for (long windowMs : windows) {
+        out.number(windowMs - previousMs);
+        previousMs = windowMs;
+      }
+    }
+    out.number(incomplete.size());
+    incomplete.forEach(
+        (windowMs, seen) ->
+            out.number(windowMs).bytes(seen.shards().toByteArray()).text(seen.need().name()));
+    return out.seal();
+  }
+
+  /** Empty if the bytes are anything else. */
+  public static Optional<RecountBacklog> parse(Job job, int shards, byte[] bytes) {
+    return In.parse(
+        bytes, in -> in.number() == VERSION ? new RecountBacklog(job, shards, 0).read(in) : null);
+  }
+
+  private RecountBacklog read(In in) {
+    settled = Ledger.parse(in.bytes()).orElseThrow();
+    for (int shard = 0; shard < resultOffsets.length; shard++) {
+      resultOffsets[shard] = in.number();
+    }
+    for (NavigableSet<Long> windows : waiting.values()) {
+      long windowMs = 0;
+      for (int left = in.count(); left > 0; left--) {
+        windowMs += in.number();
+        windows.add(windowMs);
+      }
+    }
+    for (int left = in.count(); left > 0; left--) {
+      incomplete.put(
+          in.number(), new Incomplete(BitSet.valueOf(in.bytes()), Need.valueOf(in.text())));
+    }
+    return this;
+  }
+}

@@ -1,0 +1,189 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.Layout;
+import dev.weir.core.recount.RecountBacklog;
+import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.core.recount.Report;
+import dev.weir.core.recount.Request;
+import dev.weir.engine.Context;
+import dev.weir.engine.Worker;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the windows to recount, asks the readers for them, and publishes each when all its
+ * partitions are reported. It works only on the node that publishes shard 0. That is a hint, which
+ * saves an election; what keeps two coordinators apart is the {@link RecountLog}'s fencing.
+ */
+final class Coordinator implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  /** Several, so that no reader waits for the slowest. A new coordinator begins them again. */
+  private static final int WINDOWS_IN_HAND = 4;
+
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final long REPEAT_MS = 1000;
+  private static final long SAVE_MS = 60_000;
+
+  /** After a takeover or a failure, live windows have the node and the brokers to themselves. */
+  private static final long BACKOFF_MS = 3000;
+
+  private final Context context;
+  private final Layout layout;
+  private final Pacer pacer;
+  private final BooleanSupplier publishesShardZero;
+  private final RetentionWatch retention;
+  private final Counter exact;
+  private final Counter unrecountable;
+  private final Map<Need, AtomicInteger> waiting = new EnumMap<>(Need.class);
+  private final Map<Long, WindowRecount> inHand = new HashMap<>();
+
+  // Null unless it holds the claim.
+  private TopicReader reader;
+  private RecountLog log;
+  private RecountBacklog backlog;
+
+  private List<Long> requested = List.of();
+  private long notBeforeMs;
+  private long requestedMs;
+  private long savedMs;
+
+  Coordinator(Context context, Layout layout, Pacer pacer, BooleanSupplier publishesShardZero) {
+    this.context = context;
+    this.layout = layout;
+    this.pacer = pacer;
+    this.publishesShardZero = publishesShardZero;
+    retention = new RetentionWatch(context);
+    exact = published("exact");
+    unrecountable = published("unrecountable");
+    for (Need need : List.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED)) {
+      waiting.put(need, new AtomicInteger());
+      Gauge.builder("weir.recounts.waiting", waiting.get(need), AtomicInteger::get)
+          .tag("result", need.name().toLowerCase(Locale.ROOT))
+          .description("Windows that await a recount")
+          .register(context.meters());
+    }
+  }
+
+  private Counter published(String outcome) {
+    return Counter.builder("weir.recounts")
+        .tag("outcome", outcome)
+        .description("Windows written to the recounts topic")
+        .register(context.meters());
+  }
+
+  @Override
+  public void step() {
+    if (!publishesShardZero.getAsBoolean()) {
+      finish();
+    }
+    if (nowMs() < notBeforeMs) {
+      Worker.rest(POLL.toMillis());
+    } else if (pacer.isClosing()) {
+      Worker.rest(5 * Pacer.REST_MS);
+    } else {
+      try {
+        pacer.run(log == null ? this::claim : this::serve);
+      } catch (KafkaException e) {
+        LOG.info("Recounts are interrupted, and will go on from their ledger: {}", e.toString());
+        finish();
+      }
+    }
+  }
+
+  private void claim() {
+    reader = new TopicReader(context.kafka(), context.admin());
+    log = new RecountLog(context);
+    backlog = log.claim(reader);
+    savedMs = nowMs();
+  }
+
+  /** Does at most one slow thing, so that it soon looks again at whether a window is closing. */
+  private void serve() {
+    List<Long> next = backlog.next(WINDOWS_IN_HAND);
+    inHand.keySet().retainAll(next);
+    waiting.forEach((need, count) -> count.set(backlog.waiting(need)));
+    if (inHand.keySet().containsAll(next) || nowMs() - requestedMs > REPEAT_MS) {
+      request(next);
+    }
+    for (long windowMs : next) {
+      WindowRecount window = inHand.get(windowMs);
+      if (window == null) {
+        inHand.put(windowMs, new WindowRecount(context, layout, reader, windowMs));
+        return;
+      }
+      if (window.isReported()) {
+        publish(windowMs, inHand.remove(windowMs));
+        return;
+      }
+    }
+    for (Report report : log.poll(POLL)) {
+      inHand.values().forEach(window -> window.take(report));
+    }
+    retention.check(backlog.oldestWaitingMs(), reader);
+    if (nowMs() - savedMs > SAVE_MS) {
+      log.save();
+      savedMs = nowMs();
+    }
+  }
+
+  private void request(List<Long> next) {
+    List<Request> requests =
+        next.stream().filter(inHand::containsKey).map(w -> inHand.get(w).request()).toList();
+    List<Long> ids = requests.stream().map(Request::id).toList();
+    if (!ids.equals(requested) || (!ids.isEmpty() && nowMs() - requestedMs > REPEAT_MS)) {
+      log.request(requests);
+      requested = ids;
+      requestedMs = nowMs();
+    }
+  }
+
+  private void publish(long windowMs, WindowRecount window) {
+    if (!log.publish(windowMs, window::records)) {
+      LOG.info("Some partials of a recount have gone, so it begins again");
+    } else if (window.obstacle().isPresent()) {
+      unrecountable.increment();
+      LOG.warn(
+          "The window at {} cannot be recounted, so its result and bounds stand: {}",
+          Instant.ofEpochMilli(windowMs),
+          window.obstacle().get().explanation());
+    } else {
+      exact.increment();
+      LOG.debug("Recounted the window at {}", Instant.ofEpochMilli(windowMs));
+    }
+  }
+
+  private long nowMs() {
+    return context.clock().nowMs();
+  }
+
+  /** Gives up the claim. */
+  @Override
+  public void finish() {
+    notBeforeMs = nowMs() + BACKOFF_MS;
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+    inHand.clear();
+    waiting.values().forEach(count -> count.set(0));
+    retention.clear();
+  }
+}

@@ -1,0 +1,181 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.recount.ExactScan;
+import dev.weir.core.recount.Obstacle;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.log.Batch;
+import dev.weir.engine.log.Brokers;
+import dev.weir.engine.log.Fetcher;
+import dev.weir.engine.log.Locator;
+import dev.weir.engine.log.Offsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/**
+ * Feeds an {@link ExactScan} from the input topic, in steps of a millisecond or two of CPU, so that
+ * its caller can stop at any moment. One thread owns an instance.
+ */
+final class InputReader implements AutoCloseable {
+
+  private static final int EVENTS_AT_A_TIME = 1000;
+  private static final long RETRY_MS = 50;
+
+  private final Brokers brokers;
+  private final Fetcher fetcher;
+  private final Offsets offsets;
+  private final Locator locator;
+  private final LogClock clock;
+  private final Predicate<String> isOriginalTopic;
+  private final long patienceMs;
+  private final ArrayDeque<Batch> fetched = new ArrayDeque<>();
+
+  private ExactScan scan;
+  private String topicId;
+  private int lastEpoch;
+  private long stuckNs;
+
+  /** It gives up on a scan when it has tried for {@code patienceMs} without getting anywhere. */
+  InputReader(
+      KafkaSettings kafka,
+      String topic,
+      LogClock clock,
+      Predicate<String> isOriginalTopic,
+      long patienceMs) {
+    this.clock = clock;
+    this.isOriginalTopic = isOriginalTopic;
+    this.patienceMs = patienceMs;
+    brokers = new Brokers(kafka, topic);
+    fetcher = new Fetcher(brokers);
+    offsets = new Offsets(brokers);
+    locator = new Locator(brokers, fetcher);
+  }
+
+  void begin(ExactScan next) {
+    scan = next;
+    topicId = null;
+    lastEpoch = Batch.UNKNOWN_EPOCH;
+    stuckNs = 0;
+    fetched.clear();
+  }
+
+  /**
+   * Takes the scan a little further.
+   *
+   * @throws TimeoutException if this attempt has failed, though another may not
+   */
+  void step() {
+    if (!fetched.isEmpty()) {
+      deliver();
+      return;
+    }
+    brokers.recycle();
+    long beganNs = System.nanoTime();
+    if (brokers.leaderOf(scan.range().partition()).filter(this::advance).isPresent()) {
+      stuckNs = 0;
+      return;
+    }
+    brokers.poll(RETRY_MS);
+    stuckNs += System.nanoTime() - beganNs;
+    if (stuckNs / 1_000_000 > patienceMs) {
+      throw new TimeoutException(
+          "Partition %d of %s cannot be read on from offset %d. Is a broker down, or a transaction open?"
+              .formatted(scan.range().partition(), brokers.topic(), scan.position()));
+    }
+  }
+
+  private void deliver() {
+    for (long until = scan.position() + EVENTS_AT_A_TIME;
+        scan.position() < until && !scan.isDone() && !fetched.isEmpty(); ) {
+      Batch batch = fetched.remove();
+      lastEpoch = batch.leaderEpoch();
+      scan.take(batch);
+    }
+  }
+
+  /** Asks the leader one thing, and says whether that helped. */
+  private boolean advance(Brokers.Leader leader) {
+    if (topicId != null && !topicId.equals(leader.topicId())) {
+      throw new TimeoutException("Topic " + brokers.topic() + " has just been created again");
+    }
+    topicId = leader.topicId();
+    if (scan.isLocated()) {
+      return fetch(leader);
+    }
+    Optional<Offsets.Place> place = locate(leader);
+    place.ifPresent(at -> scan.located(at.offset(), at.logStart(), isOriginalTopic.test(topicId)));
+    return place.isPresent();
+  }
+
+  private boolean fetch(Brokers.Leader leader) {
+    // These come first, so that the fetch shows that they were of the log that is being read.
+    boolean timeHasPassed =
+        leader.inSync().stream().allMatch(n -> clock.passedMs(n.id()) >= scan.range().toMs());
+    boolean atEnd = stuckNs > 0 && timeHasPassed && logEndsAtPosition(leader);
+    var want =
+        new Fetcher.Want(scan.range().partition(), leader.epoch(), scan.position(), lastEpoch);
+    Optional<Fetcher.Fetched> answer =
+        ask(handler -> fetcher.fetch(leader.node(), List.of(want), handler));
+    switch (answer.map(Fetcher.Fetched::outcome).orElse(Fetcher.Outcome.RETRY)) {
+      case READ -> {
+        fetched.addAll(answer.get().batches());
+        if (fetched.isEmpty() && answer.get().endsInCorruption()) {
+          scan.fail(Obstacle.INPUT_LOST);
+        } else if (fetched.isEmpty() && atEnd) {
+          scan.provenEnd();
+        }
+      }
+      case OUT_OF_RANGE ->
+          locate(leader)
+              .map(place -> scan.position() < place.logStart())
+              .ifPresent(old -> scan.fail(old ? Obstacle.INPUT_DELETED : Obstacle.INPUT_LOST));
+      case DIVERGED -> scan.fail(Obstacle.INPUT_LOST);
+      case RETRY -> {}
+    }
+    return scan.isDone() || !fetched.isEmpty();
+  }
+
+  /** As for a live reader's idle partition, the other replicas must agree on who leads. */
+  private boolean logEndsAtPosition(Brokers.Leader leader) {
+    for (Node replica : leader.inSync()) {
+      long expected = replica.id() == leader.node().id() ? scan.position() : Offsets.FOLLOWER;
+      Optional<Long> end = ask(handler -> offsets.logEnds(replica, question(leader), handler));
+      if (!end.equals(Optional.of(expected))) {
+        brokers.refresh();
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Optional<Offsets.Place> locate(Brokers.Leader leader) {
+    return ask(handler -> locator.locate(leader.node(), question(leader), clock.nowMs(), handler));
+  }
+
+  private List<Offsets.Question> question(Brokers.Leader leader) {
+    ExactScan.Range range = scan.range();
+    return List.of(new Offsets.Question(range.partition(), leader.epoch(), range.fromMs()));
+  }
+
+  /** Waits for the answer about the scan's partition; empty if the request failed. */
+  private <T> Optional<T> ask(Consumer<Consumer<Map<Integer, T>>> request) {
+    List<Map<Integer, T>> answers = new ArrayList<>();
+    request.accept(answers::add);
+    while (answers.isEmpty()) {
+      brokers.exchange(RETRY_MS);
+    }
+    return Optional.ofNullable(answers.get(0).get(scan.range().partition()));
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
+  }
+}

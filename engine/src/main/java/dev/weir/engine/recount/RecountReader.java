@@ -1,0 +1,165 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.core.recount.ExactScan;
+import dev.weir.core.recount.Obstacle;
+import dev.weir.core.recount.Report;
+import dev.weir.core.recount.WorkList;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.engine.Context;
+import dev.weir.engine.Worker;
+import dev.weir.engine.kafka.Replies;
+import dev.weir.engine.read.Lanes;
+import dev.weir.query.JsonDecoder;
+import io.micrometer.core.instrument.Counter;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread that reads requested partitions of past windows, when its {@link Pacer} allows. It has
+ * its own connections, opened when first needed, so that no live record ever waits behind its own.
+ */
+final class RecountReader implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecountReader.class);
+
+  private static final long PATIENCE_MS = 10_000;
+
+  private final Context context;
+  private final Layout layout;
+  private final Lanes lanes;
+  private final Pacer pacer;
+  private final RequestFollower requests;
+  private final Counter events;
+  private final SecureRandom random = new SecureRandom();
+  private final List<Future<?>> unacknowledged = new ArrayList<>();
+
+  private Scanner.Setup scanning;
+  private InputReader input;
+  private Producer<byte[], byte[]> producer;
+
+  // The task in hand; null if there is none.
+  private WorkList.Task task;
+  private ExactScan scan;
+  private long spanId;
+
+  RecountReader(
+      Context context,
+      Layout layout,
+      Lanes lanes,
+      Pacer pacer,
+      RequestFollower requests,
+      Counter events) {
+    this.context = context;
+    this.layout = layout;
+    this.lanes = lanes;
+    this.pacer = pacer;
+    this.requests = requests;
+    this.events = events;
+  }
+
+  @Override
+  public void step() {
+    if (task == null) {
+      task = requests.take(lanes.partitions()).orElse(null);
+    } else if (!requests.isWanted(task)) {
+      endTask();
+    } else if (pacer.mayRun()) {
+      pacer.run(this::work);
+    } else {
+      Worker.rest(Pacer.REST_MS);
+    }
+  }
+
+  private void work() {
+    try {
+      if (scan == null) {
+        begin();
+      } else if (!scan.isDone()) {
+        input.step();
+      } else {
+        report();
+        endTask();
+      }
+    } catch (KafkaException e) {
+      LOG.info("A recount will be tried again: {}", e.getMessage());
+      endTask();
+      finish();
+    }
+  }
+
+  private void begin() {
+    Job job = layout.job();
+    if (input == null) {
+      int shards = context.charter().shards();
+      scanning = new Scanner.Setup(layout, new JsonDecoder(job), 0, shards, (p, offset, why) -> {});
+      producer = context.kafka().producer(RecountLog.PRODUCER);
+      input =
+          new InputReader(
+              context.kafka(),
+              job.topic(),
+              context.clock(),
+              context.charter()::isInput,
+              PATIENCE_MS);
+    }
+    long endMs = task.windowMs() + job.windowMs();
+    var range = new ExactScan.Range(task.partition(), task.windowMs(), endMs, task.known());
+    spanId = random.nextLong();
+    scan = new ExactScan(scanning, range, spanId, this::send);
+    input.begin(scan);
+  }
+
+  private void send(List<Partial> partials) {
+    for (int shard = 0; shard < partials.size(); shard++) {
+      byte[] partial = partials.get(shard).toBytes();
+      unacknowledged.add(
+          producer.send(
+              new ProducerRecord<>(context.topics().recountPartials(), shard, null, partial)));
+    }
+    events.increment((double) partials.get(0).counts().events());
+  }
+
+  private void report() {
+    Optional<Obstacle> obstacle = scan.obstacle();
+    try {
+      unacknowledged.forEach(Replies::await);
+    } catch (RecordTooLargeException e) {
+      obstacle = Optional.of(Obstacle.TOO_LARGE);
+    }
+    byte[] report = new Report(task.requestId(), task.partition(), spanId, obstacle).toBytes();
+    byte[] key = RecountLog.key(RecountLog.REPORT);
+    Replies.await(
+        producer.send(new ProducerRecord<>(context.topics().recountLedger(), 0, key, report)));
+  }
+
+  private void endTask() {
+    requests.ended(task);
+    unacknowledged.clear();
+    task = null;
+    scan = null;
+  }
+
+  @Override
+  public void finish() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+    if (input != null) {
+      input.close();
+      input = null;
+    }
+  }
+}

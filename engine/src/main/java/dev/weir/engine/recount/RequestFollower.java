@@ -1,0 +1,92 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.recount.Request;
+import dev.weir.core.recount.WorkList;
+import dev.weir.engine.Context;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.Worker;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the coordinator's requests, and shares them among a node's recount readers. */
+final class RequestFollower implements Worker.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RequestFollower.class);
+
+  private static final long WAIT_MS = 1000;
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final LogClock clock;
+  private final WorkList work = new WorkList(new SplittableRandom());
+
+  RequestFollower(Context context) {
+    clock = context.clock();
+    consumer =
+        context
+            .kafka()
+            .consumer(
+                Map.of(
+                    "isolation.level", "read_uncommitted",
+                    "auto.offset.reset", "latest",
+                    "fetch.max.wait.ms", 3000,
+                    "request.timeout.ms", 5000));
+    consumer.assign(List.of(new TopicPartition(context.topics().recountLedger(), 0)));
+  }
+
+  @Override
+  public void step() {
+    try {
+      for (var record : consumer.poll(Duration.ofMillis(WAIT_MS))) {
+        if (Arrays.equals(record.key(), RecountLog.key(RecountLog.REQUESTS))) {
+          Request.parse(record.value()).ifPresent(this::heard);
+        }
+      }
+    } catch (KafkaException e) {
+      LOG.debug("Requests for recounts cannot be read", e);
+      Worker.rest(WAIT_MS);
+    }
+  }
+
+  private synchronized void heard(List<Request> requests) {
+    work.heard(requests, clock.nowMs());
+    notifyAll();
+  }
+
+  /** A task, or else nothing after the next request or a short wait. */
+  @SuppressWarnings("WaitNotInLoop") // The caller asks again.
+  synchronized Optional<WorkList.Task> take(Set<Integer> ownPartitions) {
+    Optional<WorkList.Task> task = work.take(ownPartitions, clock.nowMs());
+    if (task.isEmpty()) {
+      try {
+        wait(WAIT_MS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return task;
+  }
+
+  synchronized boolean isWanted(WorkList.Task task) {
+    return work.isWanted(task);
+  }
+
+  synchronized void ended(WorkList.Task task) {
+    work.ended(task, clock.nowMs());
+  }
+
+  @Override
+  public void finish() {
+    KafkaSettings.closeNow(consumer);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.recount.KnownExtents;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Replies;
+import dev.weir.engine.kafka.Topics;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Reads stretches of Weir's own topics, and blocks until it has. One thread owns an instance. */
+final class TopicReader implements AutoCloseable {
+
+  /** Longer than a merger's transaction can stay open. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A decision is stamped after its window's end, but for the skew between brokers. */
+  private static final long SKEW_MS = 15_000;
+
+  private final Admin admin;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+
+  TopicReader(KafkaSettings kafka, Admin admin) {
+    this.admin = admin;
+    consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 20, "request.timeout.ms", 5000));
+  }
+
+  /** The offset after the last record, even if its transaction is still open. */
+  long end(TopicPartition partition) {
+    return offset(partition, OffsetSpec.latest());
+  }
+
+  private long offset(TopicPartition partition, OffsetSpec spec) {
+    return Replies.await(admin.listOffsets(Map.of(partition, spec)).partitionResult(partition))
+        .offset();
+  }
+
+  /** Hands over the committed records in [from, to), until the receiver says that it has enough. */
+  void read(
+      TopicPartition partition,
+      long from,
+      long to,
+      Predicate<ConsumerRecord<byte[], byte[]>> wantsMore) {
+    consumer.assign(List.of(partition));
+    consumer.seek(partition, from);
+    long reached = from;
+    long progressNs = System.nanoTime();
+    while (reached < to) {
+      for (var record : consumer.poll(Duration.ofMillis(20))) {
+        if (record.offset() >= to || !wantsMore.test(record)) {
+          return;
+        }
+      }
+      long position = consumer.position(partition, PATIENCE);
+      if (position != reached) {
+        reached = position;
+        progressNs = System.nanoTime();
+      } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
+        throw new TimeoutException("Cannot read " + partition + " at offset " + reached);
+      }
+    }
+  }
+
+  /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */
+  KnownExtents extents(Job job, Charter charter, long fromMs, long toMs) {
+    KnownExtents known = new KnownExtents(fromMs, toMs - job.windowMs());
+    long windows = (toMs - Math.max(fromMs, charter.firstWindowMs())) / job.windowMs();
+    OffsetSpec since = OffsetSpec.forTimestamp(Math.max(0, fromMs + job.windowMs() - SKEW_MS));
+    for (int shard = 0; shard < charter.shards() && windows > 0; shard++) {
+      var partition = new TopicPartition(new Topics(job.namespace()).decisions(), shard);
+      long from = offset(partition, since);
+      Set<Long> found = new HashSet<>();
+      if (from >= 0) {
+        read(
+            partition,
+            from,
+            end(partition),
+            record -> {
+              if (Arrays.equals(record.key(), Topics.resultKey())) {
+                Decision.parse(record.value())
+                    .filter(known::add)
+                    .ifPresent(decision -> found.add(decision.windowMs()));
+              }
+              return found.size() < windows;
+            });
+      }
+    }
+    return known;
+  }
+
+  int partitions(String topic) {
+    return Replies.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+        .partitions()
+        .size();
+  }
+
+  @Override
+  public void close() {
+    KafkaSettings.closeNow(consumer);
+  }
+}

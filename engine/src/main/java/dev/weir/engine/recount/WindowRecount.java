@@ -1,0 +1,159 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Extent;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Tiling;
+import dev.weir.core.recount.ExactJob;
+import dev.weir.core.recount.KnownExtents;
+import dev.weir.core.recount.Obstacle;
+import dev.weir.core.recount.Report;
+import dev.weir.core.recount.Request;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.Context;
+import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.merge.ResultJson;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+
+/** The coordinator's state for one window in hand: what is wanted, and what has been reported. */
+final class WindowRecount {
+
+  private final Context context;
+  private final Layout layout;
+  private final TopicReader reader;
+  private final long windowMs;
+  private final long requestId = ThreadLocalRandom.current().nextLong();
+  private final Map<Integer, Extent> wanted = new TreeMap<>();
+
+  /** For each reported partition, the id that marks its partials. */
+  private final Map<Integer, Long> spanIds = new TreeMap<>();
+
+  /** For each shard, an offset that none of its partials is before. */
+  private final long[] partialsFrom;
+
+  /** One that stops every query and shard. */
+  private Optional<Obstacle> obstacle = Optional.empty();
+
+  private boolean anyTooLarge;
+
+  WindowRecount(Context context, Layout layout, TopicReader reader, long windowMs) {
+    this.context = context;
+    this.layout = layout;
+    this.reader = reader;
+    this.windowMs = windowMs;
+    partialsFrom =
+        IntStream.range(0, context.charter().shards())
+            .mapToLong(shard -> reader.end(partials(shard)))
+            .toArray();
+    Job job = layout.job();
+    KnownExtents known = reader.extents(job, context.charter(), windowMs, windowMs + job.windowMs());
+    int partitions = reader.partitions(job.topic());
+    if (known.partitions() == 0) {
+      obstacle = Optional.of(Obstacle.NO_DECISION);
+    } else if (known.lossyWindowMs().isPresent() || partitions < known.partitions()) {
+      obstacle = Optional.of(Obstacle.INPUT_LOST);
+    } else {
+      IntStream.range(0, partitions).forEach(p -> wanted.put(p, known.of(p)));
+    }
+  }
+
+  private TopicPartition partials(int shard) {
+    return new TopicPartition(context.topics().recountPartials(), shard);
+  }
+
+  Request request() {
+    return new Request(requestId, windowMs, new TreeMap<>(wanted));
+  }
+
+  /** The first report of each partition counts. */
+  void take(Report report) {
+    if (report.requestId() == requestId && wanted.remove(report.partition()) != null) {
+      spanIds.put(report.partition(), report.spanId());
+      if (report.obstacle().isPresent()) {
+        obstacle = report.obstacle();
+        wanted.clear();
+      }
+    }
+  }
+
+  boolean isReported() {
+    return wanted.isEmpty();
+  }
+
+  /** Why some of the records that it has given are not a recount. */
+  Optional<Obstacle> obstacle() {
+    return anyTooLarge ? Optional.of(Obstacle.TOO_LARGE) : obstacle;
+  }
+
+  /** A shard's records; empty if some of its partials have gone, so that it must begin again. */
+  Optional<List<byte[]>> records(int shard) {
+    if (obstacle.isPresent()) {
+      return Optional.of(unrecountable(shard, obstacle.get()));
+    }
+    Map<Integer, List<Partial>> chains = new HashMap<>();
+    if (!load(shard, chains)) {
+      anyTooLarge = true;
+      return Optional.of(unrecountable(shard, Obstacle.TOO_LARGE));
+    }
+    List<Tiling> tilings =
+        spanIds.keySet().stream().map(p -> Tiling.of(chains.getOrDefault(p, List.of()))).toList();
+    if (!tilings.stream().allMatch(Tiling::isFinished)) {
+      return Optional.empty();
+    }
+    int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
+    Result result = ExactJob.result(layout, windowMs, shard, tilings, room);
+    int shards = context.charter().shards();
+    List<byte[]> records = new ArrayList<>();
+    for (Result.Answer answer : result.answers()) {
+      if (ExactJob.isExact(answer)) {
+        records.addAll(ResultJson.recount(layout.job(), shards, result, answer));
+      } else {
+        anyTooLarge = true;
+        records.add(unrecountable(shard, answer.query(), Obstacle.TOO_LARGE));
+      }
+    }
+    return Optional.of(records);
+  }
+
+  /** Reads a shard's partials, by partition, unless they would take too much of the heap. */
+  private boolean load(int shard, Map<Integer, List<Partial>> chains) {
+    long[] bytesLeft = {Runtime.getRuntime().maxMemory() / 12};
+    reader.read(
+        partials(shard),
+        partialsFrom[shard],
+        reader.end(partials(shard)),
+        record -> {
+          Optional<Partial> partial = Partial.parse(record.value()).filter(this::wasReported);
+          if (partial.isPresent()) {
+            int partition = partial.get().span().partition();
+            chains.computeIfAbsent(partition, p -> new ArrayList<>()).add(partial.get());
+            bytesLeft[0] -= partial.get().bytes();
+          }
+          return bytesLeft[0] > 0;
+        });
+    return bytesLeft[0] > 0;
+  }
+
+  private boolean wasReported(Partial partial) {
+    return Long.valueOf(partial.span().id()).equals(spanIds.get(partial.span().partition()));
+  }
+
+  private List<byte[]> unrecountable(int shard, Obstacle why) {
+    return layout.job().queries().stream().map(query -> unrecountable(shard, query, why)).toList();
+  }
+
+  private byte[] unrecountable(int shard, Query query, Obstacle why) {
+    return ResultJson.unrecountable(
+        layout.job(), context.charter().shards(), windowMs, shard, query, why);
+  }
+}
