@@ -94,7 +94,8 @@ final class RecountCommand implements Callable<Integer> {
     StringJoiner header = new StringJoiner(",", "", "\n").add("from,to");
     fields.forEach(field -> header.add(field.name()));
     query.measures().forEach(measure -> header.add(measure.name()));
-    PrintWriter out = new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
+    PrintWriter out =
+        new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
     out.print(header);
     totals.rows().entrySet().stream()
         .map(row -> line(range, fields, row.getKey(), row.getValue()))
@@ -109,7 +110,8 @@ final class RecountCommand implements Callable<Integer> {
     for (int i = 0; i < fields.size(); i++) {
       line.add(CsvFormat.cell(fields.get(i), group.get(i)));
     }
-    values.forEach(value -> line.add(value == null ? "" : value.stripTrailingZeros().toPlainString()));
+    values.forEach(
+        value -> line.add(value == null ? "" : value.stripTrailingZeros().toPlainString()));
     return line.toString();
   }
 }

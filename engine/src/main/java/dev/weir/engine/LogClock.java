@@ -39,7 +39,8 @@ public final class LogClock implements Worker.Task {
   private volatile long recoveredMs;
   private long surveyedMs = Long.MIN_VALUE / 2;
 
-  public LogClock(KafkaSettings kafka, Admin admin, Topics topics, String inputTopic, long windowMs) {
+  public LogClock(
+      KafkaSettings kafka, Admin admin, Topics topics, String inputTopic, long windowMs) {
     this.inputTopic = inputTopic;
     this.windowMs = windowMs;
     brokers = new Brokers(kafka, topics.clock());

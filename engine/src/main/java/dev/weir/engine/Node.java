@@ -8,11 +8,11 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.Lanes;
+import dev.weir.engine.recount.Recounts;
 import dev.weir.engine.rescue.ProgressSender;
 import dev.weir.engine.rescue.RescuePlanFollower;
 import dev.weir.engine.rescue.RescuePlanning;
 import dev.weir.engine.warm.WarmUp;
-import dev.weir.engine.recount.Recounts;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -182,7 +182,8 @@ public final class Node implements AutoCloseable {
                 ::close);
       }
     }
-    closers.push(new Recounts(context, options.roles(), cpu, lanes, replicas, available::isDone)::close);
+    closers.push(
+        new Recounts(context, options.roles(), cpu, lanes, replicas, available::isDone)::close);
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     Vitals vitals = new Vitals(context, roles, cpu, lanes, replicas, membership);

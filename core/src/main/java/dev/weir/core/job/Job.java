@@ -52,7 +52,20 @@ public record Job(
 
   /** The same input with other queries, and another limit on a stratum's labels. */
   public Job with(List<Query> otherQueries, int labels) {
-    return new Job(namespace, topic, fields, strata, keySeparator, windowMs, otherQueries, shards, labels, rowsPerStratum, peek, recounts, bounds);
+    return new Job(
+        namespace,
+        topic,
+        fields,
+        strata,
+        keySeparator,
+        windowMs,
+        otherQueries,
+        shards,
+        labels,
+        rowsPerStratum,
+        peek,
+        recounts,
+        bounds);
   }
 
   /** Whether a query groups by a field outside the stratum, and so is answered from rows. */

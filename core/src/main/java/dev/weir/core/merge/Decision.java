@@ -36,7 +36,10 @@ public record Decision(
 
     static Used of(int partition, Tiling tiling) {
       return new Used(
-          partition, tiling.partials().stream().map(p -> p.span().id()).toList(), tiling.lossy(), tiling.extent());
+          partition,
+          tiling.partials().stream().map(p -> p.span().id()).toList(),
+          tiling.lossy(),
+          tiling.extent());
     }
   }
 

@@ -90,7 +90,8 @@ public record Tiling(List<Partial> partials, long gaps, boolean bounded, boolean
     }
     Span first = partials.get(0).span();
     Span last = partials.get(partials.size() - 1).span();
-    return new Extent(first.opens() ? first.from() : Extent.UNKNOWN_START, last.to(), last.closes());
+    return new Extent(
+        first.opens() ? first.from() : Extent.UNKNOWN_START, last.to(), last.closes());
   }
 
   /** Whether waiting could add nothing. */

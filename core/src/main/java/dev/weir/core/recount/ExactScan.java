@@ -17,9 +17,9 @@ import java.util.function.Consumer;
  * the host asks the log what it needs to know, and reports back.
  *
  * <p>It ends either with proof that it saw all of the range, or with an {@link Obstacle}. The start
- * is proven by a live reader, by an earlier block, or by offset 0 of the job's own topic. The end is
- * proven by a live reader, by a later block, or by {@link #provenEnd}. In between, no offset may be
- * absent and every block must be {@linkplain Block#isSound sound}.
+ * is proven by a live reader, by an earlier block, or by offset 0 of the job's own topic. The end
+ * is proven by a live reader, by a later block, or by {@link #provenEnd}. In between, no offset may
+ * be absent and every block must be {@linkplain Block#isSound sound}.
  */
 public final class ExactScan {
 
@@ -167,7 +167,14 @@ public final class ExactScan {
   private void finishSpan(boolean closes) {
     Span span =
         new Span(
-            spanId, range.fromMs(), range.partition(), spanFrom, position, spanOpens, closes, false);
+            spanId,
+            range.fromMs(),
+            range.partition(),
+            spanFrom,
+            position,
+            spanOpens,
+            closes,
+            false);
     spanOpens = false;
     sink.accept(scanner.finish(span).partials());
   }

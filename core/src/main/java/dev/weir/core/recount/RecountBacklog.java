@@ -71,7 +71,8 @@ public final class RecountBacklog {
     Need worst = need.orWorse(before.need());
     if (before.shards().cardinality() < resultOffsets.length) {
       incomplete.put(windowMs, new Incomplete(before.shards(), worst));
-    } else if (worst == Need.NONE || (worst == Need.SAMPLED && job.recounts() != Job.Recounts.ALL)) {
+    } else if (worst == Need.NONE
+        || (worst == Need.SAMPLED && job.recounts() != Job.Recounts.ALL)) {
       settle(windowMs, settled.resumeOffset());
     } else {
       incomplete.remove(windowMs);

@@ -87,7 +87,12 @@ final class RecountLog implements AutoCloseable {
             .kafka()
             .consumer(
                 Map.of(
-                    "fetch.max.wait.ms", 1000, "request.timeout.ms", 5000, "max.poll.records", 2000));
+                    "fetch.max.wait.ms",
+                    1000,
+                    "request.timeout.ms",
+                    5000,
+                    "max.poll.records",
+                    2000));
   }
 
   static byte[] key(String name) {

@@ -24,7 +24,12 @@ public final class Recounts implements AutoCloseable {
   private final List<Worker> workers = new ArrayList<>();
 
   public Recounts(
-      Context context, Set<Node.Role> roles, CpuLimit cpu, Lanes lanes, MergerReplicas replicas, BooleanSupplier isWarm) {
+      Context context,
+      Set<Node.Role> roles,
+      CpuLimit cpu,
+      Lanes lanes,
+      MergerReplicas replicas,
+      BooleanSupplier isWarm) {
     Job job = context.layout().job();
     if (job.recounts() == Job.Recounts.OFF) {
       return;

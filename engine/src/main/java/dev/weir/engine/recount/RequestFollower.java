@@ -37,10 +37,14 @@ final class RequestFollower implements Worker.Task {
             .kafka()
             .consumer(
                 Map.of(
-                    "isolation.level", "read_uncommitted",
-                    "auto.offset.reset", "latest",
-                    "fetch.max.wait.ms", 3000,
-                    "request.timeout.ms", 5000));
+                    "isolation.level",
+                    "read_uncommitted",
+                    "auto.offset.reset",
+                    "latest",
+                    "fetch.max.wait.ms",
+                    3000,
+                    "request.timeout.ms",
+                    5000));
     consumer.assign(List.of(new TopicPartition(context.topics().recountLedger(), 0)));
   }
 

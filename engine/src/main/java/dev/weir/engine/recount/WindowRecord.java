@@ -44,7 +44,8 @@ record WindowRecord(
   /** Rows are many, so they are searched and not parsed. Quotes inside names are escaped. */
   static boolean isEstimatedRow(ConsumerRecord<byte[], byte[]> record) {
     String text = text(record);
-    return text.startsWith("{\"kind\":\"row\"") && text.lastIndexOf("\"basis\":\"exact\",\"confidence\"") < 0;
+    return text.startsWith("{\"kind\":\"row\"")
+        && text.lastIndexOf("\"basis\":\"exact\",\"confidence\"") < 0;
   }
 
   private static String text(ConsumerRecord<byte[], byte[]> record) {

@@ -56,7 +56,8 @@ final class WindowRecount {
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
     Job job = layout.job();
-    KnownExtents known = reader.extents(job, context.charter(), windowMs, windowMs + job.windowMs());
+    KnownExtents known =
+        reader.extents(job, context.charter(), windowMs, windowMs + job.windowMs());
     int partitions = reader.partitions(job.topic());
     if (known.partitions() == 0) {
       obstacle = Optional.of(Obstacle.NO_DECISION);

@@ -39,6 +39,8 @@ final class Bookkeeper {
   /** So long after a window's end, no broker's clock or backlog can add to it. */
   private static final long SETTLED_MS = 10_000;
 
+  private static final Duration RECOUNT_PATIENCE = Duration.ofMinutes(5);
+
   private final KafkaSettings kafka;
   private final Job job;
   private final Charter charter;
@@ -54,6 +56,7 @@ final class Bookkeeper {
   private AckTally acks = AckTally.NONE;
   private long countedToMs;
   private long replayedToMs;
+  private long freedBeforeMs;
   private volatile long deletedByFaultBeforeMs;
 
   Bookkeeper(KafkaSettings kafka, Job job, Charter charter, Client client, LoadSource load) {
@@ -73,7 +76,8 @@ final class Bookkeeper {
   }
 
   synchronized void freeDisk() {
-    delete(offsetsAt(Math.min(countedToMs, replayedToMs) - WINDOW_MS / 2));
+    freedBeforeMs = Math.min(countedToMs, replayedToMs) - WINDOW_MS / 2;
+    delete(offsetsAt(freedBeforeMs));
   }
 
   /** Notes that a fault has destroyed input of the windows that start before a time. */
@@ -102,11 +106,17 @@ final class Bookkeeper {
         .sum();
   }
 
-  /** Call once the input has ended and the results are in. */
-  synchronized Report finish(long toMs) throws InterruptedException {
+  /**
+   * Call once the input has ended and the results are in. It waits for the recounts.
+   *
+   * @param operated whether an operator may have destroyed any window's input
+   */
+  synchronized Report finish(long toMs, boolean operated) throws InterruptedException {
     count(toMs, true);
     Span span = new Span(charter.firstWindowMs(), toMs);
-    return verifier(kafka, job, span)
+    long destroyedBeforeMs = operated ? toMs : Math.max(freedBeforeMs, deletedByFaultBeforeMs);
+    var recounts = new Verifier.RecountsOwed(RECOUNT_PATIENCE, destroyedBeforeMs);
+    return verifier(kafka, job, span, Optional.of(recounts))
         .audit(List.of(new Census(partitions, span, span.fromMs(), truth, acks)));
   }
 
@@ -134,6 +144,11 @@ final class Bookkeeper {
   }
 
   static Verifier verifier(KafkaSettings kafka, Job job, Span span) {
+    return verifier(kafka, job, span, Optional.empty());
+  }
+
+  private static Verifier verifier(
+      KafkaSettings kafka, Job job, Span span, Optional<Verifier.RecountsOwed> recounts) {
     return new Verifier(
         kafka,
         job,
@@ -142,7 +157,8 @@ final class Bookkeeper {
             OptionalLong.of(span.fromMs()),
             OptionalLong.of(span.toMs()),
             Audit.Scope.EVERYTHING,
-            Duration.ZERO));
+            Duration.ZERO,
+            recounts));
   }
 
   synchronized void replay(long limitMs) {

@@ -62,7 +62,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--scale",
-      description = "As for generate. Default: 0.005, or 0.0005 for OPERATORS.")
+      description = "As for generate. Default: 0.005; 0.002 for RECOUNTS; 0.0005 for OPERATORS.")
   private Double scale;
 
   @Option(names = "--scenario", paramLabel = "NAMES", description = "As for generate.")

@@ -120,6 +120,9 @@ enum Profile {
           Targets.CLUSTER,
           Stream.of(Fault.values()).filter(Fault::isOperators).toArray(Fault[]::new))),
 
+  /** As MIXED, but with calm between short bursts, so that faults strike during recounts. */
+  RECOUNTS(Traffic.BRIEF_BURSTS, List.of(), Targets.overlapping()),
+
   /** Flapping load, and no fault. */
   SOAK(Traffic.FLAPPING, List.of(Goal.STEADY));
 
@@ -129,6 +132,7 @@ enum Profile {
     TAPPED_PEAK("--burst-start 20 --burst-length 1000000 --tap --threads 2"),
     BURSTS("--burst-start 20 --burst-length 40 --burst-every 65"),
     SHORT_BURSTS("--burst-start 20 --burst-length 20 --burst-every 85"),
+    BRIEF_BURSTS("--burst-start 20 --burst-length 12 --burst-every 50"),
     LIGHT_BURSTS("--burst-start 20 --burst-length 20 --burst-every 85 --campaigns 41"),
     SILENCES(
         "--burst-start 20 --burst-length 25 --burst-every 42 --scenario silence,idle-partitions"),
@@ -192,9 +196,14 @@ enum Profile {
     return List.of(traffic.options.split(" "));
   }
 
-  /** The operators' profile keeps all its input until an action destroys it. */
+  /** Other runs delete their input once it is counted, whether or not it awaits a recount. */
+  boolean keepsInput() {
+    return this == OPERATORS || this == RECOUNTS;
+  }
+
+  /** Smaller where all the input is kept. */
   double usualScale() {
-    return this == OPERATORS ? 0.0005 : 0.005;
+    return this == OPERATORS ? 0.0005 : this == RECOUNTS ? 0.002 : 0.005;
   }
 
   List<Goal> goals() {

@@ -36,7 +36,11 @@ final class TotalsCheck {
   Served.Sums of(List<JsonNode> answers) {
     answers.stream()
         .filter(answer -> answer.path("missing_windows").asLong() == 0)
-        .collect(groupingBy(answer -> List.of(answer.path("from"), answer.path("to"))))
+        .collect(
+            groupingBy(
+                answer ->
+                    List.of(
+                        answer.path("from"), answer.path("to"), answer.path("recounted_windows"))))
         .forEach(
             (range, versions) -> {
               if (versions.size() > 1) {

@@ -121,7 +121,7 @@ final class Trial implements AutoCloseable {
           WINDOW_MS,
           () -> {
             bookkeeper.keepUp();
-            if (operator.isEmpty()) {
+            if (!plan.profile().keepsInput()) {
               bookkeeper.freeDisk();
             }
           });
@@ -143,7 +143,7 @@ final class Trial implements AutoCloseable {
       Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(client::has));
       Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
       chores.shutdown();
-      Report report = bookkeeper.finish(toMs);
+      Report report = bookkeeper.finish(toMs, operator.isPresent());
       try {
         bookkeeper.replay(toMs);
         operator.ifPresent(unused -> bookkeeper.replayAgain());
@@ -170,11 +170,11 @@ final class Trial implements AutoCloseable {
         .orElseThrow(() -> new SetupException("The nodes did not start. " + rig.crashes()));
   }
 
-  /** Verify must find the harness's own junk among the results, and no other. */
+  /** Verify must find the harness's own junk among the results and recounts, and no other. */
   private List<Report.Violation> apartFromJunk(Report report, Forgeries forgeries) {
+    long junk = (long) forgeries.junkIn(topics.results()) + forgeries.junkIn(topics.recounts());
     return report.violations().stream()
-        .filter(
-            v -> v.breach() != Breach.MALFORMED || v.count() != forgeries.junkIn(topics.results()))
+        .filter(v -> v.breach() != Breach.MALFORMED || v.count() != junk)
         .toList();
   }
 
@@ -283,6 +283,7 @@ final class Trial implements AutoCloseable {
         violations,
         report.coverage(),
         report.acks(),
+        report.recounts(),
         crashes,
         firstAnswers,
         served,

@@ -70,6 +70,9 @@ public final class ReportText {
                   + " missing_input, or count none of them.")
               .formatted(report.windowsUnplaced()));
     }
+    if (!report.recounts().equals(Report.Recounts.NONE)) {
+      out.println("Recounts: " + report.recounts().toText() + ".");
+    }
     AckTally acks = report.acks();
     if (!acks.equals(AckTally.NONE)) {
       out.println(

@@ -55,6 +55,12 @@ final class ResultLog implements AutoCloseable {
     }
   }
 
+  static boolean exists(KafkaSettings kafka, String topic) {
+    try (var consumer = kafka.consumer(Map.of())) {
+      return !consumer.partitionsFor(topic).isEmpty();
+    }
+  }
+
   /** Passes on whatever has been committed since the last call. */
   void catchUp(Consumer<Delivery> sink) {
     Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);

@@ -51,7 +51,18 @@ public final class Verifier {
       OptionalLong fromMs,
       OptionalLong toMs,
       Audit.Scope scope,
-      Duration patience) {
+      Duration patience,
+      Optional<RecountsOwed> recounts) {
+
+    /** Checks the recounts that there are, and demands none. */
+    public Options(
+        Optional<String> results,
+        OptionalLong fromMs,
+        OptionalLong toMs,
+        Audit.Scope scope,
+        Duration patience) {
+      this(results, fromMs, toMs, scope, patience, Optional.empty());
+    }
 
     public static final Options EVERYTHING =
         new Options(
@@ -61,6 +72,14 @@ public final class Verifier {
             Audit.Scope.EVERYTHING,
             Duration.ofSeconds(10));
   }
+
+  /**
+   * Demands every recount that is due.
+   *
+   * @param patience how long to wait for them
+   * @param destroyedBeforeMs the input of earlier windows may have been destroyed since the census
+   */
+  public record RecountsOwed(Duration patience, long destroyedBeforeMs) {}
 
   private final KafkaSettings kafka;
   private final Options options;
@@ -115,11 +134,28 @@ public final class Verifier {
         results.catchUp(audit::add);
         Span owed = owed(census, audit, results.intactFromMs());
         if (lastTry || audit.isComplete(owed)) {
-          return audit.report(census, owed);
+          return isChartered() ? withRecounts(audit, census, owed) : audit.report(census, owed);
         }
         Thread.sleep(RETRY_MS);
       }
     }
+  }
+
+  private Report withRecounts(Audit audit, Census census, Span owed) throws InterruptedException {
+    Optional<RecountsOwed> demand = options.recounts();
+    Instant giveUp = Instant.now().plus(demand.map(RecountsOwed::patience).orElse(Duration.ZERO));
+    String topic = new Topics(job.namespace()).recounts();
+    if (ResultLog.exists(kafka, topic)) {
+      try (ResultLog recounts = new ResultLog(kafka, job, topic)) {
+        recounts.catchUp(audit::addRecount);
+        while (!audit.isRecounted(owed) && Instant.now().isBefore(giveUp)) {
+          Thread.sleep(RETRY_MS);
+          recounts.catchUp(audit::addRecount);
+        }
+      }
+    }
+    return audit.report(
+        census, owed, demand.stream().mapToLong(RecountsOwed::destroyedBeforeMs).findAny());
   }
 
   private long firstWindowMs(long otherwiseMs) throws InterruptedException {

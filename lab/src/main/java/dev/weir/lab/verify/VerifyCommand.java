@@ -81,6 +81,12 @@ public final class VerifyCommand implements Callable<Integer> {
   private long waitSeconds = Verifier.Options.EVERYTHING.patience().toSeconds();
 
   @Option(
+      names = "--wait-for-recounts",
+      paramLabel = "SECONDS",
+      description = "Demand every recount that is due, and wait this long for them.")
+  private Optional<Long> recountSeconds = Optional.empty();
+
+  @Option(
       names = "--acks",
       arity = "1..*",
       paramLabel = "FILE",
@@ -160,7 +166,8 @@ public final class VerifyCommand implements Callable<Integer> {
         from,
         to,
         valuesOnly ? Audit.Scope.VALUES : Audit.Scope.EVERYTHING,
-        Duration.ofSeconds(waitSeconds));
+        Duration.ofSeconds(waitSeconds),
+        recountSeconds.map(seconds -> new Verifier.RecountsOwed(Duration.ofSeconds(seconds), 0)));
   }
 
   private Census census(Verifier verifier) throws InterruptedException {

@@ -134,8 +134,10 @@ final class Site implements AutoCloseable {
     return succeed(start(command, all.toArray()));
   }
 
-  void verify() {
-    succeed(start("verify", "--job", job));
+  String verify(Object... options) {
+    List<Object> all = new ArrayList<>(List.of("--job", job));
+    Collections.addAll(all, options);
+    return succeed(start("verify", all.toArray()));
   }
 
   static String succeed(Child command) {

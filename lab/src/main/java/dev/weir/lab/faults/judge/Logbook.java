@@ -24,6 +24,7 @@ public record Logbook(
     List<Report.Violation> violations,
     List<Report.Slice> coverage,
     AckTally acks,
+    Report.Recounts recounts,
     List<String> crashes,
     List<FirstAnswer> firstAnswers,
     Served served,

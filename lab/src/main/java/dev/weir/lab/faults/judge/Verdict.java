@@ -16,6 +16,9 @@ public final class Verdict {
 
   private static final int MOST_DETAILS = 12;
 
+  /** The promise about recounts comes after the four about results. */
+  private static final int RECOUNTS = 5;
+
   private final List<Logbook> runs;
   private final List<Finding> findings = new ArrayList<>();
 
@@ -25,7 +28,7 @@ public final class Verdict {
     if (!runs.stream().allMatch(Logbook::hadOperator)) {
       findings.add(saved());
     }
-    findings.addAll(List.of(replayed(), once(), flagged(), caughtUp(), survived()));
+    findings.addAll(List.of(replayed(), once(), flagged(), recounted(), caughtUp(), survived()));
     findings.addAll(List.of(streamed(), fresh(), totalled()));
     for (Goal goal : Goal.values()) {
       List<Logbook> aiming =
@@ -123,6 +126,14 @@ public final class Verdict {
             .formatted(windows(Window::wasDegraded), windows(Window::missesInput)));
   }
 
+  private Finding recounted() {
+    return Finding.unless(
+        breaches(RECOUNTS),
+        "Every recount is exact, and none is lost or repeated",
+        String.join(
+            "; ", cases(run -> Stream.ofNullable(run.recounts()).map(Report.Recounts::toText))));
+  }
+
   private Finding caughtUp() {
     return Finding.unless(
         cases(
@@ -189,6 +200,7 @@ public final class Verdict {
 
   private static int promiseOf(Breach breach) {
     return switch (breach) {
+      case WRONG_RECOUNT, REPEATED_RECOUNT, LOST_RECOUNT -> RECOUNTS;
       case LOST_EVENT -> 2;
       case NO_RESULT,
           REPEATED_RESULT,

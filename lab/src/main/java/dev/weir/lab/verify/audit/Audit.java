@@ -1,17 +1,14 @@
 package dev.weir.lab.verify.audit;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Query;
 import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.Span;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /**
  * Checks a job's results against every promise. It is pure: give it each {@link Delivery}, in any
@@ -32,62 +29,79 @@ public final class Audit {
   private final Job job;
   private final OptionalInt shards;
   private final Scope scope;
-  private final NavigableMap<Long, List<Answer>> answers = new TreeMap<>();
-  private final List<String> malformed = new ArrayList<>();
+  private final Answers answers;
+  private final Answers recounts;
+  private final RecountAudit recountAudit;
 
   /** If {@code shards} is empty, each window may say for itself how many it has. */
   public Audit(Job job, OptionalInt shards, Scope scope) {
     this.job = job;
     this.shards = shards;
     this.scope = scope;
+    answers = new Answers(job);
+    recounts = new Answers(job);
+    recountAudit = new RecountAudit(job, shards, answers, recounts);
   }
 
   public void add(Delivery delivery) {
-    if (delivery.result() instanceof Result.WellFormed result) {
-      answers
-          .computeIfAbsent(result.heading().windowStartMs(), this::unanswered)
-          .get(job.queries().indexOf(result.heading().query()))
-          .add(result, delivery);
-    } else {
-      malformed.add(((Result.Malformed) delivery.result()).problem());
-    }
+    answers.add(delivery);
+  }
+
+  /** Takes a record of the recounts topic. */
+  public void addRecount(Delivery delivery) {
+    recounts.add(delivery);
+  }
+
+  /** Whether every window in a span that is due a recount has one. */
+  public boolean isRecounted(Span span) {
+    return recountAudit.awaited(span) == 0;
   }
 
   /** The start of the earliest window of which anything was published. */
   public OptionalLong firstWindowMs() {
-    return answers.keySet().stream().mapToLong(Long::longValue).findFirst();
+    return answers.byWindow().keySet().stream().mapToLong(Long::longValue).findFirst();
   }
 
   /** The start of the latest window that has its final result. */
   public OptionalLong lastCompleteWindowMs() {
-    return answers.descendingKeySet().stream()
+    return answers.byWindow().descendingKeySet().stream()
         .mapToLong(Long::longValue)
-        .filter(this::isComplete)
+        .filter(answers::isComplete)
         .findFirst();
   }
 
   /** Whether every window in a span has its final result. */
   public boolean isComplete(Span span) {
-    return Arrays.stream(span.windows(job.windowMs())).allMatch(this::isComplete);
+    return Arrays.stream(span.windows(job.windowMs())).allMatch(answers::isComplete);
   }
 
   /** Judges the windows that are {@code owed} a result, all of which the census must have read. */
   public Report report(Census census, Span owed) {
+    return report(census, owed, OptionalLong.empty());
+  }
+
+  /**
+   * The same, but it may also demand every recount that is due.
+   *
+   * @param recountsFromMs if present, only a window before this may have had its input destroyed
+   *     since the census
+   */
+  public Report report(Census census, Span owed, OptionalLong recountsFromMs) {
     Findings findings = new Findings();
     Coverage coverage = new Coverage();
     List<Report.Window> windows = new ArrayList<>();
     int expired = 0;
     int unplaced = 0;
-    malformed.forEach(problem -> findings.add(Breach.MALFORMED, problem));
+    answers.malformed().forEach(problem -> findings.add(Breach.MALFORMED, problem));
     for (long start : owed.windows(job.windowMs())) {
-      if (scope == Scope.VALUES && !isComplete(start)) {
+      if (scope == Scope.VALUES && !answers.isComplete(start)) {
         continue;
       }
       boolean intact = census.isIntact(start);
       WindowTruth truth = census.window(start);
       expired += intact ? 0 : 1;
       unplaced += truth.mayHoldUnplaced() ? 1 : 0;
-      for (Answer answer : answers.getOrDefault(start, unanswered(start))) {
+      for (Answer answer : answers.of(start)) {
         checkAlone(answer, findings);
         if (intact) {
           checkAgainst(truth, answer, findings, coverage);
@@ -108,6 +122,7 @@ public final class Audit {
     if (census.acks().lost() > 0) {
       findings.add(Breach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
     }
+    Report.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, findings);
     List<Report.Slice> slices = coverage.judge(findings);
     List<Report.Violation> violations = findings.violations();
     List<Report.Summary> queries =
@@ -120,7 +135,8 @@ public final class Audit {
         windows,
         expired,
         unplaced,
-        census.acks());
+        census.acks(),
+        recounted);
   }
 
   private void checkAlone(Answer answer, Findings findings) {
@@ -145,24 +161,11 @@ public final class Audit {
 
   /** Records with no broker's stamp were appended in some window from the first to the last. */
   private void checkAdmitted(Answer first, long lastMs, Findings findings) {
-    if (answers.subMap(first.startMs(), true, lastMs, true).values().stream()
+    if (answers.byWindow().subMap(first.startMs(), true, lastMs, true).values().stream()
         .flatMap(List::stream)
         .filter(answer -> answer.query().equals(first.query()))
         .noneMatch(Answer::admitsMissingInput)) {
       findings.add(Breach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
     }
-  }
-
-  private boolean isComplete(long startMs) {
-    return answers.containsKey(startMs)
-        && answers.get(startMs).stream().allMatch(Answer::isComplete);
-  }
-
-  private List<Answer> unanswered(long startMs) {
-    List<Answer> all = new ArrayList<>();
-    for (Query query : job.queries()) {
-      all.add(new Answer(query, startMs, startMs + job.windowMs()));
-    }
-    return all;
   }
 }

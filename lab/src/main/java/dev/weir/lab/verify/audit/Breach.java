@@ -25,6 +25,9 @@ public enum Breach {
   UNFLAGGED_INVALID("Invalid events were seen, and not flagged 'invalid_input'."),
   UNMARKED_LATE("A result was written after its deadline, and not marked late."),
   UNMARKED_ROW("A result is marked late, and one of its rows is not."),
+  WRONG_RECOUNT("A recount is not exact, or not whole."),
+  REPEATED_RECOUNT("A shard of a window was recounted more than once."),
+  LOST_RECOUNT("A window that is due a recount has none."),
   LOST_EVENT("An event that the log acknowledged is gone or changed.");
 
   private final String meaning;

@@ -20,7 +20,29 @@ public record Report(
     List<Window> windows,
     int windowsExpired,
     int windowsUnplaced,
-    AckTally acks) {
+    AckTally acks,
+    Recounts recounts) {
+
+  /**
+   * Counts of windows.
+   *
+   * @param exact those that were recounted
+   * @param awaited those that are due a recount and have none yet
+   * @param unrecountable those that will have none, by cause
+   */
+  public record Recounts(int exact, long awaited, Map<String, Integer> unrecountable) {
+
+    public static final Recounts NONE = new Recounts(0, 0, Map.of());
+
+    public String toText() {
+      return "%d recounted, %d awaited, %d unrecountable%s"
+          .formatted(
+              exact,
+              awaited,
+              unrecountable.values().stream().mapToInt(count -> count).sum(),
+              unrecountable.isEmpty() ? "" : " " + unrecountable);
+    }
+  }
 
   /** All the breaches of one kind. */
   public record Violation(Breach breach, long count, List<String> examples) {}

@@ -3,6 +3,7 @@ package dev.weir.lab.verify.audit;
 import dev.weir.core.job.Query;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -43,7 +44,8 @@ public sealed interface Result {
       long eventsDecoded,
       OptionalLong eventsMissing,
       long eventsInvalid,
-      Map<String, Bound> unlisted)
+      Map<String, Bound> unlisted,
+      Optional<String> unrecountable)
       implements WellFormed {
 
     boolean missesInput() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -125,7 +126,8 @@ public final class ResultParser {
             ? OptionalLong.empty()
             : OptionalLong.of(count(json, "events_missing")),
         count(json, "events_invalid"),
-        unlisted);
+        unlisted,
+        Optional.ofNullable(json.path("unrecountable").textValue()));
   }
 
   private static long count(JsonNode json, String name) throws IOException {

@@ -65,13 +65,20 @@ final class ShardChecks {
     }
   }
 
-  /** Each shard became visible all at once, and was written in time or marked late. */
-  void checkDelivery() {
+  /** Each shard became visible all at once. */
+  void checkAtomic() {
     for (Shard shard : answer.shards()) {
       if (shard.closings.size() == 1
           && shard.deliveries.stream().mapToLong(Delivery::transaction).distinct().count() > 1) {
         report(Breach.NOT_ATOMIC, shard, "its records are not in one transaction");
       }
+    }
+  }
+
+  /** Each shard was also written in time, or marked late. */
+  void checkDelivery() {
+    checkAtomic();
+    for (Shard shard : answer.shards()) {
       long writtenMs =
           shard.deliveries.stream().mapToLong(Delivery::appendedMs).max().orElseThrow();
       if (writtenMs > answer.deadlineMs() && anyRecord(shard, heading -> !heading.late())) {

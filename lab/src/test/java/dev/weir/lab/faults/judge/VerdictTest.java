@@ -244,6 +244,7 @@ class VerdictTest {
             violations,
             List.of(),
             new AckTally(1, 0, 0),
+            Report.Recounts.NONE,
             crashes,
             firstAnswers,
             new Served(stream(), 1, latest, totals),

@@ -10,6 +10,7 @@ import dev.weir.lab.verify.truth.AckTally;
 import dev.weir.lab.verify.truth.ParsedEvent;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,7 +30,30 @@ class AuditTest {
   private final Run run = new Run();
 
   static Stream<Lie> lies() {
-    return Stream.of(liesOfShape(), liesOfValue(), liesOfCount(), liesOfFlag()).flatMap(l -> l);
+    return Stream.of(liesOfShape(), liesOfValue(), liesOfCount(), liesOfFlag(), liesOfRecounts())
+        .flatMap(l -> l);
+  }
+
+  private static Stream<Lie> liesOfRecounts() {
+    return Stream.of(
+        new Lie(
+            "a recount of one shard only",
+            Breach.WRONG_RECOUNT,
+            run -> run.recounts.add(run.first())),
+        new Lie(
+            "a recount's window record twice",
+            Breach.REPEATED_RECOUNT,
+            run -> {
+              run.recounts.addAll(run.commits.subList(0, 2));
+              run.recounts.add(new Commit(10_000, List.of(second(run))));
+            }),
+        new Lie(
+            "an estimate that is never recounted",
+            Breach.LOST_RECOUNT,
+            run -> {
+              skew(run.first().row(), 1, 0.005);
+              run.recountsFromMs = OptionalLong.of(0);
+            }));
   }
 
   private static Stream<Lie> liesOfShape() {

@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +53,9 @@ final class Run {
 
   /** Two for each window, in order. */
   final List<Commit> commits = new ArrayList<>();
+
+  final List<Commit> recounts = new ArrayList<>();
+  OptionalLong recountsFromMs = OptionalLong.empty();
 
   final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
   long intactFromMs;
@@ -88,10 +93,17 @@ final class Run {
 
   Report audit(Audit.Scope scope) {
     Audit audit = new Audit(JOB, OptionalInt.of(2), scope);
+    deliver(commits, audit::add);
+    deliver(recounts, audit::addRecount);
+    return audit.report(
+        new Census(Set.of(0), span, intactFromMs, truth, acks), span, recountsFromMs);
+  }
+
+  private static void deliver(List<Commit> commits, Consumer<Delivery> sink) {
     ResultParser parser = new ResultParser(JOB);
     for (Commit commit : commits) {
       for (ObjectNode record : commit.records) {
-        audit.add(
+        sink.accept(
             new Delivery(
                 parser.parse(Json.write(record)),
                 commits.indexOf(commit),
@@ -99,6 +111,5 @@ final class Run {
                 commit.windowEndMs + commit.committedMs));
       }
     }
-    return audit.report(new Census(Set.of(0), span, intactFromMs, truth, acks), span);
   }
 }

@@ -1,0 +1,70 @@
+package dev.weir.core.recount;
+
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.RecountBacklog.Need;
+import org.junit.jupiter.api.Test;
+
+class RecountBacklogTest {
+
+  private static final Job JOB = Toy.LAYOUT.job();
+
+  private RecountBacklog backlog = new RecountBacklog(JOB, 2, window(0));
+
+  @Test
+  void openWindowsGoFirstThenDegradedThenSampledAndTheOldestAmongEquals() {
+    saw(0, Need.SAMPLED, Need.NONE);
+    saw(1, Need.NONE, Need.NONE);
+    saw(2, Need.DEGRADED, Need.SAMPLED);
+    saw(4, Need.OPEN, Need.OPEN);
+    saw(3, Need.SAMPLED, Need.OPEN);
+
+    assertThat(backlog.next(9)).containsExactly(window(3), window(4), window(2), window(0));
+    assertThat(backlog.oldestWaitingMs()).hasValue(window(0));
+  }
+
+  @Test
+  void aWindowWaitsForEveryShardsResultEvenAcrossARestart() {
+    backlog.saw(window(0), 1, Need.OPEN, 5);
+    backlog.saw(window(0), 1, Need.OPEN, 9);
+    assertThat(backlog.next(9)).isEmpty();
+    restart();
+    backlog.saw(window(0), 0, Need.NONE, 3);
+
+    assertThat(backlog.waiting(Need.OPEN)).isEqualTo(1);
+    assertThat(backlog.resultOffset(1)).isEqualTo(9);
+  }
+
+  @Test
+  void aRecountedWindowNeverComesBackHoweverOftenItsResultIsRead() {
+    saw(0, Need.SAMPLED, Need.SAMPLED);
+    saw(1, Need.OPEN, Need.OPEN);
+    backlog.settle(window(1), 40);
+    restart();
+    saw(1, Need.OPEN, Need.OPEN);
+
+    assertThat(backlog.next(9)).containsExactly(window(0));
+    assertThat(backlog.recountsOffset()).isEqualTo(40);
+  }
+
+  @Test
+  void junkIsNoBacklog() {
+    byte[] bytes = backlog.toBytes();
+    bytes[1]++;
+
+    assertThat(RecountBacklog.parse(JOB, 2, bytes)).isEmpty();
+    assertThat(RecountBacklog.parse(JOB, 2, null)).isEmpty();
+  }
+
+  private void saw(int window, Need inShard0, Need inShard1) {
+    backlog.saw(window(window), 0, inShard0, 1);
+    backlog.saw(window(window), 1, inShard1, 1);
+  }
+
+  private void restart() {
+    backlog = RecountBacklog.parse(JOB, 2, backlog.toBytes()).orElseThrow();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.weir.core.recount;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.merge.Extent;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class WorkListTest {
+
+  private static final Map<Integer, Extent> BOTH =
+      Map.of(0, Extent.UNKNOWN, 1, new Extent(3, 9, true));
+  private static final List<Request> REQUESTS =
+      Request.parse(Request.toBytes(List.of(new Request(1, 20, BOTH), new Request(2, 10, BOTH))))
+          .orElseThrow();
+
+  private final WorkList work = new WorkList(new Random(1));
+
+  @Test
+  void aNodeTakesItsOwnPartitionsInTheOrderAskedAndEachOnce() {
+    work.heard(REQUESTS, 0);
+
+    assertThat(work.take(Set.of(1), 0)).contains(new WorkList.Task(1, 20, 1, BOTH.get(1)));
+    assertThat(work.take(Set.of(1), 0)).contains(new WorkList.Task(2, 10, 1, BOTH.get(1)));
+    assertThat(work.take(Set.of(1), 0)).isEmpty();
+  }
+
+  @Test
+  void itHelpsWithTheMostUrgentWindowOnceThatHasWaited() {
+    work.heard(REQUESTS, 0);
+    assertThat(work.take(Set.of(), 0)).isEmpty();
+    work.heard(REQUESTS, 6000);
+
+    assertThat(work.take(Set.of(), 6000).orElseThrow().windowMs()).isEqualTo(20);
+  }
+
+  @Test
+  void aTaskThatIsStillWantedLongAfterItEndedIsDoneAgain() {
+    work.heard(REQUESTS.subList(0, 1), 0);
+    WorkList.Task task = work.take(Set.of(0), 0).orElseThrow();
+    work.ended(task, 100);
+    assertThat(work.take(Set.of(0), 200)).isEmpty();
+    work.heard(REQUESTS.subList(0, 1), 6000);
+
+    assertThat(work.take(Set.of(0), 6000)).contains(task);
+  }
+
+  @Test
+  void nothingIsBegunWithoutACoordinatorOrKeptUpWithoutARequest() {
+    work.heard(REQUESTS, 0);
+    WorkList.Task task = work.take(Set.of(0), 0).orElseThrow();
+    assertThat(work.take(Set.of(1), 6000)).isEmpty();
+    work.heard(REQUESTS.subList(1, 2), 6000);
+
+    assertThat(work.isWanted(task)).isFalse();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.watch.Result;
+import dev.weir.query.JobFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecountsIT {
+
+  @TempDir private Path folder;
+
+  /** With room for two labels, live breakdowns are sampled however fast the machine is. */
+  @Test
+  void sampledWindowsAreRecountedOnceEvenIfTheirLedgerIsLost() throws Exception {
+    String job =
+        Files.readString(Home.path().resolve("examples/pacing-breakdown.yaml"))
+            + "\nshards: 2\nlabels_per_stratum: 2\nrows_per_stratum: 16\n";
+    try (Site site = new Site(folder, "2s", job);
+        Admin admin = site.kafka().admin()) {
+      site.createInput(4, "LogAppendTime");
+      List<Child> nodes = List.of(site.startNode(), site.startNode());
+      site.awaitWindows(windows -> !windows.isEmpty());
+      generate(site);
+      assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
+
+      nodes.forEach(Child::kill);
+      admin.deleteTopics(List.of(site.topics().recountLedger())).all().get();
+      site.startNode();
+      generate(site);
+
+      assertThat(site.verify("--wait-for-recounts", 100)).contains("0 awaited, 0 unrecountable");
+    }
+  }
+
+  private static void generate(Site site) {
+    Site.succeed(
+        site.start(
+            "generate",
+            "--topic=" + site.input(),
+            "--scenario=steady,mixed-keys",
+            "--rate=5000",
+            "--duration=2",
+            "--max-lag=60"));
+    site.awaitWindowsPast(System.currentTimeMillis());
+  }
+
+  /** A transaction that is open at the close leaves a window with missing input. */
+  @Test
+  void anOpenWindowIsRecountedUnlessRetentionComesFirst() throws Exception {
+    try (Site site = new Site(folder, "2s", JobFile.defaultText() + "\nrecounts: degraded\n");
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of("transactional.id", site.input()))) {
+      site.createInput(2, "LogAppendTime");
+      Child node = site.startNode();
+      // A new node waits for its readers for ten seconds, however late that makes it.
+      long fromMs = site.awaitWindows(windows -> windows.size() > 6).get(0).windowStart();
+      Impressions events = new Impressions(site.input());
+      producer.initTransactions();
+      producer.beginTransaction();
+      events.send(producer, 500, 2);
+      awaitOpenWindow(site);
+      producer.commitTransaction();
+
+      await().atMost(Site.PATIENCE).until(() -> recounted(site, "spend") == events.spend());
+      String csv = site.run("recount", "--from", fromMs, "--to", System.currentTimeMillis());
+      assertThat(csv).startsWith("from,to,campaign_id,region,spend,impressions,clicks,ctr\n");
+      assertThat(
+              csv.lines().skip(1).mapToLong(line -> Long.parseLong(line.split(",", -1)[4])).sum())
+          .isEqualTo(events.spend());
+      site.verify("--wait-for-recounts", 100);
+
+      producer.beginTransaction();
+      events.send(producer, 500, 1);
+      awaitOpenWindow(site);
+      var retention = new ConfigEntry("retention.ms", "10000");
+      admin.incrementalAlterConfigs(
+          Map.of(
+              new ConfigResource(ConfigResource.Type.TOPIC, site.input()),
+              List.of(new AlterConfigOp(retention, AlterConfigOp.OpType.SET))));
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () -> {
+                events.send(producer, 1, 1); // So that the broker keeps the segment for now.
+                return node.output().contains("still awaits its recount");
+              });
+      admin
+          .deleteRecords(
+              Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(500)))
+          .all()
+          .get();
+      producer.commitTransaction();
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  site.results(site.topics().recounts()).stream()
+                      .anyMatch(r -> r.text().contains("\"unrecountable\":\"input_deleted\"")));
+      assertThat(node.output()).contains("cannot be recounted");
+      assertThat(recounted(site, "impressions")).isEqualTo(500);
+      Object[] all = {
+        "--namespace",
+        site.topics().namespace(),
+        "--from",
+        fromMs,
+        "--to",
+        System.currentTimeMillis()
+      };
+      MistakesIT.assertExplained(site.start("recount", all), "cannot be recounted");
+    }
+  }
+
+  private static void awaitOpenWindow(Site site) {
+    long sentMs = System.currentTimeMillis();
+    assertThat(site.awaitWindowsPast(sentMs))
+        .anyMatch(w -> w.windowEnd() > sentMs && w.reasons().contains("missing_input"));
+  }
+
+  private static long recounted(Site site, String measure) {
+    List<Result> recounts = site.results(site.topics().recounts());
+    return Impressions.total(recounts, measure);
+  }
+}
