@@ -50,15 +50,6 @@ class RecountBacklogTest {
     assertThat(backlog.recountsOffset()).isEqualTo(40);
   }
 
-  @Test
-  void junkIsNoBacklog() {
-    byte[] bytes = backlog.toBytes();
-    bytes[1]++;
-
-    assertThat(RecountBacklog.parse(JOB, 2, bytes)).isEmpty();
-    assertThat(RecountBacklog.parse(JOB, 2, null)).isEmpty();
-  }
-
   private void saw(int window, Need inShard0, Need inShard1) {
     backlog.saw(window(window), 0, inShard0, 1);
     backlog.saw(window(window), 1, inShard1, 1);

@@ -8,10 +8,16 @@ import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.core.digest.Terms;
 import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.job.Job;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.Extent;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.recount.Obstacle;
+import dev.weir.core.recount.RecountBacklog;
+import dev.weir.core.recount.Report;
+import dev.weir.core.recount.Request;
 import dev.weir.core.rescue.Progress;
 import dev.weir.core.rescue.RescuePlan;
 import dev.weir.core.sample.Budget;
@@ -95,13 +101,21 @@ class RecordFuzzTest {
             window(0),
             0,
             Decision.METHOD,
-            List.of(new Decision.Used(0, List.of(1L), false)),
+            List.of(new Decision.Used(0, List.of(1L), false, Extent.UNKNOWN)),
             10,
             Doubts.none(Toy.LAYOUT),
             List.of(false));
     Checkpoint at = Checkpoint.startOf(window(0));
     RescuePlan rescue = new RescuePlan(window(1), Map.of(0, new RescuePlan.Task("node", at)));
+    Job job = Toy.LAYOUT.job();
+    RecountBacklog backlog = new RecountBacklog(job, 1, window(0));
+    backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
+    Request request = new Request(1, window(1), Map.of(0, Extent.UNKNOWN));
+    Report report = new Report(1, 0, 2, Optional.of(Obstacle.INPUT_LOST));
     return List.of(
+        new Kind("backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(job, 1, bytes)),
+        new Kind("requests", Request.toBytes(List.of(request)), Request::parse),
+        new Kind("report", report.toBytes(), Report::parse),
         new Kind("partial", read.partials().get(0).toBytes(), Partial::parse),
         new Kind("trail", read.trail().toBytes(), Trail::parse),
         new Kind("decision", decision.toBytes(), Decision::parse),

@@ -79,7 +79,8 @@ final class RetentionWatch {
         first.put(new TopicPartition(topic, partition), OffsetSpec.forTimestamp(0));
       }
       for (var oldest : await(context.admin().listOffsets(first).all()).values()) {
-        keptMs = oldest.offset() > 0 ? Math.min(keptMs, nowMs - oldest.timestamp()) : keptMs;
+        keptMs =
+            oldest.offset() > 0 ? Math.min(keptMs, (double) (nowMs - oldest.timestamp())) : keptMs;
       }
     }
     return Math.max(1, keptMs);
