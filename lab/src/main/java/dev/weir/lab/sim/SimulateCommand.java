@@ -1,5 +1,6 @@
 package dev.weir.lab.sim;
 
+import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.ControllerStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
       FailoverStudy.class,
       RescueStudy.class,
       CoverageStudy.class,
+      SkippingStudy.class,
       MutationStudy.class,
       ControllerStudy.class,
       ProcessStudy.class,

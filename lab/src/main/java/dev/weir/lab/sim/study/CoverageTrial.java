@@ -171,12 +171,7 @@ final class CoverageTrial {
   /** By the impressions that the row's group really had. */
   private static String size(Result.Row row, WindowTruth truth) {
     Query query = EVERY_QUERY.queries().get(row.group().size() == 2 ? 0 : 2);
-    double events =
-        truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1);
-    if (events < 1_000) {
-      return events < 100 ? "0 to 99" : "100 to 999";
-    }
-    return events < 10_000 ? "1,000 to 9,999" : "10,000 or more";
+    return Slices.size(truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1));
   }
 
   String name() {

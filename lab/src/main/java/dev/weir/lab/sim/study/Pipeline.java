@@ -26,8 +26,6 @@ final class Pipeline {
     Budget at(int partition, long timeMs);
   }
 
-  private static final int PARTIALS_PER_WINDOW = 2;
-
   /** Small, so that a flood overflows. */
   private static final int ROOM = 2048;
 
@@ -36,10 +34,16 @@ final class Pipeline {
 
   private final List<Scanner> scanners;
   private final Merger merger;
+  private final int partialsPerWindow;
   private Plans plans;
   private long partialsSent;
 
   Pipeline(Job job, int partitions, long seed) {
+    this(job, partitions, 2, seed);
+  }
+
+  Pipeline(Job job, int partitions, int partialsPerWindow, long seed) {
+    this.partialsPerWindow = partialsPerWindow;
     Layout layout = new Layout(job);
     var setup = new Scanner.Setup(layout, new PackedDecoder(job), seed, 1, (p, o, why) -> {});
     scanners = IntStream.range(0, partitions).mapToObj(p -> new Scanner(setup, p)).toList();
@@ -75,7 +79,7 @@ final class Pipeline {
   private void scan(Population window, int partition, Budgets budgets, Allocation allocation) {
     Scanner scanner = scanners.get(partition);
     List<EventBlock> all = window.partitions().get(partition);
-    int each = all.size() / PARTIALS_PER_WINDOW;
+    int each = all.size() / partialsPerWindow;
     for (int first = 0; first < all.size(); first += each) {
       long from = all.get(first).baseOffset();
       long to = all.get(first + each - 1).nextOffset();

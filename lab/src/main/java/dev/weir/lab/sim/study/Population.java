@@ -41,4 +41,11 @@ record Population(long windowMs, List<List<EventBlock>> partitions, WindowTruth 
     }
     return new Population(Jobs.START_MS + startMs, partitions, truth.answers(job));
   }
+
+  /** How many offsets each partition has. */
+  List<Double> offsets() {
+    return partitions.stream()
+        .map(all -> (double) (all.get(all.size() - 1).nextOffset() - all.get(0).baseOffset()))
+        .toList();
+  }
 }

@@ -79,6 +79,14 @@ final class Slices {
 
   private final Map<Key, Slice> slices = new HashMap<>();
 
+  /** Names the slice of groups with about so many events. */
+  static String size(double events) {
+    if (events < 1_000) {
+      return events < 100 ? "0 to 99" : "100 to 999";
+    }
+    return events < 10_000 ? "1,000 to 9,999" : "10,000 or more";
+  }
+
   void add(Key key, boolean held) {
     slices.merge(key, new Slice(key, 1, held ? 0 : 1), Slice::plus);
   }

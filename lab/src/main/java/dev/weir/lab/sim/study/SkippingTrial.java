@@ -1,0 +1,221 @@
+package dev.weir.lab.sim.study;
+
+import java.util.regex.Pattern;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.Budget;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.traffic.Bursts;
+import dev.weir.lab.traffic.Load;
+import dev.weir.lab.traffic.Traffic;
+import dev.weir.lab.verify.truth.Totals;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
+import org.apache.commons.math3.stat.descriptive.rank.Percentile;
+
+/**
+ * One kind of traffic through one burst, skipped in each way by many independent draws. A quiet
+ * window comes first, and the burst begins three seconds into the next.
+ */
+final class SkippingTrial {
+
+  private static final long BURST_MS = 13_000;
+
+  /** How long readers take to notice the burst. */
+  private static final long REACTION_MS = 300;
+
+  /** Allows for the rounding of a ratio. */
+  private static final double TOLERANCE = 1e-12;
+
+  /** A group with fewer answers than this has no oracle. */
+  private static final int ORACLE_ANSWERS = 12;
+
+  /**
+   * What all the trials of a study share.
+   *
+   * @param job its last query is judged
+   * @param rate events a second before the burst
+   * @param draws of each way of skipping
+   * @param campaigns those that are judged
+   */
+  record Setup(Job job, int rate, List<Overload> overloads, int draws, Pattern campaigns, long seed) {}
+
+  /** One slice of the finest kind. */
+  record Kind(
+      String traffic,
+      Overload overload,
+      String measure,
+      String size,
+      boolean flagged,
+      boolean firstWindow) {}
+
+  /** How many answers were too low, too high, and in all. */
+  record Count(long under, long over, long answers) {
+    Count plus(Count other) {
+      return new Count(under + other.under, over + other.over, answers + other.answers);
+    }
+
+    double covered() {
+      return 1 - (double) (under + over) / answers;
+    }
+  }
+
+  /** Medians over groups, of the longer arm over the truth and over the 95% quantile of errors. */
+  record Width(double ofTruth, double ofOracle) {}
+
+  private record Series(Overload overload, int measure, List<String> group) {}
+
+  private record Errors(DoubleStream.Builder errors, DoubleStream.Builder arms) {}
+
+  private record Draw(Overload overload, Pipeline pipeline, long seed) {}
+
+  private final Subject subject;
+  private final Pattern campaigns;
+  private final Job job;
+  private final Query query;
+  private final Producers producers;
+  private final List<Draw> draws = new ArrayList<>();
+  private final Map<Kind, Count> counts = new HashMap<>();
+  private final Map<Series, Errors> errors = new HashMap<>();
+  private final Map<Overload, List<Width>> widths = new EnumMap<>(Overload.class);
+  private final List<String> breaches = new ArrayList<>();
+
+  SkippingTrial(Subject subject, Setup setup) {
+    this.subject = subject;
+    campaigns = setup.campaigns();
+    job = setup.job();
+    Load load = Load.reference(0.05).withRate(setup.rate());
+    query = job.queries().get(job.queries().size() - 1);
+    SplittableRandom random = new SplittableRandom(setup.seed() + subject.name().hashCode());
+    Bursts burst = Bursts.step(BURST_MS, Integer.MAX_VALUE, 5);
+    producers =
+        new Producers(
+            new Traffic(load, burst, subject.scenarios(), random.nextLong()), subject.tweak());
+    for (Overload overload : setup.overloads()) {
+      for (int draw = 0; draw < setup.draws(); draw++) {
+        Pipeline pipeline =
+            new Pipeline(job, load.partitions(), overload.partialsPerWindow(), random.nextLong());
+        draws.add(new Draw(overload, pipeline, random.nextLong()));
+      }
+    }
+  }
+
+  SkippingTrial run(int burstWindows) {
+    for (int index = 0; index <= burstWindows; index++) {
+      Population window = Population.of(producers, index, job);
+      for (Draw draw : draws) {
+        Pipeline.Budgets overloaded = draw.overload().budgets(window.offsets(), draw.seed());
+        Pipeline.Budgets budgets =
+            (partition, timeMs) ->
+                timeMs < Jobs.START_MS + BURST_MS + REACTION_MS
+                    ? Budget.EXACT
+                    : overloaded.at(partition, timeMs);
+        Result result = draw.pipeline().run(window, budgets).result();
+        if (result.eventsUnopened() > 0) {
+          judge(draw.overload(), result.answers().get(job.queries().size() - 1), window, index == 1);
+        }
+      }
+    }
+    draws.stream().map(Draw::overload).distinct().forEach(this::measureWidths);
+    draws.clear();
+    errors.clear();
+    return this;
+  }
+
+  private void judge(Overload overload, Result.Answer answer, Population window, boolean first) {
+    Map<List<String>, Totals> truths = window.truth().groups(query);
+    for (Result.Row row : answer.rows()) {
+      if (!campaigns.matcher(row.group().get(0)).matches()) {
+ continue;
+ }
+      Totals truth = truths.getOrDefault(row.group(), Totals.zero(query));
+      if (row.basis() != Result.Basis.EXTRAPOLATED
+          || row.measures().stream().anyMatch(Bound::isExact)) {
+        breaches.add("a row claims too much though offsets were skipped, in " + subject.name());
+      }
+      // The second measure counts impressions. The filtered job has none, and goes by price.
+      String size = Slices.size(truth.value(query, 1));
+      for (int m = 0; m < row.measures().size(); m++) {
+        Bound bound = row.measures().get(m);
+        double exact = truth.value(query, m);
+        if (Double.isNaN(exact) || Double.isInfinite(bound.high())) {
+          continue;
+        }
+        String measure = query.measures().get(m).name();
+        boolean flagged = row.reasons().contains(Result.Reason.ACCURACY);
+        long under = exact > bound.high() * (1 + TOLERANCE) ? 1 : 0;
+        long over = exact < bound.low() * (1 - TOLERANCE) ? 1 : 0;
+        counts.merge(
+            new Kind(subject.name(), overload, measure, size, flagged, first),
+            new Count(under, over, 1),
+            Count::plus);
+        if (exact > 0 && !Double.isNaN(bound.estimate())) {
+          note(new Series(overload, m, row.group()), bound, exact);
+        }
+      }
+    }
+  }
+
+  private void note(Series series, Bound bound, double exact) {
+    Errors its =
+        errors.computeIfAbsent(
+            series, first -> new Errors(DoubleStream.builder(), DoubleStream.builder()));
+    its.errors().add(Math.abs(bound.estimate() - exact) / exact);
+    double arm = Math.max(bound.high() - bound.estimate(), bound.estimate() - bound.low());
+    its.arms().add(arm / exact);
+  }
+
+  /** A group that was mostly read in full has no error to compare with. */
+  private void measureWidths(Overload overload) {
+    for (int m = 0; m < query.measures().size(); m++) {
+      DoubleStream.Builder ofTruth = DoubleStream.builder();
+      DoubleStream.Builder ofOracle = DoubleStream.builder();
+      for (var entry : errors.entrySet()) {
+        if (entry.getKey().overload() == overload && entry.getKey().measure() == m) {
+          double[] its = entry.getValue().errors().build().toArray();
+          double arm = quantile(entry.getValue().arms().build().toArray(), 50);
+          ofTruth.add(arm);
+          if (its.length >= ORACLE_ANSWERS && Arrays.stream(its).allMatch(error -> error > 0)) {
+            ofOracle.add(arm / quantile(its, 95));
+          }
+        }
+      }
+      widths
+          .computeIfAbsent(overload, first -> new ArrayList<>())
+          .add(
+              new Width(
+                  quantile(ofTruth.build().toArray(), 50),
+                  quantile(ofOracle.build().toArray(), 50)));
+    }
+  }
+
+  /** Of the kind that is unbiased in the median. */
+  private static double quantile(double[] values, double percent) {
+    return new Percentile().withEstimationType(Percentile.EstimationType.R_8).evaluate(values, percent);
+  }
+
+  Subject subject() {
+    return subject;
+  }
+
+  Map<Kind, Count> counts() {
+    return counts;
+  }
+
+  Width width(Overload overload, int measure) {
+    return widths.get(overload).get(measure);
+  }
+
+  List<String> breaches() {
+    return breaches;
+  }
+}
