@@ -115,6 +115,10 @@ final class Group {
     covariances = byMeasure;
   }
 
+  boolean isExtrapolated() {
+    return extrapolations != null;
+  }
+
   Extrapolation extrapolation(int source) {
     return extrapolations[source];
   }
@@ -126,7 +130,7 @@ final class Group {
 
   /** The estimate for all blocks, opened or not. */
   double estimate(int source) {
-    double skipped = extrapolations == null ? 0 : extrapolations[source].amount();
+    double skipped = isExtrapolated() ? extrapolations[source].amount() : 0;
     return tallies[source].scannedEstimate() + skipped;
   }
 

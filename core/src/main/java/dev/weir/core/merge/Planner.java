@@ -18,6 +18,12 @@ public final class Planner {
   /** No reservoir is planned for more than this many times the events that its stratum had. */
   private static final double MOST_GROWTH = 8;
 
+  /**
+   * The most by which skipping loosens a sample's aim. Smaller samples would save little, and the
+   * first window after a burst still has this plan.
+   */
+  private static final double MOST_LEEWAY = 5;
+
   private static final double MOST_BOOST = 20;
   private static final int INVALID_MEMORY_WINDOWS = 3;
 
@@ -82,14 +88,14 @@ public final class Planner {
         invalid > 0 ? 0 : Math.min(windowsSinceInvalid + 1, INVALID_MEMORY_WINDOWS);
     // One group's sample may be too small to show a broken producer; all of them together are not.
     double invalidShare = invalid / Math.max(1.0, (double) sums.counts().decoded());
-    // One such window may be a hiccup, and the plan after it must still meet the target.
-    boolean skipping = lastSkipped && sums.skipsAny();
+    // One window that skips may be a hiccup, and the plan after it must still meet the target.
+    double mostLeeway = lastSkipped ? MOST_LEEWAY : 1;
     lastSkipped = sums.skipsAny();
     List<Claim> claims = new ArrayList<>(sums.strata().size());
     sums.strata().forEach(stratum -> claims.add(new Claim(stratum, layout.channels())));
     for (int q = 0; q < layout.outputs().size(); q++) {
       Layout.Output output = layout.outputs().get(q);
-      roughness.get(q).learn(sums.groups(output), invalidShare, skipping, raising(claims, output));
+      roughness.get(q).learn(sums.groups(output), invalidShare, mostLeeway, raising(claims, output));
       if (output.breakdown()) {
         shares.get(q).learn(sums.breakdown(output));
       }

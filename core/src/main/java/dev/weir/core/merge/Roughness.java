@@ -37,9 +37,6 @@ final class Roughness {
   /** An arm of this share of the one from skipping widens the whole by about 5%. */
   private static final double SHARE_OF_SKIPPING = 1 / 3.0;
 
-  /** Smaller samples would save little, and the first window after a burst still has this plan. */
-  private static final double MOST_LEEWAY = 5;
-
   /** A source that some measure reads, with the arm that it must keep to. */
   private record Demand(int source, Confidence confidence, double aim) {}
 
@@ -109,9 +106,9 @@ final class Roughness {
    * Remembers a window's groups, and says what they need in the next.
    *
    * @param invalidShare among the events decoded in all groups
-   * @param skipping whether the next window is expected to skip offsets as this one did
+   * @param mostLeeway how far an aim may be loosened if the window skipped offsets
    */
-  void learn(List<Group> groups, double invalidShare, boolean skipping, Needs needs) {
+  void learn(List<Group> groups, double invalidShare, double mostLeeway, Needs needs) {
     Map<List<String>, double[]> before = byGroup;
     byGroup = new HashMap<>(2 * groups.size());
     typical = new double[typical.length];
@@ -124,7 +121,7 @@ final class Roughness {
           }
           for (Demand demand : demands) {
             int source = demand.source();
-            double aim = demand.aim() * (skipping ? leeway(group, source) : 1);
+            double aim = demand.aim() * Math.min(mostLeeway, leeway(group, source));
             needs.atLeast(
                 group, source, need(group.tally(source), rough[source], demand.confidence(), aim));
           }
@@ -136,11 +133,14 @@ final class Roughness {
    * must fit in what that leaves. Far outside it, precise decoding would be wasted.
    */
   private double leeway(Group group, int source) {
+    if (!group.isExtrapolated()) {
+      return 1;
+    }
     Extrapolation skipped = group.extrapolation(source);
     double arm = skipped.arms(confidence, skipped.reach()).above();
     double ofTarget = arm / (query.target() * Math.max(1, group.estimate(source)));
     double left = Math.sqrt(Math.max(0, 1 - ofTarget * ofTarget));
-    return Math.max(left, Math.min(MOST_LEEWAY, SHARE_OF_SKIPPING * ofTarget / Plans.AIM));
+    return Math.max(left, SHARE_OF_SKIPPING * ofTarget / Plans.AIM);
   }
 
   /** Quick to believe that a group has become rough, and slow to believe that it has not. */

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.study;
 
+import java.util.Locale;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -125,6 +126,8 @@ final class CoverageTrial {
               size(row, truth),
               Cut.SCENARIO,
               name(),
+              Cut.BASIS,
+ row.basis().name().toLowerCase(Locale.ROOT),
               Cut.SCENARIO_AND_STAGES,
               name() + ", " + way.shedding(),
               Cut.ALIKE,

@@ -24,6 +24,7 @@ final class Slices {
     MEASURE,
     GROUP_SIZE,
     SCENARIO,
+    BASIS,
     SCENARIO_AND_STAGES,
     /**
      * One effort, or one device and size: alike answers, among which luck cannot hide in the crowd.
