@@ -95,7 +95,9 @@ public final class Planner {
     sums.strata().forEach(stratum -> claims.add(new Claim(stratum, layout.channels())));
     for (int q = 0; q < layout.outputs().size(); q++) {
       Layout.Output output = layout.outputs().get(q);
-      roughness.get(q).learn(sums.groups(output), invalidShare, mostLeeway, raising(claims, output));
+      roughness
+          .get(q)
+          .learn(sums.groups(output), invalidShare, mostLeeway, raising(claims, output));
       if (output.breakdown()) {
         shares.get(q).learn(sums.breakdown(output));
       }

@@ -1,6 +1,5 @@
 package dev.weir.lab.sim;
 
-import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.ControllerStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
@@ -12,6 +11,7 @@ import dev.weir.lab.sim.study.PidStudy;
 import dev.weir.lab.sim.study.ProcessStudy;
 import dev.weir.lab.sim.study.RescueStudy;
 import dev.weir.lab.sim.study.ScaleStudy;
+import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.StarvationStudy;
 import dev.weir.lab.sim.study.ThresholdStudy;
 import picocli.CommandLine.Command;

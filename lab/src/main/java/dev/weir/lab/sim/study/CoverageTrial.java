@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import java.util.Locale;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -127,7 +127,7 @@ final class CoverageTrial {
               Cut.SCENARIO,
               name(),
               Cut.BASIS,
- row.basis().name().toLowerCase(Locale.ROOT),
+              row.basis().name().toLowerCase(Locale.ROOT),
               Cut.SCENARIO_AND_STAGES,
               name() + ", " + way.shedding(),
               Cut.ALIKE,
@@ -174,7 +174,8 @@ final class CoverageTrial {
   /** By the impressions that the row's group really had. */
   private static String size(Result.Row row, WindowTruth truth) {
     Query query = EVERY_QUERY.queries().get(row.group().size() == 2 ? 0 : 2);
-    return Slices.size(truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1));
+    return Slices.size(
+        truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1));
   }
 
   String name() {

@@ -1,8 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.lab.sim.model.Packed;
-import dev.weir.lab.sim.model.Producers.Tweak;
 import static dev.weir.lab.traffic.Scenario.BROKEN;
 import static dev.weir.lab.traffic.Scenario.CHURN;
 import static dev.weir.lab.traffic.Scenario.CLUMPED;
@@ -18,6 +15,9 @@ import static dev.weir.lab.traffic.Scenario.REFERENCE;
 import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
 import static dev.weir.lab.traffic.Scenario.TRANSACTIONAL;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.Producers.Tweak;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,13 +39,25 @@ final class SkippedTraffic {
   /** What the method was tuned on. */
   static List<Subject> tuning() {
     List<Subject> all = new ArrayList<>(LIGHT);
-    Stream.of(HEAVY_TAIL, MOSTLY_ZERO, RARE_DEAR, PRICE_WITH_LOAD, PRICE_BY_POSITION, CLUMPED, CHURN)
+    Stream.of(
+            HEAVY_TAIL, MOSTLY_ZERO, RARE_DEAR, PRICE_WITH_LOAD, PRICE_BY_POSITION, CLUMPED, CHURN)
         .forEach(kind -> all.addAll(List.of(Subject.of(kind), Subject.of(kind, SPREAD_KEYS))));
     Stream.of(BROKEN, MIXED_KEYS, HOT_PARTITION, TRANSACTIONAL).map(Subject::of).forEach(all::add);
-    addBoth(all, "one-dear-campaign", (event, number, timeMs, partition) -> Packed.campaign(event) == 7 && chance(1, number) < 2e-4 ? dear(event) : event);
-    addBoth(all, "very-rare-dear", (event, number, timeMs, partition) -> chance(2, number) < 1e-5 ? dear(event) : event);
+    addBoth(
+        all,
+        "one-dear-campaign",
+        (event, number, timeMs, partition) ->
+            Packed.campaign(event) == 7 && chance(1, number) < 2e-4 ? dear(event) : event);
+    addBoth(
+        all,
+        "very-rare-dear",
+        (event, number, timeMs, partition) -> chance(2, number) < 1e-5 ? dear(event) : event);
     addBoth(all, "spikes", SkippedTraffic::spike);
-    addBoth(all, "many-clicks", (event, number, timeMs, partition) -> chance(3, number) < 0.5 ? Packed.asClick(event) : event);
+    addBoth(
+        all,
+        "many-clicks",
+        (event, number, timeMs, partition) ->
+            chance(3, number) < 0.5 ? Packed.asClick(event) : event);
     return all;
   }
 
@@ -75,7 +87,96 @@ final class SkippedTraffic {
     return (Hashing.komihash5_0().hashLongLongToLong(salt, number) >>> 11) * 0x1p-53;
   }
 
+  /** Written after the method was frozen, each against one of its assumptions. */
   static List<Subject> hostile() {
-    return List.copyOf(Set.of());
+    List<Subject> all = new ArrayList<>();
+    addBoth(all, "wild-prices", SkippedTraffic::wildPrice);
+    addBoth(all, "price-levels", SkippedTraffic::priceLevel);
+    addBoth(all, "price-waves", SkippedTraffic::priceWave);
+    addBoth(all, "price-steps", SkippedTraffic::priceStep);
+    addBoth(all, "dear-in-the-burst", SkippedTraffic::dearInTheBurst);
+    addBoth(all, "closing-rush", SkippedTraffic::closingRush);
+    addBoth(all, "click-storms", SkippedTraffic::clickStorm);
+    addBoth(all, "flash-campaigns", SkippedTraffic::flashCampaign);
+    all.add(new Subject("zipf", Set.of(SPREAD_KEYS), SkippedTraffic::zipf, false));
+    all.add(new Subject("sticky-regions", Set.of(NO_KEYS), SkippedTraffic::stickyRegion, false));
+    all.add(new Subject("stray-events", Set.of(REFERENCE), SkippedTraffic::strayEvent, false));
+    all.add(new Subject("stray-runs", Set.of(REFERENCE), SkippedTraffic::strayRun, false));
+    return all;
+  }
+
+  /** Prices have a further factor whose logarithm is logistic, so they span five decades. */
+  private static long wildPrice(long event, long number, long timeMs, int partition) {
+    double quantile = chance(11, number);
+    return times(event, quantile / (1 - quantile));
+  }
+
+  /** Campaigns' prices differ up to a thousandfold, so a group's peers are unlike it. */
+  private static long priceLevel(long event, long number, long timeMs, int partition) {
+    return times(event, 0.1 * StrictMath.pow(1000, chance(12, Packed.campaign(event))));
+  }
+
+  /** All prices rise and fall together, once for each range that is opened. */
+  private static long priceWave(long event, long number, long timeMs, int partition) {
+    return times(event, 1 + 0.9 * StrictMath.sin(2 * Math.PI * (double) timeMs / 250));
+  }
+
+  /** Each campaign's price jumps to a new level, up to twentyfold, every four seconds. */
+  private static long priceStep(long event, long number, long timeMs, int partition) {
+    int campaign = Packed.campaign(event);
+    return times(
+        event, StrictMath.pow(20, chance(100 + campaign, (timeMs + 977L * campaign) / 4000)));
+  }
+
+  /** One event in 3,000 costs the cap, but only once the burst has begun. */
+  private static long dearInTheBurst(long event, long number, long timeMs, int partition) {
+    boolean dear = timeMs >= SkippingTrial.BURST_MS && chance(13, number) < 1 / 3000.0;
+    return dear ? Packed.withCost(event, 1_000_000) : event;
+  }
+
+  /** A third of the campaigns bid ten times as much in each window's last 150 ms. */
+  private static long closingRush(long event, long number, long timeMs, int partition) {
+    boolean rushes = Packed.campaign(event) % 3 == 1 && timeMs % 10_000 >= 9_850;
+    return rushes ? times(event, 10) : event;
+  }
+
+  /** For 40 ms in every five seconds or so, all of a campaign's events are clicks. */
+  private static long clickStorm(long event, long number, long timeMs, int partition) {
+    boolean storms = chance(200 + Packed.campaign(event), timeMs / 40) < 1 / 125.0;
+    return storms ? Packed.asClick(event) : event;
+  }
+
+  /** Every 700 ms a new campaign takes three tenths of the traffic for 60 ms. */
+  private static long flashCampaign(long event, long number, long timeMs, int partition) {
+    boolean flashes = timeMs % 700 < 60 && chance(14, number) < 0.3;
+    return flashes ? Packed.withGroup(event, 1000 + timeMs / 700, number & 7) : event;
+  }
+
+  /** 700 groups, from a third of the events down to a few dozen. */
+  private static long zipf(long event, long number, long timeMs, int partition) {
+    double rank = StrictMath.pow(1 - chance(15, number) * 0.98, -1 / 0.6);
+    return Packed.withGroup(event, (long) rank / 8, (long) rank % 8);
+  }
+
+  /** Each region has its own producers, which stay with one partition for 100 ms. */
+  private static long stickyRegion(long event, long number, long timeMs, int partition) {
+    double draw = chance(300 + partition, timeMs / 100);
+    return Packed.withGroup(event, Packed.campaign(event), (long) (8 * draw * draw));
+  }
+
+  /** Another producer hashes one event in 200 to the wrong partition. */
+  private static long strayEvent(long event, long number, long timeMs, int partition) {
+    return chance(16, number) < 0.005 ? inAnyGroup(event, chance(17, number)) : event;
+  }
+
+  /** The same, but in runs of 10 ms that each belong to one group. */
+  private static long strayRun(long event, long number, long timeMs, int partition) {
+    boolean strays = chance(400 + partition, timeMs / 10) < 0.005;
+    return strays ? inAnyGroup(event, chance(500 + partition, timeMs / 10)) : event;
+  }
+
+  private static long inAnyGroup(long event, double draw) {
+    long group = (long) (draw * 41 * 8);
+    return Packed.withGroup(event, group / 8, group % 8);
   }
 }

@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import java.util.regex.Pattern;
 import dev.weir.core.job.Job;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.study.SkippingTrial.Count;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -57,7 +57,8 @@ public final class SkippingStudy extends Study {
 
   @Option(
       names = "--rate",
-      description = "Events a second before the burst. Default: ${DEFAULT-VALUE}, a tenth of the reference load's for each group, since small samples are the hard case.")
+      description =
+          "Events a second before the burst. Default: ${DEFAULT-VALUE}, a tenth of the reference load's for each group, since small samples are the hard case.")
   private int rate = 40_000;
 
   @Option(names = "--hostile", description = "Use the traffic that the method was not tuned on.")
@@ -86,10 +87,10 @@ public final class SkippingStudy extends Study {
     List<Subject> subjects =
         (hostile ? SkippedTraffic.hostile() : SkippedTraffic.tuning())
             .stream().filter(subject -> subject.name().matches(traffic)).toList();
-    var setup = new SkippingTrial.Setup(job, rate, overloads, draws, Pattern.compile(campaign), seed());
+    var setup =
+        new SkippingTrial.Setup(job, rate, overloads, draws, Pattern.compile(campaign), seed());
     List<SkippingTrial> trials =
-        inParallel(
-            subjects, each -> new SkippingTrial(each, setup).run(windows));
+        inParallel(subjects, each -> new SkippingTrial(each, setup).run(windows));
     trials.forEach(trial -> counts.putAll(trial.counts()));
     trials.forEach(trial -> trial.breaches().forEach(breach -> demand(false, breach)));
     demand(!counts.isEmpty(), "nothing was skipped");
@@ -129,7 +130,8 @@ public final class SkippingStudy extends Study {
     slices.forEach(
         (name, count) ->
             demand(
-                !isShort(count), "coverage is %s in %s".formatted(percent(count.covered(), 2), name)));
+                !isShort(count),
+                "coverage is %s in %s".formatted(percent(count.covered(), 2), name)));
     return slices;
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import java.util.regex.Pattern;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import org.apache.commons.math3.stat.descriptive.rank.Percentile;
 
@@ -28,7 +28,7 @@ import org.apache.commons.math3.stat.descriptive.rank.Percentile;
  */
 final class SkippingTrial {
 
-  private static final long BURST_MS = 13_000;
+  static final long BURST_MS = 13_000;
 
   /** How long readers take to notice the burst. */
   private static final long REACTION_MS = 300;
@@ -47,7 +47,8 @@ final class SkippingTrial {
    * @param draws of each way of skipping
    * @param campaigns those that are judged
    */
-  record Setup(Job job, int rate, List<Overload> overloads, int draws, Pattern campaigns, long seed) {}
+  record Setup(
+      Job job, int rate, List<Overload> overloads, int draws, Pattern campaigns, long seed) {}
 
   /** One slice of the finest kind. */
   record Kind(
@@ -121,7 +122,8 @@ final class SkippingTrial {
                     : overloaded.at(partition, timeMs);
         Result result = draw.pipeline().run(window, budgets).result();
         if (result.eventsUnopened() > 0) {
-          judge(draw.overload(), result.answers().get(job.queries().size() - 1), window, index == 1);
+          judge(
+              draw.overload(), result.answers().get(job.queries().size() - 1), window, index == 1);
         }
       }
     }
@@ -135,8 +137,8 @@ final class SkippingTrial {
     Map<List<String>, Totals> truths = window.truth().groups(query);
     for (Result.Row row : answer.rows()) {
       if (!campaigns.matcher(row.group().get(0)).matches()) {
- continue;
- }
+        continue;
+      }
       Totals truth = truths.getOrDefault(row.group(), Totals.zero(query));
       if (row.basis() != Result.Basis.EXTRAPOLATED
           || row.measures().stream().anyMatch(Bound::isExact)) {
@@ -200,7 +202,9 @@ final class SkippingTrial {
 
   /** Of the kind that is unbiased in the median. */
   private static double quantile(double[] values, double percent) {
-    return new Percentile().withEstimationType(Percentile.EstimationType.R_8).evaluate(values, percent);
+    return new Percentile()
+        .withEstimationType(Percentile.EstimationType.R_8)
+        .evaluate(values, percent);
   }
 
   Subject subject() {
