@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
@@ -72,17 +73,19 @@ class DashboardIT {
   void aManagerFindsACampaignWatchesItLiveAndKeepsTheViewAsALink() throws Exception {
     play("/");
     see("h1", "Campaign c0001");
-    see(".tiles", "Spend, today", "Click rate, last 5 minutes");
+    see(".running", "Spend", "$", "Click rate", "Self-audit");
+    see(".leaders", "4 campaigns", "c0042");
     see(".columns", "Spend by region", "By device", "phone");
     assertThat(count(".strip .exact")).isEqualTo(16);
-    assertThat(count(".strip .estimated")).isEqualTo(6);
+    assertThat(count(".strip .sampled")).isEqualTo(4);
+    assertThat(count(".strip .extrapolated")).isEqualTo(2);
     assertThat(count(".strip .degraded")).isEqualTo(2);
     assertThat(count(".strip .was-late")).isEqualTo(1);
     picture("manager-light");
 
-    browser.findElement(By.cssSelector("input")).sendKeys("42");
-    see(".found", "1 campaign ");
-    browser.findElement(By.cssSelector("input")).sendKeys(Keys.ENTER);
+    browser.findElement(By.cssSelector(".leaders input")).sendKeys("42");
+    see(".leaders", "1 campaign ");
+    browser.findElement(By.cssSelector(".leaders input")).sendKeys(Keys.ENTER);
     see("h1", "Campaign c0042");
     eventually(() -> browser.findElement(By.linkText("eu-west")).click());
     see("h2", "Spend in eu-west");
@@ -103,6 +106,55 @@ class DashboardIT {
   }
 
   @Test
+  void aNewWindowCostsNoRequestAndAnOpenTotalIsExplainedUntilItIsRecounted() throws Exception {
+    play("/#pick=c0001&period=1h");
+    see("main", "Of 24 windows", "so far, with its range", "phone");
+    eventually(() -> assertThat(count(".strip span")).isEqualTo(Scene.WINDOWS));
+    Object requests = requestsMade();
+
+    scene.publish(served, Scene.WINDOWS);
+    see(".running", "Of 25 windows");
+    assertThat(requestsMade()).isEqualTo(requests);
+
+    Log.Draft open = scene.log.window(25, 0).missingInput().basis("extrapolated");
+    served.add(open.row("c0001", "us-east", Log.bound(5, 5, null), 1, 0, "missing_input").commit());
+    see(".running", "At least $", "no upper limit until it is recounted", "Plan on $", "1 open");
+    see(".off-chart", "off the chart");
+    picture("manager-open");
+
+    served.recount(scene.log.window(25, 0).row("c0001", "us-east", 9).recount());
+    AtomicInteger next = new AtomicInteger(26);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () -> {
+              scene.publish(served, next.getAndIncrement());
+              return text(".running").contains("1 recounted");
+            });
+    see(".range", "Between $");
+  }
+
+  private static Object requestsMade() {
+    return browser.executeScript("return performance.getEntriesByType('resource').length");
+  }
+
+  @Test
+  void theHeadlineIsRedWhileAnswersAreOffTargetThoughEveryNodeIsUp() {
+    served.serve(scene.log);
+    browser.get(served.gateway.url() + "/#view=cluster");
+    see(".verdict.alarm", "No node is reporting");
+
+    served.cluster.add(Scene.status(0, System.currentTimeMillis() + 60_000, true));
+    var wide = Log.bound(5, 1, 9);
+    served.add(scene.log.window(40, 0).row("c1", "east", wide, 1, 0, "accuracy").commit());
+    see(".verdict.alarm", "100% of answers off target");
+
+    scene.publish(served, 41);
+    see(".verdict.good", "On time and on target");
+  }
+
+  @Test
   void aHostileNameIsShownAsText() {
     play("/");
     eventually(() -> browser.findElement(By.partialLinkText("onerror")).click());
@@ -117,6 +169,7 @@ class DashboardIT {
   void anOperatorSeesLoadAndNodesAndCanPressTheDemoButtons() throws Exception {
     play("/#view=cluster");
     see("main", "Input against capacity", "1 of 24 windows past 2 s", "node-1", "Silent", "0–2, 5");
+    see(".verdict.alarm", "1 of 2 nodes down");
     picture("operator");
 
     browser.findElement(By.id("burst")).click();
@@ -130,7 +183,7 @@ class DashboardIT {
   void fitsAPhone() throws Exception {
     screen(390, 1700, "light");
     play("/");
-    see("main", "Spend, today", "phone");
+    see("main", "Self-audit", "phone");
     picture("phone");
 
     assertThat(browser.executeScript("return document.documentElement.scrollWidth"))
@@ -146,7 +199,7 @@ class DashboardIT {
     picture("empty");
     scene.playOn(served);
     see("#connection", "Live");
-    see("main", "Spend, today");
+    see("main", "Self-audit");
 
     served.current.set(false);
     see("#banner", "behind the results topic");

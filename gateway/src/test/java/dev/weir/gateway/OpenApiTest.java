@@ -48,8 +48,8 @@ class OpenApiTest {
                 method.getKey().toUpperCase(Locale.ROOT), path.getKey(), method.getValue()));
       }
     }
-    assertThat(operations).hasSize(14);
-    return operations.stream().filter(each -> !each.path.endsWith("/stream")).toList();
+    assertThat(operations).hasSize(15);
+    return operations.stream().filter(each -> !each.path.matches(".*/(stream|dashboard)")).toList();
   }
 
   @Test
@@ -122,6 +122,14 @@ class OpenApiTest {
     try (var stream = served.subscribe("")) {
       assertThat(stream.connection().getContentType()).isEqualTo("text/event-stream");
       conforms(stream.next().data(), "#/components/schemas/Window");
+    }
+  }
+
+  @Test
+  void aDashboardsStreamCarriesSummariesToo() throws Exception {
+    try (var stream = served.follow("dashboard?pick=c0042&last=6h&tz=UTC")) {
+      conforms(stream.next().data(), "#/components/schemas/Window");
+      conforms(stream.next().data(), "#/components/schemas/Summary");
     }
   }
 

@@ -58,12 +58,13 @@ final class Scene implements AutoCloseable {
     }
   }
 
-  /** Windows 10 to 17 are sampled. Of those, 14 and 15 are degraded, and 15 is also late. */
+  /** Windows 10 to 17 are sampled. Of those, 12 to 15 are extrapolated, 14 and 15 degraded, and 15 late. */
   void publish(Served served, int nth) {
     boolean burst = nth >= 10 && nth < 18;
     String[] reasons = nth == 14 || nth == 15 ? new String[] {"accuracy"} : new String[0];
     double arm = reasons.length > 0 ? 0.15 : burst ? 0.008 : 0;
     Log.Draft pacing = log.window(nth, 0);
+    pacing.basis(nth >= 12 && nth < 16 ? "extrapolated" : burst ? "sampled" : "exact");
     Log.Draft devices = log.window(nth, 0).with("query", "pacing_by_device");
     List<String> campaigns = List.of("c0001", "c0002", "c0042", HOSTILE);
     for (String campaign : campaigns) {

@@ -140,6 +140,26 @@ class SecurityTest {
   }
 
   @Test
+  void dashboardsShareTheirSumsButShowEachTokenOnlyItsOwn() throws Exception {
+    String[] everyone = bearer(new Access(true, Map.of(), false, tomorrowMs));
+    String[] manager = bearer(new Access(true, MINE, false, tomorrowMs));
+    String[] west = bearer(new Access(true, Map.of("region", Set.of("west")), false, tomorrowMs));
+
+    assertThat(summary(everyone)).contains("4242", "theirs", "\"groups\":2");
+    assertThat(summary(manager)).contains("4242", "\"groups\":1").doesNotContain("theirs");
+    assertThat(summary(west)).contains("\"groups\":0").doesNotContain("4242", "theirs");
+    assertThat(served.get(PACING + "dashboard?pick=theirs", manager).status()).isEqualTo(403);
+    assertThat(served.get(PACING + "dashboard?pick=mine").status()).isEqualTo(401);
+  }
+
+  private String summary(String[] token) throws IOException {
+    try (var stream = served.follow("dashboard?pick=mine", token)) {
+      assertThat(stream.next().data().toString()).doesNotContain("theirs");
+      return stream.next().data().toString();
+    }
+  }
+
+  @Test
   void aQueryThatMixesTheTokensFieldIsClosedToIt() throws Exception {
     String[] phones =
         bearer(new Access(true, Map.of("device", Set.of("phone")), false, tomorrowMs));

@@ -110,7 +110,11 @@ final class Served implements AutoCloseable {
   }
 
   Stream subscribe(String query, String... headers) throws IOException {
-    var url = URI.create(gateway.url() + PACING + "stream?" + query).toURL();
+    return follow("stream?" + query, headers);
+  }
+
+  Stream follow(String question, String... headers) throws IOException {
+    var url = URI.create(gateway.url() + PACING + question).toURL();
     var connection = (HttpURLConnection) url.openConnection();
     connection.setReadTimeout(30_000);
     for (int i = 0; i < headers.length; i += 2) {

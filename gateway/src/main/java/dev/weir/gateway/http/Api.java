@@ -15,8 +15,7 @@ record Api(
 
   private static final int TOTAL_BYTES = 300;
   private static final Pattern QUERY =
-      Pattern.compile(
-          "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream)");
+      Pattern.compile("/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream|dashboard)");
   private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
 
   Reply answer(String path, Request request, Access access) {
@@ -55,9 +54,13 @@ record Api(
       case "cumulative" -> Reply.of(results.cumulative(query).owningItemsOf(TOTAL_BYTES));
       case "audit" -> Reply.of(results.audit(query));
       case "breakdown" -> Reply.of(results.breakdown(query).owningItemsOf(TOTAL_BYTES));
+      case "dashboard" -> {
+        DashboardView view = DashboardView.take(store.job(), query, params, access);
+        yield exchange -> streams.subscribe(view, exchange);
+      }
       default -> {
         Selection selection = Selection.take(store.job(), query, params, access);
-        yield exchange -> streams.subscribe(selection, request, exchange);
+        yield exchange -> streams.subscribe(selection, exchange);
       }
     };
   }

@@ -20,7 +20,7 @@ final class Events {
   /** A window as a stream sends it: with the cursor that follows it, and that cursor's id. */
   final class Event {
     final Cursor cursor;
-    private final Window window;
+    final Window window;
     private final String id;
     private final Map<Filter, ByteBuffer> forReaders = new HashMap<>();
     private final Map<Filter, ByteBuffer> forOperators = new HashMap<>();

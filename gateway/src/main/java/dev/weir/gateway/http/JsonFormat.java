@@ -82,14 +82,32 @@ final class JsonFormat {
             })
         .then(
             totals.rows().size(),
-            (out, index) -> {
-              Total total = totals.rows().get(index);
-              out.writeStartObject();
-              group(out, totals.by(), total.group());
-              total(out, totals.measures(), total, totals.counts());
-              out.writeEndObject();
-            })
+            (out, index) ->
+                totalRow(
+                    out, totals.by(), totals.measures(), totals.rows().get(index), totals.counts()))
         .then(JsonFormat::endList);
+  }
+
+  static void totalRow(
+      JsonGenerator out, List<Field> by, List<Measure> measures, Total total, WindowCounts counts)
+      throws IOException {
+    out.writeStartObject();
+    group(out, by, total.group());
+    total(out, measures, total, counts);
+    out.writeEndObject();
+  }
+
+  /** What every tab's summary of one period has in common. */
+  static void summaryHeading(
+      JsonGenerator out, Query query, Range range, WindowCounts counts, Audit audit)
+      throws IOException {
+    out.writeStartObject();
+    range(out, query, range);
+    counts(out, counts);
+    out.writeNumberField("confidence", query.confidence());
+    out.writeFieldName("audit");
+    audit(out, query, range, audit);
+    out.writeEndObject();
   }
 
   static Body cumulative(
@@ -116,16 +134,13 @@ final class JsonFormat {
   }
 
   static Body audit(Query query, Range range, Audit audit) {
-    return Body.json(
-        out -> {
-          out.writeStartObject();
-          range(out, query, range);
-          audit(out, query, audit);
-          out.writeEndObject();
-        });
+    return Body.json(out -> audit(out, query, range, audit));
   }
 
-  static void audit(JsonGenerator out, Query query, Audit audit) throws IOException {
+  private static void audit(JsonGenerator out, Query query, Range range, Audit audit)
+      throws IOException {
+    out.writeStartObject();
+    range(out, query, range);
     out.writeNumberField("confidence", query.confidence());
     out.writeNumberField("windows", audit.windows());
     score(out, audit.overall());
@@ -135,6 +150,7 @@ final class JsonFormat {
       score(out, basis.getValue());
       out.writeEndObject();
     }
+    out.writeEndObject();
     out.writeEndObject();
   }
 
@@ -146,7 +162,7 @@ final class JsonFormat {
     out.writeBooleanField("alarm", score.alarm());
   }
 
-  static void counts(JsonGenerator out, WindowCounts counts) throws IOException {
+  private static void counts(JsonGenerator out, WindowCounts counts) throws IOException {
     out.writeNumberField("windows", counts.all());
     out.writeNumberField("exact_windows", counts.exact());
     out.writeNumberField("recounted_windows", counts.recounted());
@@ -157,7 +173,7 @@ final class JsonFormat {
   }
 
   /** All of a total but its group. */
-  static void total(JsonGenerator out, List<Measure> measures, Total total, WindowCounts counts)
+  private static void total(JsonGenerator out, List<Measure> measures, Total total, WindowCounts counts)
       throws IOException {
     measures(out, measures, total.bounds()::get);
     if (!total.pace().isEmpty()) {

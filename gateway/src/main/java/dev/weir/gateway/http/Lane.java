@@ -8,9 +8,13 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A thread that never blocks on a socket, and the subscribers that it alone touches. */
 final class Lane implements Executor, AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   final List<Subscriber> subscribers = new ArrayList<>();
   final Events events;
@@ -27,10 +31,10 @@ final class Lane implements Executor, AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
   void sweepWith(Consumer<Lane> sweep) {
     thread.scheduleWithFixedDelay(
-        () -> {
+        logged(() -> {
           events.forget();
           sweep.accept(this);
-        },
+        }),
         1,
         1,
         TimeUnit.SECONDS);
@@ -47,7 +51,18 @@ final class Lane implements Executor, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    thread.execute(task);
+    thread.execute(logged(task));
+  }
+
+  /** The executor would hide a failure, and never sweep again after one. */
+  private static Runnable logged(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException bug) {
+        LOG.error("Failed to serve a stream", bug);
+      }
+    };
   }
 
   @Override

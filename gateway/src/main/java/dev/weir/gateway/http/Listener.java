@@ -152,7 +152,7 @@ public final class Listener implements AutoCloseable {
                   "Keep the address and headers under %d bytes, and send at most %d headers."
                       .formatted(MOST_HEADER_BYTES, FewHeaders.MOST_HEADERS));
           case HttpStatus.INTERNAL_SERVER_ERROR_500 ->
-              new Problem(status, "internal", "The gateway failed. Its log says why.");
+              Problem.internal();
           default -> new Problem(status, "bad_request", "Send a well-formed HTTP/1.1 request.");
         };
     response.write(true, problem.describeIn(response), done);

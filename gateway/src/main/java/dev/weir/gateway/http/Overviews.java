@@ -9,9 +9,11 @@ import dev.weir.gateway.store.Cluster;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Totalling;
 import dev.weir.gateway.store.Window;
+import java.time.Duration;
 import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What the job is and how its cluster is doing, as records that are sent as they stand. */
 final class Overviews {
@@ -43,6 +45,7 @@ final class Overviews {
   record ClusterView(
       long now,
       long deadlineMs,
+      boolean auditAlarm,
       List<Cluster.Member> nodes,
       List<Cluster.Sample> timeline,
       List<WindowHealth> windows) {}
@@ -106,11 +109,19 @@ final class Overviews {
     return new ClusterView(
         nowMs,
         job.deadlineMs(),
+        store.ready() && job.queries().stream().anyMatch(query -> auditAlarm(store, query, nowMs)),
         cluster.members(nowMs),
         cluster.timeline(),
         store.held(job.queries().get(0), nowMs - Cluster.TIMELINE_MS).stream()
             .map(Overviews::health)
             .toList());
+  }
+
+  /** Over the same ranges as the metrics. */
+  private static boolean auditAlarm(Store store, Query query, long nowMs) {
+    long toMs = store.latest(query).map(Window::endMs).orElse(nowMs);
+    return Stream.of(Duration.ofHours(1), Duration.ofDays(1))
+        .anyMatch(range -> store.audit(query, toMs - range.toMillis(), toMs).overall().alarm());
   }
 
   private static WindowHealth health(Window window) {

@@ -41,6 +41,10 @@ final class Problem extends RuntimeException {
     return new Problem(429, "too_many", message);
   }
 
+  static Problem internal() {
+    return new Problem(500, "internal", "The gateway failed. Its log says why.");
+  }
+
   static Problem of(Unanswerable cause) {
     return switch (cause.why()) {
       case CATCHING_UP -> catchingUp(cause.getMessage());

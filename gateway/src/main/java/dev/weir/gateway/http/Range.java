@@ -45,6 +45,14 @@ record Range(long fromMs, long toMs, boolean clipped) {
           : new Asked(fromMs, toMs, last.or(() -> Optional.of("today")), zone);
     }
 
+    /** A range that can only end with the latest window. */
+    static Asked takeLast(Params params) {
+      Optional<String> last = params.one("last");
+      last.filter(text -> !text.equals("today")).ifPresent(text -> durationMs("last", text));
+      return new Asked(
+          Optional.empty(), Optional.empty(), last, parseZone(params.one("tz").orElse("UTC")));
+    }
+
     /** Cuts the range to what the job has run for. With no start, it is one window long. */
     Range within(long firstMs, long latestEndMs, long windowMs) {
       long end = Math.min(roundUp(toMs.orElse(latestEndMs), windowMs), latestEndMs);

@@ -29,8 +29,9 @@ final class ResultsApi {
   private static final int MOST_TOTALS = 10_000;
   private static final int MOST_POINTS = 400;
 
-  private static final Comparator<Total> LARGEST_FIRST =
-      Comparator.<Total>comparingDouble(ResultsApi::size).reversed().thenComparing(Total::group);
+  static final Comparator<Total> LARGEST_FIRST =
+      Comparator.<Total>comparingDouble(ResultsApi::size).reversed()
+          .thenComparing(Total::group);
 
   private final Store store;
   private final Job job;

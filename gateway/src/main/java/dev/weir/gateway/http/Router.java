@@ -75,7 +75,7 @@ public final class Router extends Handler.Abstract {
    * @param patience how long a subscriber may take over one event
    */
   public void serve(Source source, Duration patience) {
-    api = new Api(source, new Streams(source, patience, meters), demo, currency);
+    api = new Api(source, new Streams(source, patience, workers, meters), demo, currency);
   }
 
   /** Says why the node has not started yet. */

@@ -2,6 +2,8 @@ package dev.weir.gateway.http;
 
 import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.Totalling;
+import dev.weir.gateway.store.Window;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.server.Request;
 
 /** All open streams, shared between two {@link Lane}s. */
 final class Streams implements AutoCloseable {
@@ -17,12 +18,14 @@ final class Streams implements AutoCloseable {
   static final int MOST_SUBSCRIBERS = 5000;
 
   private final Source source;
+  private final Summaries summaries;
   private final long patienceMs;
   private final Counter dropped;
   private final FairPool<Subscriber> open;
   private final List<Lane> lanes;
 
-  Streams(Source source, Duration patience, MeterRegistry meters) {
+  Streams(Source source, Duration patience, Workers workers, MeterRegistry meters) {
+    summaries = new Summaries(source.store(), workers);
     this.source = source;
     this.patienceMs = patience.toMillis();
     lanes = List.of(new Lane(source.store()), new Lane(source.store()));
@@ -45,9 +48,22 @@ final class Streams implements AutoCloseable {
   }
 
   /** Begins after the request's Last-Event-ID or, without one, with the latest window. */
-  void subscribe(Selection selection, Request request, Exchange exchange) {
+  void subscribe(Selection selection, Exchange exchange) {
+    subscribe(selection, Optional.empty(), exchange);
+  }
+
+  /** The same, with summaries if the query has totals. */
+  void subscribe(DashboardView view, Exchange exchange) {
+    boolean totalled =
+        !new Totalling(source.store().job(), view.covered().query()).measures().isEmpty();
+    var dashboard = Optional.of(new Subscriber.Dashboard(view, summaries));
+    subscribe(view.picked(), dashboard.filter(any -> totalled), exchange);
+  }
+
+  private void subscribe(
+      Selection selection, Optional<Subscriber.Dashboard> dashboard, Exchange exchange) {
     Store store = source.store();
-    String lastId = request.getHeaders().get("Last-Event-ID");
+    String lastId = exchange.response().getRequest().getHeaders().get("Last-Event-ID");
     Store.Head head;
     if (lastId == null || lastId.isEmpty()) {
       head = store.head(selection.query());
@@ -56,9 +72,11 @@ final class Streams implements AutoCloseable {
       store.requireResumable(selection.query(), cursor);
       head = new Store.Head(Optional.empty(), cursor);
     }
+    long latestEndMs =
+        dashboard.flatMap(any -> store.latest(selection.query())).map(Window::endMs).orElse(0L);
     // Equal filters go to one lane, where they can share an event's bytes.
     Lane lane = lanes.get(Math.floorMod(selection.filter().hashCode(), lanes.size()));
-    Subscriber subscriber = new Subscriber(store, selection, exchange, lane);
+    Subscriber subscriber = new Subscriber(store, selection, exchange, lane, dashboard);
     if (!open.offer(exchange.caller(), subscriber)) {
       throw Problem.tooMany(
           "This gateway has all the streams that it takes, and you have your share. Try another.");
@@ -70,7 +88,7 @@ final class Streams implements AutoCloseable {
     lane.execute(
         () -> {
           lane.subscribers.add(subscriber);
-          subscriber.begin(head);
+          subscriber.begin(head, latestEndMs);
         });
   }
 

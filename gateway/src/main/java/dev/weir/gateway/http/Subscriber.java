@@ -4,6 +4,7 @@ import dev.weir.gateway.store.Cursor;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Invocable;
 
@@ -17,13 +18,22 @@ final class Subscriber {
 
   private static final long PING_MS = 15_000;
 
+  /** What a dashboard's stream has besides windows: a summary after each that is the newest. */
+  record Dashboard(DashboardView view, Summaries summaries) {}
+
   private final Store store;
   private final Selection selection;
   private final Exchange exchange;
   private final Lane lane;
   private final Callback afterWrite;
 
+  private final Optional<Dashboard> dashboard;
+
   private Cursor cursor;
+  private long summarizedToMs;
+
+  /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
+  private DashboardSummary summary;
 
   /** What is left of the event in hand, if anything. */
   private Body rest;
@@ -33,7 +43,8 @@ final class Subscriber {
   private boolean ending;
   private boolean ended;
 
-  Subscriber(Store store, Selection selection, Exchange exchange, Lane lane) {
+  Subscriber(Store store, Selection selection, Exchange exchange, Lane lane, Optional<Dashboard> dashboard) {
+    this.dashboard = dashboard;
     this.store = store;
     this.selection = selection;
     this.exchange = exchange;
@@ -46,11 +57,12 @@ final class Subscriber {
             failure -> lane.execute(() -> failed(failure)));
   }
 
-  void begin(Store.Head head) {
+  void begin(Store.Head head, long latestEndMs) {
     cursor = head.cursor();
     if (ending) {
       return;
     }
+    summarize(latestEndMs);
     if (head.latest().isPresent()) {
       send(lane.events.of(head.latest().get(), cursor));
     } else if (!sendNext()) {
@@ -69,7 +81,7 @@ final class Subscriber {
       end(new Problem(401, "unauthorized", "Your token has expired. Resume with a new one."));
       return;
     }
-    if (sendNext() || nowMs - eventSinceMs < PING_MS) {
+    if (sendNext() || sendSummary() || nowMs - eventSinceMs < PING_MS) {
       return;
     }
     if (store.isBehind(cursor)) {
@@ -89,11 +101,36 @@ final class Subscriber {
     return writing;
   }
 
+  private boolean sendSummary() {
+    if (summary != null) {
+      eventSinceMs = System.currentTimeMillis();
+      write(summary.eventFor(dashboard.orElseThrow().view));
+      summary = null;
+    }
+    return writing;
+  }
+
+  private void summarize(long toMs) {
+    if (dashboard.isPresent() && toMs > summarizedToMs) {
+      summarizedToMs = toMs;
+      var unused =
+          dashboard.get().summaries.upTo(dashboard.get().view, toMs)
+              .thenAcceptAsync(
+                  ready -> {
+                    if (toMs == summarizedToMs) {
+                      summary = ready;
+                      advance();
+                    }
+                  },
+                  lane);
+    }
+  }
+
   /** Tells the client why the stream ends. Does nothing in the middle of an event. */
   void end(Problem why) {
     if (!writing && !ended) {
       ending = true;
-      send(text("event: end\ndata: ").then(why::write).then(out -> out.writeRaw("\n\n")));
+      send(event("end", why));
     }
   }
 
@@ -118,6 +155,7 @@ final class Subscriber {
 
   private void send(Events.Event event) {
     cursor = event.cursor;
+    summarize(event.window.endMs());
     ByteBuffer chunk = event.shared(selection);
     if (chunk == null) {
       chunk = takeChunk(event.render(selection));
@@ -168,6 +206,10 @@ final class Subscriber {
   private void failed(Throwable failure) {
     ended = true;
     exchange.done().failed(failure);
+  }
+
+  static Body event(String name, Problem data) {
+    return text("event: " + name + "\ndata: ").then(data::write).then(out -> out.writeRaw("\n\n"));
   }
 
   static Body text(String text) {

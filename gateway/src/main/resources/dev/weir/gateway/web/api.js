@@ -5,7 +5,7 @@ const SILENCE_MS = 35_000;
 export class Problem extends Error {
   constructor(status, code, message) {
     super(message);
-    Object.assign(this, { status, code, final: status >= 400 && status < 500 });
+    Object.assign(this, { status, code, final: status >= 400 && status < 500 && status !== 429 });
   }
 }
 
@@ -33,7 +33,7 @@ export async function get(path, params, signal) {
 }
 
 /** Follows a stream until the signal is aborted, resuming after the last window when it breaks. */
-export async function follow(path, params, signal, { onOpen, onWindow, onTrouble }) {
+export async function follow(path, params, signal, { onOpen, onEvent, onTrouble }) {
   let lastId = '';
   while (!signal.aborted) {
     const attempt = new AbortController();
@@ -44,7 +44,7 @@ export async function follow(path, params, signal, { onOpen, onWindow, onTrouble
       onOpen();
       for await (const { event, data, id } of events(response, stop)) {
         if (event === 'end') throw new Problem(503, JSON.parse(data).error, JSON.parse(data).message);
-        if (event === 'window') onWindow(JSON.parse(data));
+        if (event) onEvent(event, JSON.parse(data));
         lastId = id ?? lastId;
       }
       throw unreachable();

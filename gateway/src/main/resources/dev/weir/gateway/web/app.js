@@ -3,7 +3,7 @@ import { get, pause, request, signIn } from './api.js';
 import { showCluster } from './cluster.js';
 import { element, fill, link, loading, notice, showConnection, toast } from './dom.js';
 import { showResults } from './results.js';
-import { label, plural } from './words.js';
+import { label, plural, useCurrency } from './words.js';
 
 const root = document.getElementById('view');
 const prefersDark = matchMedia('(prefers-color-scheme: dark)');
@@ -20,12 +20,15 @@ async function show() {
   document.documentElement.dataset.theme = localStorage.getItem('theme') ?? (prefersDark.matches ? 'dark' : 'light');
   const job = await loadJob(signal);
   if (signal.aborted || !job) return;
+  useCurrency(job.currency);
+  // A new view starts empty. Without this the page would shrink, and lose its place.
+  root.style.minHeight = scrollY ? `${root.offsetHeight}px` : '';
   const params = new URLSearchParams(location.hash.slice(1));
   const query = job.queries.find(each => each.name === params.get('query')) ?? job.queries[0];
   const cluster = job.operator && (params.get('view') === 'cluster' || !query);
   document.getElementById('demo').hidden = !job.demo;
   fill(document.getElementById('tabs'), tabs(job, query, cluster));
-  if (cluster) showCluster(root, signal);
+  if (cluster) showCluster(root, job, signal);
   else if (query) showResults(root, job, query, params, signal);
   else askForToken('Your token covers none of this job’s queries.');
 }

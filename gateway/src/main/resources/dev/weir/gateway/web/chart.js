@@ -1,23 +1,30 @@
 import { element } from './dom.js';
 
-const HEIGHT = 200;
-
 const style = name => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 
 export const seriesColor = index => style('series').split(/\s+/).at(index % 8);
 
+const greatest = values => values.filter(Number.isFinite).reduce((a, b) => Math.max(a, b), 0);
+
 /**
- * Lines over time. A line is {name, color, values} and may have `dashed`, or `lows` and `highs` for
- * a band. A null is a gap, and a high of Infinity runs off the top.
+ * Lines over time. A line is {name, color} with either `values` or, for a band, `bounds`; it may be
+ * `dashed`. A null is a gap.
+ *
+ * A band that has no top, or one far above the lines, would bury them. It is drawn only below its
+ * line, and a mark along the chart's upper edge says where that was done.
  */
 export class Chart {
-  node = element('div.chart');
+  #canvas = element('div');
+  #note = element('small.off-chart', { hidden: '' }, 'The upper limit there is unknown, or off the chart.');
+  node = element('div.chart', null, this.#canvas, this.#note);
   #plot;
   #shape;
   #top;
+  #offChart = [];
 
-  constructor({ axis, full = axis, fromZero = true }, signal) {
-    Object.assign(this, { axis, full, fromZero });
+  constructor({ axis, full = axis, fromZero = true, height = 200 }, signal) {
+    Object.assign(this, { axis, full, fromZero, height });
+    this.node.style.minHeight = `${height + 30}px`;
     const resizes = new ResizeObserver(() => this.#plot?.setSize(this.#size()));
     resizes.observe(this.node);
     signal.addEventListener('abort', () => {
@@ -27,38 +34,64 @@ export class Chart {
   }
 
   draw(timesMs, lines) {
-    const columns = lines.flatMap(line => (line.lows ? [line.values, line.highs, line.lows] : [line.values]));
-    const greatest = values => values.filter(Number.isFinite).reduce((a, b) => Math.max(a, b), 0);
-    // One worst-case band would flatten every line, so bands may stretch the scale only so far.
-    this.#top = Math.min(greatest(columns.flat()), 2 * greatest(lines.flatMap(line => line.values))) || 1;
-    const drawable = value => (value === null ? null : Math.min(value, 10 * this.#top));
-    const data = [timesMs.map(ms => ms / 1000), ...columns.map(column => column.map(drawable))];
+    const valuesOf = line => line.values ?? line.bounds.map(bound => bound?.estimate ?? null);
+    const highest = greatest(lines.flatMap(valuesOf));
+    const limit = highest ? 1.5 * highest : Infinity;
+    const fits = bound => bound?.low == null || (bound.high !== null && bound.high <= limit);
+    const columns = lines.flatMap(line => (line.bounds
+      ? [
+        valuesOf(line),
+        line.bounds.map(bound => (bound?.low == null ? null : fits(bound) ? bound.high : bound.estimate)),
+        line.bounds.map(bound => bound?.low ?? null),
+      ]
+      : [line.values]));
+    this.#top = greatest(columns.flat()) || 1;
+    this.#offChart = timesMs.map((ms, i) => lines.some(line => line.bounds && !fits(line.bounds[i])));
+    this.#note.hidden = !this.#offChart.includes(true);
+    const data = [timesMs.map(ms => ms / 1000), ...columns];
     const shape = JSON.stringify(lines.map(line => [line.name, line.color]));
     if (shape === this.#shape) {
       this.#plot.setData(data);
     } else {
       this.#shape = shape;
       this.#plot?.destroy();
-      this.#plot = new uPlot(this.#options(lines), data, this.node);
+      this.#plot = new uPlot(this.#options(lines), data, this.#canvas);
     }
   }
 
   #size() {
-    return { width: this.node.clientWidth || 300, height: HEIGHT };
+    return { width: this.node.clientWidth || 300, height: this.height };
+  }
+
+  #markOffChart({ ctx, bbox, data: [times], valToPos }) {
+    const x = i => valToPos(times[Math.max(0, Math.min(i, times.length - 1))], 'x', true);
+    ctx.save();
+    ctx.fillStyle = style('degraded');
+    ctx.beginPath();
+    this.#offChart.forEach((off, i) => off && ctx.rect((x(i - 1) + x(i)) / 2, bbox.top, Math.max(2, (x(i + 1) - x(i - 1)) / 2), 4 * devicePixelRatio));
+    ctx.fill();
+    ctx.restore();
   }
 
   #options(lines) {
     const series = [{}];
     const bands = [];
+    // Many bands overlap, so each is fainter.
+    const tint = lines.filter(line => line.bounds).length > 2 ? '1c' : '38';
     for (const line of lines) {
+      const index = series.length;
+      const range = (plot, at) => {
+        const [value, high, low] = [0, 1, 2].map(column => plot.data[index + column]?.[at]);
+        return lines.length > 2 || !line.bounds || low === high || this.#offChart[at] || value === null ? '' : ` (${this.full(low)} to ${this.full(high)})`;
+      };
       series.push({
         label: line.name, stroke: line.color, width: 1.75, dash: line.dashed ? [6, 5] : [],
         points: { show: true, size: 5, fill: line.color, filter: isolatedPoints },
-        value: (plot, value) => (value === null ? '' : this.full(value)),
+        value: (plot, value, unused, at) => (value === null ? '' : this.full(value) + range(plot, at)),
       });
-      if (line.lows) {
-        const arm = () => ({ class: 'arm', stroke: `${line.color}50`, width: 0.5, points: { show: false } });
-        bands.push({ series: [series.length, series.length + 1], fill: `${line.color}38` });
+      if (line.bounds) {
+        const arm = () => ({ class: 'arm', stroke: line.color + tint, width: 0.5, points: { show: false } });
+        bands.push({ series: [index + 1, index + 2], fill: line.color + tint });
         series.push(arm(), arm());
       }
     }
@@ -72,11 +105,12 @@ export class Chart {
     return {
       ...this.#size(), series, bands,
       scales: { y: { range } },
+      hooks: { draw: [plot => this.#markOffChart(plot)] },
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false } },
       legend: { markers: { width: 0, fill: (plot, index) => plot.series[index].stroke() } },
       axes: [
-        { ...axis, size: 26, space: 80, grid: { show: false }, values: time },
-        { ...axis, size: 50, grid: { stroke: style('line'), width: 1 }, values: (plot, ticks) => ticks.map(this.axis) },
+        { ...axis, size: 26, space: (plot, index, min, max) => (max - min < 300 ? 64 : 48) + plot.width / 40, grid: { show: false }, values: time },
+        { ...axis, size: 54, grid: { stroke: style('line'), width: 1 }, values: (plot, ticks) => ticks.map(this.axis) },
       ],
     };
   }

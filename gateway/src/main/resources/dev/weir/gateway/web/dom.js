@@ -19,9 +19,15 @@ export function fill(node, ...children) {
 export const card = (title, note, ...content) =>
   element('section.card', null, element('h2', null, title, element('small', null, note)), content);
 
-export const tile = (label, value, ...detail) =>
-  element('section.card.tile', null,
+/** The tone, if there is one, is `warning` or `alarm`. */
+export const tile = (label, tone, value, ...detail) =>
+  element(`section.card.tile${tone ? `.${tone}` : ''}`, null,
     element('small', null, label), element('strong', null, value), element('small', null, detail));
+
+/** A row of links, of which one is current. */
+export const choices = (label, names, current, hrefOf) =>
+  element('nav.choices', { 'aria-label': label }, [...names].map(([value, name]) =>
+    element('a', { href: hrefOf(value), 'aria-current': value === current }, name)));
 
 export const notice = (title, text, ...more) =>
   element('section.notice', null, element('h1', null, title), element('p', null, text), more);

@@ -15,8 +15,7 @@ export const plural = word => word.replace(/([^aeiou])y$/, '$1ie').replace(/(s|x
 export const valueName = value => (value === null ? '(none)' : String(value));
 
 const number = options => new Intl.NumberFormat(undefined, options).format;
-const whole = number({ maximumFractionDigits: 0 });
-const twoPlaces = number({ minimumFractionDigits: 2, maximumFractionDigits: 2 });
+export const whole = number({ maximumFractionDigits: 0 });
 const significant = number({ maximumSignificantDigits: 4 });
 const finePercent = number({ style: 'percent', minimumFractionDigits: 2, maximumFractionDigits: 2 });
 
@@ -25,15 +24,23 @@ export const percent = number({ style: 'percent', maximumSignificantDigits: 3 })
 export const seconds = ms => `${significant(Math.round(ms / 10) / 100)} s`;
 export const clock = ms => new Date(ms).toLocaleTimeString([], { hourCycle: 'h23' });
 
-/** How to write a measure's values in full and on an axis, and a note on its unit. */
+let money;
+
+/** Without a currency, money is written with two decimals and no sign. */
+export function useCurrency(currency) {
+  const sign = currency ? { style: 'currency', currency } : {};
+  const usual = number(currency ? sign : { minimumFractionDigits: 2, maximumFractionDigits: 2 });
+  const small = number({ ...sign, maximumSignificantDigits: 3 });
+  const short = number({ ...sign, notation: 'compact', maximumSignificantDigits: 3 });
+  money = { money: true, full: micros => (micros > 0 && micros < 1e5 ? small : usual)(micros / 1e6), axis: micros => short(micros / 1e6) };
+}
+
+/** How to write a measure's values in full and on an axis. */
 export function unitOf(measure) {
   if (measure.kind === 'ratio' && measure.field === null && measure.scale === 1) {
     return { full: finePercent, axis: percent };
   }
-  if (measure.field?.endsWith('_micros') && measure.scale === 1) {
-    const full = micros => (micros > 0 && micros < 1e5 ? significant : twoPlaces)(micros / 1e6);
-    return { full, axis: micros => compact(micros / 1e6), note: `1.00 is a million ${measure.field}` };
-  }
+  if (measure.field?.endsWith('_micros') && measure.scale === 1) return money;
   return { full: value => (value < 1000 ? significant : whole)(value), axis: compact };
 }
 
@@ -42,43 +49,66 @@ export const estimate = (measure, bound) => (bound?.estimate == null ? '–' : u
 const arm = bound => Math.max(bound.estimate - bound.low, (bound.high ?? Infinity) - bound.estimate);
 
 /** The wider arm of a bound; nothing if it is exact. */
-export function margin(measure, bound) {
+function margin(measure, bound) {
   if (bound.low === bound.high) return '';
-  if (bound.high === null) return 'no upper limit';
+  if (bound.high === null) return bound.low ? `at least ${unitOf(measure).full(bound.low)}` : 'uncertain';
   if (!bound.estimate) return `up to ${unitOf(measure).full(bound.high)}`;
   return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(arm(bound) / bound.estimate)}`;
 }
 
-export const range = (measure, bound) =>
+const range = (measure, bound) =>
   bound.low === bound.high
     ? 'Exact'
     : `From ${unitOf(measure).full(bound.low ?? 0)} to ${bound.high === null ? 'no limit' : unitOf(measure).full(bound.high)}`;
 
+/** An estimate with its margin. */
+export const figure = (measure, bound) =>
+  element('span', { title: range(measure, bound) },
+    estimate(measure, bound), margin(measure, bound) && element('small', null, margin(measure, bound)));
+
+/** Which stretch of time a summary covers, such as "today" or "since 14:15". */
+export function period(asked, { from, clipped }) {
+  if (asked === 'today' && !clipped) return 'today';
+  const start = new Date(from);
+  const time = start.toLocaleTimeString([], { timeStyle: 'short', hourCycle: 'h23' });
+  return `since ${time}${start.toDateString() === new Date().toDateString() ? '' : ' yesterday'}`;
+}
+
+/** How often the bounds held, among the windows that were later counted exactly. */
+export function audit({ checked, held, confidence, alarm, by_basis: byBasis }, when) {
+  const lead = element('b', null, 'Self-audit. ');
+  if (byBasis.exact?.alarm) return [lead, 'A figure that was given as exact differed when it was recounted. Tell your operator.'];
+  if (!checked) return [lead, `Estimates are checked against exact recounts. None has been checked ${when}.`];
+  const share = number({ style: 'percent', maximumFractionDigits: 1, roundingMode: 'floor' })(held / checked);
+  const verdict = alarm ? `That is short of the ${percent(confidence)} promised, so do not rely on the ranges.` : `Weir promises ${percent(confidence)}.`;
+  return [lead, `${share} of the ${whole(checked)} ranges checked ${when} held the true value, as recounted from the log. ${verdict}`];
+}
+
 export const because = rows =>
   [...new Set(rows.flatMap(row => row.reasons))].map(reason => REASONS.get(reason) ?? reason).join('; ');
 
-/** The worst that can be said of some rows: exact, estimated or degraded. */
-export function qualityOf(rows) {
-  if (rows.some(row => row.degraded)) return 'degraded';
-  const exact = rows.every(row => Object.values(row.measures).every(bound => bound.low === bound.high));
-  return exact ? 'exact' : 'estimated';
-}
+const weakestBasis = rows => ['extrapolated', 'sampled'].find(basis => rows.some(row => row.basis === basis)) ?? 'exact';
+
+/** The worst that can be said of some rows: degraded, or else what their bounds rest on. */
+export const qualityOf = rows => (rows.some(row => row.degraded) ? 'degraded' : weakestBasis(rows));
 
 /** The quality of one measure of a row, whose other measures may be worse. */
 export function qualityOfBound(bound, row, target) {
   if (row.reasons.some(reason => reason !== 'accuracy')) return 'degraded';
   if (bound.low === bound.high) return 'exact';
-  return arm(bound) > target * bound.estimate ? 'degraded' : 'estimated';
+  return arm(bound) > target * bound.estimate ? 'degraded' : row.basis;
 }
 
 export const badge = (quality, title) => element(`span.badge.${quality}`, { title }, label(quality));
 
-export const badges = rows => [badge(qualityOf(rows), because(rows)), rows.some(row => row.late) && badge('late')];
+export const badges = rows =>
+  [badge(weakestBasis(rows)), rows.some(row => row.degraded) && badge('degraded'), rows.some(row => row.late) && badge('late')];
 
 export function glossary(query) {
   const meanings = {
     exact: 'Every event was counted. There is no error.',
-    estimated: `Worked out from a sample, to within ±${percent(query.target)}. The truth is in the shaded band at least ${percent(query.confidence)} of the time.`,
+    sampled: `Every event was seen, and a random sample was read in full. The truth is in the band at least ${percent(query.confidence)} of the time.`,
+    extrapolated: `Some events were skipped unseen. The band makes the same promise, if they were like the ones that were read.`,
     degraded: `The band is wider than ±${percent(query.target)}, or events were missing or malformed. Go by the band, not the line.`,
     late: `Published more than ${seconds(query.deadline_ms)} after its window ended. The numbers still hold.`,
   };

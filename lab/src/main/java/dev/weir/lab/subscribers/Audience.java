@@ -14,7 +14,7 @@ final class Audience implements AutoCloseable {
   private static final int MOST_THREADS = 4;
 
   /** One event as one subscriber received it. */
-  record Receipt(int subscriber, long atMs, String data) {}
+  record Receipt(int subscriber, long atMs, String event, String data) {}
 
   private final List<Section> sections = new ArrayList<>();
 
@@ -32,6 +32,10 @@ final class Audience implements AutoCloseable {
 
   void join(int subscriber, String path, String token) {
     sections.get(subscriber % sections.size()).join(subscriber, path, token);
+  }
+
+  void call(int subscriber, Call call) {
+    sections.get(subscriber % sections.size()).call(call);
   }
 
   /** Makes every client that is listening hang up and resume on the next port. */

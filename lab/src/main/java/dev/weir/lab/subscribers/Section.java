@@ -25,6 +25,11 @@ final class Section {
 
   private static final long RETRY_MS = 100;
 
+  /** The client's end of one connection. */
+  interface Peer {
+    void serve(SelectionKey key, ByteBuffer buffer);
+  }
+
   private final Selector selector = Selector.open();
   private final Queue<Runnable> errands = new ConcurrentLinkedQueue<>();
   private final AtomicInteger listening = new AtomicInteger();
@@ -33,7 +38,6 @@ final class Section {
   private volatile boolean closed;
 
   // Owned by the thread.
-  private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
   private final List<Client> clients = new ArrayList<>();
   private final Queue<Client> retrying = new ArrayDeque<>();
 
@@ -52,6 +56,27 @@ final class Section {
     errands.add(client::connect);
   }
 
+  /** Makes a request of the first gateway. */
+  void call(Call call) {
+    errands.add(() -> call.begin(selector, ports.get(0)));
+    selector.wakeup();
+  }
+
+  /** HTTP/1.0, so that the answer is not chunked. The empty line is left to the caller. */
+  static String request(String path, String token) {
+    return "GET " + path + " HTTP/1.0\r\nAuthorization: Bearer " + token + "\r\n";
+  }
+
+  static SocketChannel openSocket() {
+    try {
+      SocketChannel channel = SocketChannel.open();
+      channel.configureBlocking(false);
+      return channel;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot open a socket. Is ulimit -n high enough?", e);
+    }
+  }
+
   /** Returns once all have hung up. */
   void moveAll() {
     Runnable move = () -> clients.stream().filter(client -> client.open).forEach(Client::move);
@@ -67,9 +92,10 @@ final class Section {
   }
 
   private void serve() {
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
     try (selector) {
       while (!closed) {
-        selector.select(key -> ((Client) key.attachment()).serve(key), RETRY_MS / 10);
+        selector.select(key -> ((Peer) key.attachment()).serve(key, buffer), RETRY_MS / 10);
         while (!errands.isEmpty()) {
           errands.remove().run();
         }
@@ -85,7 +111,7 @@ final class Section {
     }
   }
 
-  private final class Client {
+  private final class Client implements Peer {
 
     private final int subscriber;
     private final String request;
@@ -98,17 +124,11 @@ final class Section {
 
     Client(int subscriber, String path, String token) {
       this.subscriber = subscriber;
-      // HTTP/1.0, so that the answer is not chunked.
-      request = "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n".formatted(path, token);
+      request = request(path, token);
     }
 
     void connect() {
-      try {
-        channel = SocketChannel.open();
-        channel.configureBlocking(false);
-      } catch (IOException e) {
-        throw new UncheckedIOException("Cannot open a socket. Is ulimit -n high enough?", e);
-      }
+      channel = openSocket();
       int port = ports.get(moves % ports.size());
       try {
         channel.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
@@ -118,10 +138,11 @@ final class Section {
       }
     }
 
-    void serve(SelectionKey key) {
+    @Override
+    public void serve(SelectionKey key, ByteBuffer buffer) {
       try {
         if (key.isReadable()) {
-          read();
+          read(buffer);
         } else if (ask()) {
           key.interestOps(SelectionKey.OP_READ);
         }
@@ -140,7 +161,7 @@ final class Section {
       return true;
     }
 
-    private void read() throws IOException {
+    private void read(ByteBuffer buffer) throws IOException {
       int count = channel.read(buffer.clear());
       if (count < 0) {
         throw new IOException("The stream ended");
@@ -165,12 +186,15 @@ final class Section {
     }
 
     private void dispatch(String event) {
+      String name = "";
       for (String line : event.split("\n", -1)) {
         if (line.startsWith("id: ")) {
           lastId = line.substring("id: ".length());
-        } else if (line.startsWith("data: ") && event.startsWith("event: window\n")) {
+        } else if (line.startsWith("event: ")) {
+          name = line.substring("event: ".length());
+        } else if (line.startsWith("data: ")) {
           String data = line.substring("data: ".length());
-          onReceipt.accept(new Receipt(subscriber, System.currentTimeMillis(), data));
+          onReceipt.accept(new Receipt(subscriber, System.currentTimeMillis(), name, data));
         }
       }
     }

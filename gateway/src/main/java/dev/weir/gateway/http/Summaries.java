@@ -1,0 +1,173 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Query;
+import dev.weir.gateway.store.Filter;
+import dev.weir.gateway.store.RunningTotals;
+import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.Unanswerable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The totals that dashboards show, worked out once for all of them. Tabs differ in what they pick,
+ * but their periods have only a few starts: midnight in a few zones, and a few quarters of an hour.
+ * For each start this keeps running totals by the first group field, and adds each window to them.
+ * So the work for a window grows with neither the number of tabs nor the length of the period.
+ *
+ * <p>A recount, or a window that is published out of order, changes the past. The totals are then
+ * added up afresh half way between two windows, when no tab is waiting. Until then they are those
+ * of a moment ago, whose bounds still hold.
+ *
+ * <p>Thread safe.
+ */
+final class Summaries {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Summaries.class);
+
+  /** Each takes about 600 bytes for each group. */
+  private static final int MOST_STARTS = 24;
+
+  private record Key(String query, Filter limits, long fromMs, boolean clipped) {}
+
+  private final Store store;
+  private final Workers workers;
+  private final Map<Key, Start> byKey = new HashMap<>();
+  private final FairPool<Key> keys = new FairPool<>(MOST_STARTS, byKey::remove);
+
+  Summaries(Store store, Workers workers) {
+    this.store = store;
+    this.workers = workers;
+  }
+
+  /** The summary of a view up to at least a window's end. It never fails, but may be a refusal. */
+  CompletableFuture<DashboardSummary> upTo(DashboardView view, long toMs) {
+    Range range = view.range(store.job(), store.firstWindowMs(), toMs);
+    Query query = view.covered().query();
+    Key key = new Key(query.name(), view.otherLimits(), range.fromMs(), range.clipped());
+    synchronized (this) {
+      Start start = byKey.get(key);
+      if (start == null) {
+        forgetUnused(toMs);
+        if (!keys.offer(view.covered().access().caller(), key)) {
+          return CompletableFuture.completedFuture(tooMany());
+        }
+        start = new Start(key, query);
+        byKey.put(key, start);
+      }
+      return start.upTo(toMs);
+    }
+  }
+
+  private void forgetUnused(long toMs) {
+    long sinceMs = toMs - 2 * store.job().windowMs();
+    byKey.values().removeIf(start -> start.wantedToMs < sinceMs && keys.remove(start.key));
+  }
+
+  private static DashboardSummary tooMany() {
+    return DashboardSummary.refusing(
+        Problem.tooMany("This gateway follows too many different periods. Try another."));
+  }
+
+  /** The running totals from one start. */
+  private final class Start {
+    final Key key;
+    final Query query;
+
+    // Guarded by the outer lock.
+    long wantedToMs;
+    CompletableFuture<DashboardSummary> wanted;
+
+    // Guarded by this.
+    private RunningTotals running;
+    private long runningToMs;
+    private boolean refreshing;
+
+    Start(Key key, Query query) {
+      this.key = key;
+      this.query = query;
+    }
+
+    CompletableFuture<DashboardSummary> upTo(long toMs) {
+      if (toMs > wantedToMs) {
+        var summary = new CompletableFuture<DashboardSummary>();
+        wantedToMs = toMs;
+        wanted = summary;
+        // In a turn of its own: the first tab to ask may be behind a long queue of its own making.
+        workers.submit(
+            key, () -> summary.complete(summarize(toMs)), () -> summary.complete(tooMany()));
+      }
+      return wanted;
+    }
+
+    private synchronized DashboardSummary summarize(long toMs) {
+      try {
+        if (running == null) {
+          running = addUp(toMs);
+        } else if (toMs > runningToMs) {
+          running.add(store.span(query, runningToMs, toMs));
+        }
+        runningToMs = Math.max(runningToMs, toMs);
+        refreshLater();
+        Range range = new Range(key.fromMs, runningToMs, key.clipped);
+        return DashboardSummary.of(store, query, range, running);
+      } catch (RuntimeException failure) {
+        running = null;
+        return DashboardSummary.refusing(explain(failure));
+      }
+    }
+
+    private RunningTotals addUp(long toMs) {
+      int[] by = query.groupBy().isEmpty() ? new int[0] : new int[] {0};
+      return store.span(query, key.fromMs, toMs).running(key.limits, by);
+    }
+
+    /** All refreshes are one caller, so they leave a worker free for questions. */
+    private void refreshLater() {
+      if (!refreshing) {
+        refreshing = true;
+        CompletableFuture.delayedExecutor(
+                store.job().windowMs() / 2,
+                TimeUnit.MILLISECONDS,
+                task -> workers.submit(Summaries.this, task, this::refreshed))
+            .execute(this::refresh);
+      }
+    }
+
+    private void refresh() {
+      try {
+        long toMs;
+        synchronized (this) {
+          toMs = runningToMs;
+          if (running == null || running.counts().equals(store.counts(query, key.fromMs, toMs))) {
+            return;
+          }
+        }
+        RunningTotals fresh = addUp(toMs);
+        synchronized (this) {
+          running = fresh;
+          runningToMs = toMs;
+        }
+      } catch (RuntimeException failure) {
+        LOG.debug("Totals were not refreshed: {}", explain(failure).getMessage());
+      } finally {
+        refreshed();
+      }
+    }
+
+    private synchronized void refreshed() {
+      refreshing = false;
+    }
+  }
+
+  private static Problem explain(RuntimeException failure) {
+    if (failure instanceof Unanswerable cause) {
+      return Problem.of(cause);
+    }
+    LOG.error("Failed to add up a dashboard's totals", failure);
+    return Problem.internal();
+  }
+}

@@ -1,0 +1,139 @@
+// The last minutes, window by window: charts by region, how far to trust each window, and the latest.
+import { Chart, seriesColor } from './chart.js';
+import { card, cells, choices, element, fill, link, table, toast } from './dom.js';
+import * as words from './words.js';
+
+const RANGES = new Map([['5m', 300_000], ['15m', 900_000], ['1h', 3_600_000]]);
+const MOST_LINES = 8;
+const MOST_ROWS = 50;
+
+export class RecentWindows {
+  #windows = new Map();
+  #hasHistory = false;
+  #strip = element('div.strip');
+  #table = element('div');
+
+  /** The subtitle is kept up with the latest window. */
+  constructor(view, subtitle) {
+    const { job, query, params, signal } = view;
+    Object.assign(this, { view, query, subtitle });
+    this.focus = params.get('focus');
+    this.range = RANGES.has(params.get('range')) ? params.get('range') : '5m';
+    const [first, ...rest] = query.measures;
+    const second = rest.find(measure => measure.kind === 'ratio') ?? rest[0];
+    this.charts = [first, second].filter(Boolean).map(measure =>
+      ({ measure, chart: new Chart({ ...words.unitOf(measure), fromZero: this.focus === null }, signal) }));
+    const split = view.splitBy.map(words.noun).join(' and ');
+    const by = this.focus !== null ? ` in ${this.focus}` : split && ` by ${split}`;
+    const download = () => view.download('history', { ...view.filter, last: this.range }, query.name);
+    const ranges = new Map([...RANGES].map(([name, ms]) => [name, `${ms / 60_000} min`]));
+    this.nodes = [
+      element('div.title.minor', null,
+        element('h2', null, 'Window by window', element('small', null, ` each ${words.seconds(job.window_ms)}`)),
+        choices('Time range', ranges, this.range, range => link({ range })),
+        element('button', { id: 'csv', onclick: download }, 'CSV')),
+      element('div.columns', null, this.charts.map(({ measure, chart }) => card(words.label(measure.name) + by, null, chart.node))),
+      element('div.columns', null,
+        card('Latest window', split && `choose a ${split} to see its band up close`, this.#table),
+        card('How far to trust each window', 'oldest to newest', this.#strip, words.glossary(query))),
+    ];
+  }
+
+  latest() {
+    return this.#windows.get(Math.max(...this.#windows.keys()));
+  }
+
+  /** The stream broke, and may not be able to resume. */
+  suspectGap() {
+    this.#hasHistory = false;
+  }
+
+  async receive(window) {
+    this.#windows.set(window.window_start, window);
+    if (!this.#hasHistory) {
+      this.#hasHistory = true;
+      try {
+        const history = await this.view.ask('history', { last: this.range });
+        history.windows.forEach(past => this.#windows.set(past.window_start, past));
+      } catch (problem) {
+        // The live windows are still worth drawing. Unless the refusal is final, the next asks again.
+        this.#hasHistory = problem.final;
+        if (problem.final) toast(problem.message);
+      }
+    }
+    if (!this.view.signal.aborted) this.#draw();
+  }
+
+  #nameOf(row) {
+    return this.view.splitBy.map(field => words.valueName(row.group[field])).join(' · ') || 'All';
+  }
+
+  #draw() {
+    const latest = this.latest();
+    const windowMs = this.view.job.window_ms;
+    const earliestMs = latest.window_start - RANGES.get(this.range);
+    for (const start of this.#windows.keys()) if (start < earliestMs) this.#windows.delete(start);
+    const starts = [];
+    for (let start = Math.min(...this.#windows.keys()); start <= latest.window_start; start += windowMs) starts.push(start);
+    const windows = starts.map(start => this.#windows.get(start));
+    const rowsByName = windows.map(window => new Map(window?.rows.map(row => [this.#nameOf(row), row])));
+    const names = this.#largest(windows);
+    const shown = this.focus === null ? names : [this.focus];
+    const colorOf = name => seriesColor(Math.max(0, names.indexOf(name)));
+    for (const { measure, chart } of this.charts) {
+      chart.draw(starts.map(start => start + windowMs), shown.map(name =>
+        ({ name, color: colorOf(name), bounds: windows.map((window, i) => boundIn(window, rowsByName[i].get(name), measure)) })));
+    }
+    const rows = rowsOf(latest);
+    fill(this.subtitle, `Latest window, to ${words.clock(latest.window_end)} `, words.badges(rows), words.because(rows));
+    fill(this.#strip, windows.map((window, i) => stripCell(window, starts[i] + windowMs)));
+    this.#drawTable(latest, name => (names.includes(name) ? colorOf(name) : 'transparent'));
+  }
+
+  /** The names that get a line, in an order that keeps their colours steady. */
+  #largest(windows) {
+    const sizes = new Map();
+    for (const row of windows.flatMap(window => window?.rows ?? [])) {
+      sizes.set(this.#nameOf(row), (sizes.get(this.#nameOf(row)) ?? 0) + this.#size(row));
+    }
+    return [...sizes].sort((a, b) => b[1] - a[1]).slice(0, MOST_LINES).map(([name]) => name).sort();
+  }
+
+  #size(row) {
+    return row.measures[this.query.measures[0].name].estimate ?? 0;
+  }
+
+  #drawTable(latest, colorOf) {
+    const { measures } = this.query;
+    const rows = [...latest.rows].sort((a, b) => this.#size(b) - this.#size(a)).slice(0, MOST_ROWS).map(row => {
+      const name = this.#nameOf(row);
+      const focused = name === this.focus;
+      return element(focused ? 'tr.focused' : 'tr', null, cells(
+        element('a', { href: link({ focus: focused ? undefined : name }) },
+          element('span.swatch', { style: { background: colorOf(name) } }), name),
+        ...measures.map(measure => words.figure(measure, row.measures[measure.name])),
+        words.badge(words.qualityOf([row]), words.because([row]))));
+    });
+    const headings = [this.view.splitBy.map(words.label).join(' · '), ...measures.map(measure => words.label(measure.name)), 'Quality'];
+    fill(this.#table, rows.length ? table(headings, rows) : element('p.soft', null, 'No events were seen for it in this window.'));
+  }
+}
+
+/** A group without a row is at most what the window says of unlisted groups. */
+function boundIn(window, row, measure) {
+  const unlisted = window?.unlisted[measure.name];
+  return row ? row.measures[measure.name] : unlisted && { estimate: 0, ...unlisted };
+}
+
+/** A window's rows or, if there are none, a stand-in that is as good as their absence is certain. */
+function rowsOf(window) {
+  const certain = Object.values(window.unlisted).every(bound => bound.high === 0);
+  return window.rows.length ? window.rows : [{ ...window, basis: certain ? 'exact' : 'extrapolated' }];
+}
+
+function stripCell(window, endMs) {
+  if (!window) return element('span', { title: `${words.clock(endMs)}: not published yet` });
+  const quality = words.qualityOf(rowsOf(window));
+  return element(`span.${quality}${window.late ? '.was-late' : ''}`,
+    { title: `${words.clock(endMs)}: ${quality}${window.late ? ', late' : ''}` });
+}

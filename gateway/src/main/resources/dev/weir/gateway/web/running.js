@@ -1,0 +1,136 @@
+// The total so far: its figure and range, how it grew, what it rests on, and Weir's audit of itself.
+import { Chart, seriesColor } from './chart.js';
+import { element, fill } from './dom.js';
+import * as words from './words.js';
+
+const MINUTE_MS = 60_000;
+
+const WINDOW_KINDS = [
+  ['exact', 'exact', 'Every event was counted at the time.'],
+  ['recounted', 'recounted', 'Estimated at the time, and counted exactly from the log since.'],
+  ['estimated', 'estimated', 'Worked out from a sample, with a range.'],
+  ['open', 'open', 'Some input has not been read yet.'],
+];
+
+export class RunningTotal {
+  #title = element('small');
+  #figure = element('strong', null, '–');
+  #range = element('p.range');
+  #others = element('dl.figures');
+  #makeUp = element('div.make-up');
+  #audit = element('p.audit');
+  #budgetShare = element('small');
+  #points = [];
+  #summary;
+  /** What the points were fetched for. Recounts and a new start change the curve's past. */
+  #fetchedFor;
+  #nextFetchMs = 0;
+
+  constructor(view) {
+    this.view = view;
+    [this.measure, ...this.otherMeasures] = view.totalled;
+    this.unit = words.unitOf(this.measure);
+    this.chart = new Chart({ ...this.unit, height: 215 }, view.signal);
+    this.budgetKey = view.period === 'today' && this.unit.money && `budget ${view.query.name} ${view.pick}`;
+    fill(this.#title, words.label(this.measure.name));
+    this.node = element('section.card.running', null,
+      element('div.headline', null,
+        element('div', null, this.#title, this.#figure, this.#range),
+        element('div.aside', null, this.#others, this.budgetKey && this.#budgetInput())),
+      this.chart.node,
+      this.#makeUp,
+      this.#audit);
+  }
+
+  receive(summary) {
+    if (summary.error) {
+      fill(this.#figure, '–');
+      fill(this.#range, summary.error === 'catching_up' ? 'Still loading that far back.' : summary.message);
+      return;
+    }
+    this.#summary = summary;
+    const { total } = summary;
+    const bound = total.measures[this.measure.name];
+    const quality = words.qualityOfBound(bound, total, this.view.query.target);
+    fill(this.#title, `${words.label(this.measure.name)} ${words.period(this.view.period, summary)}`);
+    fill(this.#figure, words.estimate(this.measure, bound));
+    fill(this.#range, words.badge(quality, words.because([total])), this.#rangeInWords(bound, summary));
+    fill(this.#others, this.otherMeasures.map(measure => element('div', null,
+      element('dt', null, words.label(measure.name)), element('dd', null, words.figure(measure, total.measures[measure.name])))));
+    fill(this.#makeUp, makeUp(summary));
+    fill(this.#audit, words.audit(summary.audit, words.period(this.view.period, summary))).classList.toggle('alarm', summary.audit.alarm);
+    if (this.#points[0]?.to === summary.from && this.#points.at(-1).to < summary.to) this.#points.push({ ...total, to: summary.to });
+    this.#draw();
+    this.#fetchCurve(summary);
+  }
+
+  #rangeInWords(bound, { total, confidence }) {
+    const { full } = this.unit;
+    if (bound.low === bound.high) return 'Every event was counted.';
+    const proviso = total.basis === 'extrapolated' ? ', if the events that were skipped were like the rest' : '';
+    if (bound.high !== null) return `Between ${full(bound.low)} and ${full(bound.high)} with ${words.percent(confidence)} confidence${proviso}.`;
+    const pace = total.pace[this.measure.name];
+    return `At least ${full(bound.low ?? 0)}. Some input is unread, so there is no upper limit until it is recounted.`
+      + (pace ? ` Plan on ${full(pace)}.` : '');
+  }
+
+  /** At most about once a minute, and at a different moment in each tab. */
+  async #fetchCurve(summary) {
+    const wanted = `${summary.from} ${summary.recounted_windows} ${summary.open_windows} ${summary.missing_windows}`;
+    const gap = this.#points.at(-1)?.to - this.#points.at(-2)?.to > 15 * MINUTE_MS;
+    if ((wanted === this.#fetchedFor && !gap) || Date.now() < this.#nextFetchMs) return;
+    const first = this.#nextFetchMs === 0;
+    this.#nextFetchMs = Date.now() + MINUTE_MS * (0.5 + Math.random());
+    if (!first) await new Promise(resolve => setTimeout(resolve, this.view.job.window_ms * Math.random()));
+    const { from, to } = summary;
+    const step = to - from > 60 * MINUTE_MS ? '15m' : to - from > 20 * MINUTE_MS ? '1m' : `${this.view.job.window_ms / 1000}s`;
+    try {
+      const { points } = await this.view.ask('cumulative', { from, to, step });
+      const zero = { estimate: 0, low: 0, high: 0 };
+      this.#points = [{ to: from, measures: { [this.measure.name]: zero } }, ...points];
+      if (this.#summary.from === from && this.#summary.to > to) this.#points.push({ ...this.#summary.total, to: this.#summary.to });
+      this.#fetchedFor = wanted;
+      this.#draw();
+    } catch {
+      this.#nextFetchMs = 1; // The next summary asks again.
+    }
+  }
+
+  #draw() {
+    const budget = this.#budget();
+    const spent = this.#summary?.total.measures[this.measure.name].estimate ?? 0;
+    fill(this.#budgetShare, budget > 0 && `${words.percent(spent / budget)} spent`).classList.toggle('alarm', spent > budget);
+    if (!this.#points.length) return;
+    const bounds = this.#points.map(point => point.measures[this.measure.name]);
+    const lines = [{ name: `${words.label(this.measure.name)} so far, with its range`, color: seriesColor(0), bounds }];
+    // A far-off budget would flatten the curve.
+    if (budget > 0 && budget < 4 * spent) lines.push({ name: 'Budget', color: seriesColor(4), values: bounds.map(() => budget), dashed: true });
+    this.chart.draw(this.#points.map(point => point.to), lines);
+  }
+
+  /** In the measure's own unit. Weir knows no budgets, so this browser remembers it. */
+  #budget() {
+    return this.budgetKey ? 1e6 * Number(localStorage.getItem(this.budgetKey)) : 0;
+  }
+
+  #budgetInput() {
+    const oninput = event => {
+      localStorage.setItem(this.budgetKey, event.target.value);
+      this.#draw();
+    };
+    return element('label.budget', null, this.#budgetShare, element('small', null, 'Daily budget'),
+      element('input', { type: 'number', min: 0, step: 'any', placeholder: 'none', value: localStorage.getItem(this.budgetKey), oninput }));
+  }
+}
+
+/** How many of the total's windows are of each kind, as a bar and in words. */
+function makeUp(summary) {
+  const kinds = WINDOW_KINDS
+    .map(([kind, name, meaning]) => ({ kind, name, meaning, count: summary[`${kind}_windows`] }))
+    .filter(({ count }) => count > 0);
+  return [
+    element('small', null, `Of ${words.whole(summary.windows)} windows:`,
+      kinds.map(({ kind, name, meaning, count }) => element(`span.key.${kind}`, { title: meaning }, `${words.whole(count)} ${name}`))),
+    element('div.parts', null, kinds.map(({ kind, count }) => element(`span.${kind}`, { style: { flexGrow: count } }))),
+  ];
+}

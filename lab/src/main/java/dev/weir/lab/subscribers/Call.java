@@ -1,0 +1,86 @@
+package dev.weir.lab.subscribers;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.function.Consumer;
+
+/** One request on a connection of its own, which is dearer for a gateway than a shared one. */
+final class Call implements Section.Peer {
+
+  /**
+   * What came of a request.
+   *
+   * @param delayMs from when it was wanted to its last byte
+   * @param response with its status line and headers; empty if the connection failed
+   */
+  record Answer(long delayMs, byte[] response) {
+
+    boolean ok() {
+      return new String(response, 0, Math.min(13, response.length), ISO_8859_1).endsWith(" 200 ");
+    }
+
+    String body() {
+      String text = new String(response, ISO_8859_1);
+      return text.substring(text.indexOf("\r\n\r\n") + 1).strip();
+    }
+  }
+
+  private final long sinceMs = System.currentTimeMillis();
+  private final ByteArrayOutputStream response = new ByteArrayOutputStream();
+  private final String request;
+  private final Consumer<Answer> onAnswer;
+  private SocketChannel channel;
+
+  Call(String path, String token, Consumer<Answer> onAnswer) {
+    this.request = Section.request(path, token) + "\r\n";
+    this.onAnswer = onAnswer;
+  }
+
+  void begin(Selector selector, int port) {
+    channel = Section.openSocket();
+    try {
+      channel.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      channel.register(selector, ask() ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT, this);
+    } catch (IOException e) {
+      finish(new byte[0]);
+    }
+  }
+
+  @Override
+  public void serve(SelectionKey key, ByteBuffer buffer) {
+    try {
+      if (!key.isReadable()) {
+        key.interestOps(ask() ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT);
+      } else if (channel.read(buffer.clear()) < 0) {
+        finish(response.toByteArray());
+      } else {
+        response.write(buffer.array(), 0, buffer.position());
+      }
+    } catch (IOException e) {
+      finish(new byte[0]);
+    }
+  }
+
+  private boolean ask() throws IOException {
+    return channel.finishConnect()
+        && channel.write(ByteBuffer.wrap(request.getBytes(ISO_8859_1))) > 0;
+  }
+
+  private void finish(byte[] received) {
+    onAnswer.accept(new Answer(System.currentTimeMillis() - sinceMs, received));
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
