@@ -58,7 +58,10 @@ final class Scene implements AutoCloseable {
     }
   }
 
-  /** Windows 10 to 17 are sampled. Of those, 12 to 15 are extrapolated, 14 and 15 degraded, and 15 late. */
+  /**
+   * Windows 10 to 17 are sampled. Of those, 12 to 15 are extrapolated, 14 and 15 degraded, and 15
+   * late.
+   */
   void publish(Served served, int nth) {
     boolean burst = nth >= 10 && nth < 18;
     String[] reasons = nth == 14 || nth == 15 ? new String[] {"accuracy"} : new String[0];

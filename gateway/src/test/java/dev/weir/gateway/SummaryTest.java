@@ -106,7 +106,8 @@ class SummaryTest {
 
   @Test
   void refusesAViewThatItCannotFollow() throws Exception {
-    for (String view : new String[] {"", "pick=c1&last=soon", "pick=c1&from=1", "pick=c1&region=a"}) {
+    for (String view :
+        new String[] {"", "pick=c1&last=soon", "pick=c1&from=1", "pick=c1&region=a"}) {
       assertThat(served.get(PACING + "dashboard?" + view).error()).isEqualTo("400 bad_request");
     }
   }

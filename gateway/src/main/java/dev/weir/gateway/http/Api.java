@@ -15,7 +15,8 @@ record Api(
 
   private static final int TOTAL_BYTES = 300;
   private static final Pattern QUERY =
-      Pattern.compile("/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream|dashboard)");
+      Pattern.compile(
+          "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream|dashboard)");
   private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
 
   Reply answer(String path, Request request, Access access) {

@@ -3,12 +3,12 @@ package dev.weir.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.store.Audit;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.RunningTotals;
-import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Totalling;
 import dev.weir.gateway.store.WindowCounts;
@@ -30,8 +30,9 @@ interface DashboardSummary {
     return view -> Subscriber.event("summary", why).nextChunk();
   }
 
-  static DashboardSummary of(Store store, Query query, Range range, RunningTotals running) {
-    return new Ranking(store, query, range, running);
+  static DashboardSummary of(
+      Job job, Query query, Range range, RunningTotals running, Audit audit) {
+    return new Ranking(job, query, range, running, audit);
   }
 
   /** The totals by the first group field, largest first. Each is rendered once, if it is wanted. */
@@ -48,15 +49,14 @@ interface DashboardSummary {
     private final byte[] withoutRows;
     private final byte[][] rows;
 
-    private Ranking(Store store, Query query, Range range, RunningTotals running) {
-      by = Selection.fields(store.job(), query).stream().limit(1).toList();
-      measures = new Totalling(store.job(), query).measures();
+    private Ranking(Job job, Query query, Range range, RunningTotals running, Audit audit) {
+      by = Selection.fields(job, query).stream().limit(1).toList();
+      measures = new Totalling(job, query).measures();
       counts = running.counts();
       totals = running.totals().stream().sorted(ResultsApi.LARGEST_FIRST).toList();
       totals.forEach(total -> ranks.put(total.group(), ranks.size()));
       rows = new byte[totals.size()][];
       withoutRows = render(List.of(), running.withoutRows(new Group()));
-      Audit audit = store.audit(query, range.fromMs(), range.toMs());
       heading = bytes(out -> JsonFormat.summaryHeading(out, query, range, counts, audit));
     }
 

@@ -173,7 +173,8 @@ final class JsonFormat {
   }
 
   /** All of a total but its group. */
-  private static void total(JsonGenerator out, List<Measure> measures, Total total, WindowCounts counts)
+  private static void total(
+      JsonGenerator out, List<Measure> measures, Total total, WindowCounts counts)
       throws IOException {
     measures(out, measures, total.bounds()::get);
     if (!total.pace().isEmpty()) {

@@ -31,10 +31,11 @@ final class Lane implements Executor, AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
   void sweepWith(Consumer<Lane> sweep) {
     thread.scheduleWithFixedDelay(
-        logged(() -> {
-          events.forget();
-          sweep.accept(this);
-        }),
+        logged(
+            () -> {
+              events.forget();
+              sweep.accept(this);
+            }),
         1,
         1,
         TimeUnit.SECONDS);

@@ -151,8 +151,7 @@ public final class Listener implements AutoCloseable {
                   "too_large",
                   "Keep the address and headers under %d bytes, and send at most %d headers."
                       .formatted(MOST_HEADER_BYTES, FewHeaders.MOST_HEADERS));
-          case HttpStatus.INTERNAL_SERVER_ERROR_500 ->
-              Problem.internal();
+          case HttpStatus.INTERNAL_SERVER_ERROR_500 -> Problem.internal();
           default -> new Problem(status, "bad_request", "Send a well-formed HTTP/1.1 request.");
         };
     response.write(true, problem.describeIn(response), done);

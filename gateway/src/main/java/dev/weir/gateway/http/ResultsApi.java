@@ -30,8 +30,7 @@ final class ResultsApi {
   private static final int MOST_POINTS = 400;
 
   static final Comparator<Total> LARGEST_FIRST =
-      Comparator.<Total>comparingDouble(ResultsApi::size).reversed()
-          .thenComparing(Total::group);
+      Comparator.<Total>comparingDouble(ResultsApi::size).reversed().thenComparing(Total::group);
 
   private final Store store;
   private final Job job;

@@ -43,7 +43,12 @@ final class Subscriber {
   private boolean ending;
   private boolean ended;
 
-  Subscriber(Store store, Selection selection, Exchange exchange, Lane lane, Optional<Dashboard> dashboard) {
+  Subscriber(
+      Store store,
+      Selection selection,
+      Exchange exchange,
+      Lane lane,
+      Optional<Dashboard> dashboard) {
     this.dashboard = dashboard;
     this.store = store;
     this.selection = selection;
@@ -114,7 +119,10 @@ final class Subscriber {
     if (dashboard.isPresent() && toMs > summarizedToMs) {
       summarizedToMs = toMs;
       var unused =
-          dashboard.get().summaries.upTo(dashboard.get().view, toMs)
+          dashboard
+              .get()
+              .summaries
+              .upTo(dashboard.get().view, toMs)
               .thenAcceptAsync(
                   ready -> {
                     if (toMs == summarizedToMs) {

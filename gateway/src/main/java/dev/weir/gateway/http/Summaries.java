@@ -1,6 +1,7 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Query;
+import dev.weir.gateway.store.Audit;
 import dev.weir.gateway.store.Filter;
 import dev.weir.gateway.store.RunningTotals;
 import dev.weir.gateway.store.Store;
@@ -83,6 +84,7 @@ final class Summaries {
 
     // Guarded by this.
     private RunningTotals running;
+    private Audit audit;
     private long runningToMs;
     private boolean refreshing;
 
@@ -107,13 +109,14 @@ final class Summaries {
       try {
         if (running == null) {
           running = addUp(toMs);
+          audit = store.audit(query, key.fromMs, toMs);
         } else if (toMs > runningToMs) {
           running.add(store.span(query, runningToMs, toMs));
         }
         runningToMs = Math.max(runningToMs, toMs);
         refreshLater();
         Range range = new Range(key.fromMs, runningToMs, key.clipped);
-        return DashboardSummary.of(store, query, range, running);
+        return DashboardSummary.of(store.job(), query, range, running, audit);
       } catch (RuntimeException failure) {
         running = null;
         return DashboardSummary.refusing(explain(failure));
@@ -147,8 +150,10 @@ final class Summaries {
           }
         }
         RunningTotals fresh = addUp(toMs);
+        Audit freshAudit = store.audit(query, key.fromMs, toMs);
         synchronized (this) {
           running = fresh;
+          audit = freshAudit;
           runningToMs = toMs;
         }
       } catch (RuntimeException failure) {

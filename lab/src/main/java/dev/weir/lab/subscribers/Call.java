@@ -22,15 +22,14 @@ final class Call implements Section.Peer {
    * @param delayMs from when it was wanted to its last byte
    * @param response with its status line and headers; empty if the connection failed
    */
-  record Answer(long delayMs, byte[] response) {
+  record Answer(long delayMs, String response) {
 
     boolean ok() {
-      return new String(response, 0, Math.min(13, response.length), ISO_8859_1).endsWith(" 200 ");
+      return response.startsWith(" 200 ", "HTTP/1.1".length());
     }
 
     String body() {
-      String text = new String(response, ISO_8859_1);
-      return text.substring(text.indexOf("\r\n\r\n") + 1).strip();
+      return response.substring(response.indexOf("\r\n\r\n")).strip();
     }
   }
 
@@ -51,7 +50,7 @@ final class Call implements Section.Peer {
       channel.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
       channel.register(selector, ask() ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT, this);
     } catch (IOException e) {
-      finish(new byte[0]);
+      finish("");
     }
   }
 
@@ -61,12 +60,12 @@ final class Call implements Section.Peer {
       if (!key.isReadable()) {
         key.interestOps(ask() ? SelectionKey.OP_READ : SelectionKey.OP_CONNECT);
       } else if (channel.read(buffer.clear()) < 0) {
-        finish(response.toByteArray());
+        finish(response.toString(ISO_8859_1));
       } else {
-        response.write(buffer.array(), 0, buffer.position());
+        response.write(buffer.array(), buffer.arrayOffset(), buffer.position());
       }
     } catch (IOException e) {
-      finish(new byte[0]);
+      finish("");
     }
   }
 
@@ -75,7 +74,7 @@ final class Call implements Section.Peer {
         && channel.write(ByteBuffer.wrap(request.getBytes(ISO_8859_1))) > 0;
   }
 
-  private void finish(byte[] received) {
+  private void finish(String received) {
     onAnswer.accept(new Answer(System.currentTimeMillis() - sinceMs, received));
     try {
       channel.close();

@@ -15,7 +15,7 @@ final class Deliveries {
   /** What became of one window. Delays run from the request to commit it. */
   static final class Tally {
     final List<Long> delaysMs = new ArrayList<>();
-    private final long committedMs;
+    final long committedMs;
     private final BitSet reached = new BitSet();
 
     private Tally(long committedMs) {
@@ -41,6 +41,9 @@ final class Deliveries {
   void check(Audience.Receipt receipt) {
     JsonNode window = Json.read(receipt.data().getBytes(StandardCharsets.UTF_8), JsonNode.class);
     long startMs = window.get("window_start").asLong();
+    if (byWindow.isEmpty() || startMs < byWindow.firstKey()) {
+      return; // A new stream begins with the latest window of the past.
+    }
     Tally tally = byWindow.get(startMs);
     if (tally == null || !hasOnlyAndAll(window, startMs, receipt.subscriber() % campaigns)) {
       wrong++;
@@ -82,7 +85,11 @@ final class Deliveries {
   }
 
   static String percentiles(List<Tally> windows) {
-    List<Long> delays = windows.stream().flatMap(w -> w.delaysMs.stream()).sorted().toList();
+    return percentilesOf(windows.stream().flatMap(window -> window.delaysMs.stream()).toList());
+  }
+
+  static String percentilesOf(List<Long> delaysMs) {
+    List<Long> delays = delaysMs.stream().sorted().toList();
     if (delays.isEmpty()) {
       return "nothing was delivered";
     }

@@ -166,7 +166,7 @@ final class Section {
       if (count < 0) {
         throw new IOException("The stream ended");
       }
-      unread.append(new String(buffer.array(), 0, count, ISO_8859_1));
+      unread.append(new String(buffer.array(), buffer.arrayOffset(), count, ISO_8859_1));
       if (!open) {
         int headersEnd = unread.indexOf("\r\n\r\n");
         if (headersEnd < 0) {

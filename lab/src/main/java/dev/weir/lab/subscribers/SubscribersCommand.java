@@ -13,10 +13,11 @@ import dev.weir.gateway.auth.Tokens;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +44,16 @@ import picocli.CommandLine.Spec;
     description = {
       "Time each window from its commit to thousands of filtered streams on one gateway, which is"
           + " killed half way so that they move to a second.",
-      "Exits 1 if any window is missed, repeated or wrong."
+      "With --dashboards and --bots, also time and check all that those ask for, while each window"
+          + " is recounted two seconds after it.",
+      "Exits 1 if anything is missed, repeated, refused or wrong."
     },
     showDefaultValues = true)
 public final class SubscribersCommand implements Callable<Integer> {
 
   private static final long START_PATIENCE_MS = 120_000;
+  private static final long PAST_PATIENCE_MS = 1_800_000;
+  private static final long RECOUNT_AFTER_MS = 2000;
   private static final long DELIVERY_PATIENCE_MS = 30_000;
 
   enum Kill {
@@ -61,6 +66,19 @@ public final class SubscribersCommand implements Callable<Integer> {
 
   @Option(names = "--subscribers", description = "Each has a token for one campaign.")
   private int subscribers = 2300;
+
+  @Option(names = "--dashboards", description = "Open tabs, besides the subscribers.")
+  private int dashboards;
+
+  @Option(
+      names = "--bots",
+      description = "Subscribers that also ask for today's total each window.")
+  private int bots;
+
+  @Option(
+      names = "--past-hours",
+      description = "Hours of results to publish first. Each takes about 200 MB of disk.")
+  private double pastHours;
 
   @Option(names = "--campaigns", description = "Each has eight rows in a window.")
   private int campaigns = 820;
@@ -97,106 +115,189 @@ public final class SubscribersCommand implements Callable<Integer> {
   private final List<Child> gateways = new ArrayList<>();
   private final Queue<Audience.Receipt> unchecked = new ConcurrentLinkedQueue<>();
   private final AtomicInteger received = new AtomicInteger();
-  private volatile int killAtReceipt = -1;
+  private volatile int killAtReceipt = Integer.MAX_VALUE;
+  private volatile Audience audience;
+  private Visitors visitors;
+  private Deliveries deliveries;
+  private long windowMs;
+  private long firstLiveMs;
 
   @Override
   public Integer call() throws Exception {
+    if (dashboards + bots > 0 && kill != Kill.NEVER) {
+      throw new SetupException("Dashboards and bots ask one gateway. Add --kill never.");
+    }
     folder = folder == null ? Files.createTempDirectory("weir-") : Files.createDirectories(folder);
     String jobText = JobFile.defaultText() + "\nshards: " + shards + "\n";
     Job job = JobFile.parse(jobText);
     Files.writeString(folder.resolve("job.yaml"), jobText);
     Files.writeString(secret(), UUID.randomUUID().toString());
     List<Integer> ports = Stream.generate(Ports::free).limit(kill == Kill.NEVER ? 1 : 2).toList();
-    Deliveries deliveries = new Deliveries(subscribers, campaigns);
+    windowMs = job.windowMs();
+    firstLiveMs = job.windowOf(System.currentTimeMillis());
+    long firstMs = job.windowOf(firstLiveMs - (long) (pastHours * 3_600_000));
+    var published = new PublishedSpend(campaigns, windowMs, firstLiveMs);
+    visitors = new Visitors(dashboards, bots, campaigns, windowMs, published, this::sign);
+    deliveries = new Deliveries(streams(), campaigns);
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
-        Audience audience = new Audience(ports, this::receive)) {
+        Audience listening = new Audience(ports, this::receive)) {
+      audience = listening;
       createInput(kafka.settings(), job);
       for (int port : ports) {
-        gateways.add(startGateway(kafka, port));
-        await(() -> isReady(port), "a gateway to start");
+        gateways.add(startGateway(kafka, port, firstMs));
+        await(() -> get(port, "/readyz").isPresent(), "a gateway to start");
       }
-      join(audience);
-      String topic = new Topics(job.namespace()).results();
-      try (var results = new MadeUpResults(kafka.settings(), topic, shards, campaigns)) {
-        long firstMs = job.windowOf(System.currentTimeMillis());
+      Topics topics = new Topics(job.namespace());
+      try (var results = new MadeUpResults(kafka.settings(), topics.results(), shards, campaigns);
+          var recounts =
+              new MadeUpResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
+        publishPast(firstMs, results, published, ports);
+        join();
         for (int nth = 0; nth < warmUp + windows; nth++) {
-          publish(nth, firstMs + nth * job.windowMs(), results, audience, deliveries);
+          publish(nth, results, recounts);
         }
+        waitUntil(visitors::allAnswered, DELIVERY_PATIENCE_MS);
+        check();
       }
     } finally {
       gateways.forEach(Child::kill);
     }
-    return report(deliveries);
+    return report();
   }
 
-  private void publish(
-      int nth, long startMs, MadeUpResults results, Audience audience, Deliveries deliveries) {
+  private int streams() {
+    return visitors.count() + subscribers;
+  }
+
+  private void publishPast(
+      long firstMs, MadeUpResults results, PublishedSpend published, List<Integer> ports) {
+    if (firstMs == firstLiveMs) {
+      return;
+    }
+    out().printf("Publishing %d past windows.%n", (firstLiveMs - firstMs) / windowMs).flush();
+    for (long startMs = firstMs; startMs < firstLiveMs; startMs += windowMs) {
+      results.write(startMs, published.isExact(startMs));
+      results.commit();
+    }
+    String last = "\"window_end\":" + firstLiveMs;
+    for (int port : ports) {
+      BooleanSupplier caughtUp =
+          () -> get(port, "/api/queries/pacing/latest").orElse("").contains(last);
+      if (!waitUntil(caughtUp, PAST_PATIENCE_MS)) {
+        throw new SetupException("A gateway did not read the past. See the logs in " + folder);
+      }
+    }
+    received.set(-streams()); // Each stream will begin with the last of these.
+  }
+
+  private void publish(int nth, MadeUpResults results, MadeUpResults recounts) {
+    long startMs = firstLiveMs + nth * windowMs;
     long nextMs = System.currentTimeMillis() + everyMs;
-    int receivedByNext = (nth + 1) * subscribers;
+    int receivedByNext = (nth + 1) * streams();
     String note = nth < warmUp ? "warm-up" : "";
     boolean fatal = nth == warmUp + windows / 2;
     if (fatal && kill == Kill.DURING) {
-      killAtReceipt = receivedByNext - subscribers / 2;
+      killAtReceipt = receivedByNext - streams() / 2;
       note = "gateway killed while sending this";
     }
     results.write(startMs);
     deliveries.published(startMs, System.currentTimeMillis());
     results.commit();
-    waitUntil(() -> received.get() >= receivedByNext, DELIVERY_PATIENCE_MS);
-    check(deliveries);
+    stirUntil(() -> received.get() >= receivedByNext, DELIVERY_PATIENCE_MS);
+    if (visitors.count() > 0) {
+      stirUntil(() -> false, RECOUNT_AFTER_MS);
+      recounts.write(startMs, true);
+      recounts.commit();
+    }
+    check();
     if (fatal && kill == Kill.BETWEEN) {
       gateways.get(0).kill();
     }
     if (kill != Kill.NEVER && nth < (warmUp - 2) / 2 * 2) {
       // Back and forth, so that the second gateway has served someone before it is needed.
       audience.moveAll();
-      await(() -> audience.listening() == subscribers, "every subscriber to move");
+      await(() -> audience.listening() == streams(), "every subscriber to move");
     }
-    waitUntil(() -> false, nextMs - System.currentTimeMillis());
-    check(deliveries);
+    stirUntil(() -> false, nextMs - System.currentTimeMillis());
+    check();
     Deliveries.Tally tally = deliveries.windows().get(nth);
     out().printf("window %2d %s   %s%n", nth, Deliveries.percentiles(List.of(tally)), note).flush();
   }
 
+  private void stirUntil(BooleanSupplier done, long patienceMs) {
+    waitUntil(
+        () -> {
+          visitors.stir(audience);
+          return done.getAsBoolean();
+        },
+        patienceMs);
+  }
+
   private void receive(Audience.Receipt receipt) {
     unchecked.add(receipt);
-    if (received.incrementAndGet() == killAtReceipt) {
+    visitors.react(receipt, audience);
+    if (receipt.event().equals("window") && received.incrementAndGet() == killAtReceipt) {
       ProcessHandle.of(gateways.get(0).pid()).ifPresent(ProcessHandle::destroyForcibly);
     }
   }
 
   /** Parsing waits until a window has been delivered, so that it adds nothing to the delays. */
-  private void check(Deliveries deliveries) {
+  private void check() {
     while (!unchecked.isEmpty()) {
-      deliveries.check(unchecked.remove());
+      Audience.Receipt receipt = unchecked.remove();
+      switch (receipt.event()) {
+        case "window" -> deliveries.check(receipt);
+        case "summary" -> visitors.checkSummary(receipt, this::commitIfTimed);
+        default -> out().printf("A stream was ended: %s%n", receipt.data());
+      }
     }
+    visitors.checkAnswers(deliveries.windows().size() > warmUp);
   }
 
-  private int report(Deliveries deliveries) {
+  private Optional<Long> commitIfTimed(long startMs) {
+    int nth = (int) ((startMs - firstLiveMs) / windowMs);
+    return nth < warmUp ? Optional.empty() : Optional.of(deliveries.windows().get(nth).committedMs);
+  }
+
+  private int report() {
     List<Deliveries.Tally> timed = deliveries.windows().subList(warmUp, warmUp + windows);
-    out().printf("timed     %s%n", Deliveries.percentiles(timed));
+    out().printf("%-13s%s%n", "windows", Deliveries.percentiles(timed));
+    visitors
+        .delaysMs()
+        .forEach((kind, ms) -> out().printf("%-13s%s%n", kind, Deliveries.percentilesOf(ms)));
+    int wrong = deliveries.wrong() + visitors.wrong();
+    int failed = visitors.failed(windows);
     out()
         .printf(
-            "%d missed, %d repeated, %d wrong. Logs are in %s%n",
-            deliveries.missed(), deliveries.repeated(), deliveries.wrong(), folder)
+            "%d missed, %d repeated, %d wrong, %d failed. Logs are in %s%n",
+            deliveries.missed(), deliveries.repeated(), wrong, failed, folder)
         .flush();
-    return deliveries.missed() + deliveries.repeated() + deliveries.wrong() == 0 ? 0 : 1;
+    return deliveries.missed() + deliveries.repeated() + wrong + failed == 0 ? 0 : 1;
   }
 
-  private void join(Audience audience) {
-    for (int subscriber = 0; subscriber < subscribers; subscriber++) {
-      String campaign = MadeUpResults.campaign(subscriber % campaigns);
-      long expiresMs = System.currentTimeMillis() + 86_400_000;
-      Access access = new Access(true, Map.of("campaign_id", Set.of(campaign)), false, expiresMs);
-      audience.join(
-          subscriber,
-          "/api/queries/pacing/stream?campaign_id=" + campaign,
-          Tokens.sign(secret(), parties, access));
+  private void join() {
+    for (int subscriber = 0; subscriber < streams(); subscriber++) {
+      if (subscriber < visitors.count()) {
+        visitors.join(subscriber, audience);
+      } else {
+        String campaign = MadeUpResults.campaign(subscriber % campaigns);
+        audience.join(
+            subscriber, "/api/queries/pacing/stream?campaign_id=" + campaign, tokenFor(campaign));
+      }
     }
-    await(() -> audience.listening() == subscribers, "every subscriber to connect");
+    await(() -> audience.listening() == streams(), "every subscriber to connect");
   }
 
-  private Child startGateway(LocalKafka kafka, int port) {
+  private String tokenFor(String campaign) {
+    long expiresMs = System.currentTimeMillis() + 86_400_000;
+    return sign(new Access(true, Map.of("campaign_id", Set.of(campaign)), false, expiresMs));
+  }
+
+  private String sign(Access access) {
+    return Tokens.sign(secret(), parties, access);
+  }
+
+  private Child startGateway(LocalKafka kafka, int port, long firstMs) {
     List<String> command = new ArrayList<>();
     if (!gatewayCpus.isEmpty()) {
       command.addAll(
@@ -205,6 +306,7 @@ public final class SubscribersCommand implements Callable<Integer> {
     command.addAll(Home.weir("run", "--bootstrap", kafka.bootstrap(), "--roles", "gateway"));
     command.add("--job=" + folder.resolve("job.yaml"));
     command.add("--data-dir=" + folder.resolve("gateway-" + port));
+    command.add("--start=" + Instant.ofEpochMilli(firstMs));
     command.add("--http-port=" + port);
     command.add("--jwt-secret-file=" + secret());
     return Child.start(
@@ -220,12 +322,17 @@ public final class SubscribersCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean isReady(int port) {
+  /** Empty if the gateway refuses, or is not there. */
+  private Optional<String> get(int port, String path) {
     try {
-      var url = URI.create("http://127.0.0.1:" + port + "/readyz").toURL();
-      return ((HttpURLConnection) url.openConnection()).getResponseCode() == 200;
+      var connection = URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
+      connection.setRequestProperty(
+          "Authorization", "Bearer " + tokenFor(MadeUpResults.campaign(0)));
+      try (var body = connection.getInputStream()) {
+        return Optional.of(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+      }
     } catch (IOException e) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,39 +62,27 @@ final class Visitors {
   // Owned by the benchmark's main thread.
   private final SplittableRandom random = new SplittableRandom(1);
   private final SortedMap<String, List<Long>> delaysMs = new TreeMap<>();
-  private final Map<Long, Spent> spentByStart = new HashMap<>();
+  private final PublishedSpend published;
   private final long windowMs;
   private long stirredAtMs;
   private int failed;
   private int wrong;
 
-  /** What each campaign has truly been published as spending, from some start. */
-  private final class Spent {
-    final Map<Long, double[]> recent = new HashMap<>();
-    final double[] byCampaign = new double[campaigns];
-    long toMs;
-
-    double[] upTo(long endMs) {
-      for (; toMs < endMs; toMs += windowMs) {
-        for (int row = 0; row < campaigns * MadeUpResults.REGIONS; row++) {
-          int campaign = row / MadeUpResults.REGIONS;
-          byCampaign[campaign] += MadeUpResults.spend(toMs, campaign, row % MadeUpResults.REGIONS);
-        }
-        if (endMs - toMs <= 10 * windowMs) {
-          recent.put(toMs + windowMs, byCampaign.clone());
-        }
-      }
-      return recent.get(endMs);
-    }
-  }
-
-  Visitors(int dashboards, int bots, int campaigns, long windowMs, Function<Access, String> sign) {
+  Visitors(
+      int dashboards,
+      int bots,
+      int campaigns,
+      long windowMs,
+      PublishedSpend published,
+      Function<Access, String> sign) {
     this.dashboards = dashboards;
     this.campaigns = campaigns;
     this.windowMs = windowMs;
+    this.published = published;
     this.summaries = new AtomicReferenceArray<>(dashboards);
     this.botsZone =
-        ZoneOffset.ofHours(Math.floorMod(22 - LocalTime.now(ZoneOffset.UTC).getHour() + 12, 24) - 12);
+        ZoneOffset.ofHours(
+            Math.floorMod(22 - LocalTime.now(ZoneOffset.UTC).getHour() + 12, 24) - 12);
     long expiresMs = System.currentTimeMillis() + 86_400_000;
     for (int visitor = 0; visitor < dashboards + bots; visitor++) {
       var subject = Optional.of("visitor-" + visitor);
@@ -222,7 +209,8 @@ final class Visitors {
     }
     check(summary, summary.get("total"), receipt.subscriber());
     for (JsonNode leader : summary.get("leaders")) {
-      check(summary, leader, Integer.parseInt(leader.at("/group/campaign_id").asText().substring(1)));
+      check(
+          summary, leader, Integer.parseInt(leader.at("/group/campaign_id").asText().substring(1)));
     }
     timedCommits
         .apply(summary.get("to").asLong() - windowMs)
@@ -230,11 +218,13 @@ final class Visitors {
   }
 
   private void check(JsonNode range, JsonNode total, int visitor) {
-    Spent spent = spentByStart.computeIfAbsent(range.get("from").asLong(), any -> new Spent());
-    spent.toMs = Math.max(spent.toMs, range.get("from").asLong());
-    double expected = spent.upTo(range.get("to").asLong())[visitor % campaigns];
     JsonNode spend = total.at("/measures/spend");
-    boolean right = Math.abs(spend.path("estimate").asDouble() - expected) <= 1 + 1e-9 * expected;
+    boolean right =
+        published.allows(
+            visitor % campaigns,
+            range.get("from").asLong(),
+            range.get("to").asLong(),
+            spend.path("estimate").asDouble());
     wrong += right && spend.path("high").isNumber() ? 0 : 1;
   }
 
