@@ -30,6 +30,11 @@ public interface Block {
     return UNKNOWN_EPOCH;
   }
 
+  /** Its length in the log, or 0 if it was not fetched as it is. */
+  default int bytes() {
+    return 0;
+  }
+
   /** Starts from the first event. This is where decompression is paid for. */
   Events open();
 

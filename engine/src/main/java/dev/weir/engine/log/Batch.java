@@ -89,7 +89,7 @@ public final class Batch implements Block {
         && ControlRecordType.parse(header.iterator().next().key()) == ControlRecordType.ABORT;
   }
 
-  /** Its length in the log. */
+  @Override
   public int bytes() {
     return header.sizeInBytes();
   }

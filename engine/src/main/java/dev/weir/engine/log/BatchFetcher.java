@@ -1,5 +1,8 @@
 package dev.weir.engine.log;
 
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
@@ -64,11 +67,11 @@ public final class BatchFetcher implements AutoCloseable {
     asking = true;
     fetcher.fetch(
         leader.node(),
-        List.of(new Fetcher.Want(partition, leader.epoch(), position, Optional.empty())),
+        List.of(new Want(partition, leader.epoch(), position, Optional.empty())),
         answers -> {
           asking = false;
-          Fetcher.Fetched fetched = answers.get(partition);
-          if (fetched != null && fetched.outcome() == Fetcher.Outcome.OUT_OF_RANGE) {
+          Fetched<Batch> fetched = answers.get(partition);
+          if (fetched != null && fetched.outcome() == Outcome.OUT_OF_RANGE) {
             throw new OffsetOutOfRangeException("The log no longer holds " + where(partition));
           }
           for (Batch batch : fetched == null ? List.<Batch>of() : fetched.batches()) {

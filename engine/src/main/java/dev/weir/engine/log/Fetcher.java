@@ -1,5 +1,8 @@
 package dev.weir.engine.log;
 
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Want;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,69 +33,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 public final class Fetcher {
 
   private static final int PARTITION_BYTES = 2 << 20;
-
-  /**
-   * Where to read a partition from.
-   *
-   * @param lastEpoch the leader epoch of the batch before the offset, if known. It lets the broker
-   *     notice that this reader has read records which the log has since lost.
-   * @param mostBytes if this is less than one batch, none may come
-   */
-  public record Want(
-      int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch, int mostBytes) {
-
-    public Want(int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch) {
-      this(partition, leaderEpoch, offset, lastEpoch, Integer.MAX_VALUE);
-    }
-
-    /** The last epoch may be {@link Batch#UNKNOWN_EPOCH}. */
-    public Want(int partition, int leaderEpoch, long offset, int lastEpoch) {
-      this(partition, leaderEpoch, offset, Optional.of(lastEpoch).filter(epoch -> epoch >= 0));
-    }
-
-    public Want upTo(int bytes) {
-      return new Want(partition, leaderEpoch, offset, lastEpoch, bytes);
-    }
-  }
-
-  /** How a fetch of one partition went. */
-  public enum Outcome {
-    READ,
-    /** The offset is no longer, or not yet, in the log. */
-    OUT_OF_RANGE,
-    /** The log was cut back past the offset. */
-    DIVERGED,
-    /** Some other error, such as a change of leader. */
-    RETRY
-  }
-
-  /**
-   * One partition's part of a response.
-   *
-   * @param batches good until {@link Brokers#recycle}
-   * @param visibleEnd how far the partition could be read; if it has diverged, where it did so
-   * @param corruptUntil if the batch after these is corrupt, where good ones seem to begin again;
-   *     else -1
-   */
-  public record Fetched(Outcome outcome, List<Batch> batches, long visibleEnd, long corruptUntil) {
-    /** The offset after the last batch, or {@code otherwise} if there is none. */
-    public long nextOffset(long otherwise) {
-      return batches.isEmpty() ? otherwise : batches.get(batches.size() - 1).nextOffset();
-    }
-
-    public boolean endsInCorruption() {
-      return corruptUntil >= 0;
-    }
-
-    /** Where to read on from after corruption, given the offset that was asked for. */
-    public long resumeOffset(long asked) {
-      return Math.max(nextOffset(asked) + 1, Math.min(corruptUntil, visibleEnd));
-    }
-
-    static Fetched failed(Outcome outcome) {
-      return new Fetched(outcome, List.of(), -1, -1);
-    }
-  }
 
   private final Brokers brokers;
   private final String topicName;
@@ -125,13 +65,13 @@ public final class Fetcher {
    * Asks a broker for what it has now, filling the response in the order given. The handler gets
    * each partition that was answered; none if the request failed.
    */
-  public void fetch(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched>> handler) {
+  public void fetch(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<Batch>>> handler) {
     fetch(broker, wants, 0, handler);
   }
 
   /** The same, but a broker that has nothing may wait this long for something. */
   public void fetch(
-      Node broker, List<Want> wants, int waitMs, Consumer<Map<Integer, Fetched>> handler) {
+      Node broker, List<Want> wants, int waitMs, Consumer<Map<Integer, Fetched<Batch>>> handler) {
     fetch(broker, wants, waitMs, Brokers.FETCH_BYTES, handler);
   }
 
@@ -139,7 +79,7 @@ public final class Fetcher {
    * Fetches at most one batch, only to learn the outcomes. Of all that a client may ask, only a
    * fetch is checked against the topic's id and the last epoch.
    */
-  public void probe(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched>> handler) {
+  public void probe(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<Batch>>> handler) {
     fetch(broker, wants, 0, 1, handler);
   }
 
@@ -148,7 +88,7 @@ public final class Fetcher {
       List<Want> wants,
       int waitMs,
       int maxBytes,
-      Consumer<Map<Integer, Fetched>> handler) {
+      Consumer<Map<Integer, Fetched<Batch>>> handler) {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
     for (Want want : wants) {
       data.put(
@@ -170,7 +110,7 @@ public final class Fetcher {
         request,
         FetchResponse.class,
         response -> {
-          Map<Integer, Fetched> answers = new HashMap<>();
+          Map<Integer, Fetched<Batch>> answers = new HashMap<>();
           for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
             topic.partitions().forEach(part -> answers.put(part.partitionIndex(), parse(part)));
           }
@@ -178,7 +118,7 @@ public final class Fetcher {
         });
   }
 
-  private Fetched parse(FetchResponseData.PartitionData data) {
+  private Fetched<Batch> parse(FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED && essential) {
       throw error.exception("Not authorised to read " + topicName);
@@ -188,13 +128,13 @@ public final class Fetcher {
       brokers.refresh();
       return Fetched.failed(Outcome.RETRY);
     } else if (FetchResponse.isDivergingEpoch(data)) {
-      return new Fetched(Outcome.DIVERGED, List.of(), data.divergingEpoch().endOffset(), -1);
+      return new Fetched<>(Outcome.DIVERGED, List.of(), data.divergingEpoch().endOffset(), -1);
     }
     return read(data, unpacker);
   }
 
   /** Splits a partition's bytes into batches. The last may have been cut short, and is left out. */
-  static Fetched read(FetchResponseData.PartitionData data, Unpacker unpacker) {
+  static Fetched<Batch> read(FetchResponseData.PartitionData data, Unpacker unpacker) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     Aborts aborts = new Aborts(data.abortedTransactions());
     ByteBuffer bytes = records.buffer();
@@ -212,9 +152,9 @@ public final class Fetcher {
       }
     } catch (CorruptRecordException e) {
       long until = Damage.endOffset(bytes.slice(at, bytes.limit() - at));
-      return new Fetched(Outcome.READ, batches, data.lastStableOffset(), until);
+      return new Fetched<>(Outcome.READ, batches, data.lastStableOffset(), until);
     }
-    return new Fetched(Outcome.READ, batches, data.lastStableOffset(), -1);
+    return new Fetched<>(Outcome.READ, batches, data.lastStableOffset(), -1);
   }
 
   /** Follows the aborted transactions that a response lists, through its batches in order. */

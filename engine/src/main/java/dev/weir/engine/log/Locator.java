@@ -1,8 +1,9 @@
 package dev.weir.engine.log;
 
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.sample.Block;
-import dev.weir.engine.log.Offsets.Place;
-import dev.weir.engine.log.Offsets.Question;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,7 @@ public final class Locator {
     int partition = question.partition();
     fetcher.probe(
         broker,
-        List.of(new Fetcher.Want(partition, question.leaderEpoch(), offset, Block.UNKNOWN_EPOCH)),
+        List.of(new Want(partition, question.leaderEpoch(), offset, Block.UNKNOWN_EPOCH)),
         answers -> {
           List<Batch> batches =
               answers.containsKey(partition) ? answers.get(partition).batches() : List.of();

@@ -2,6 +2,10 @@ package dev.weir.engine.log;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Reach;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,24 +32,6 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
 /** Questions to a broker about where things are in the log. Unanswered partitions are left out. */
 public final class Offsets {
-
-  /** From a replica that agrees on who the leader is, and is not it. */
-  public static final long FOLLOWER = -1;
-
-  /** A question about a partition, which a broker answers only in this leader epoch. */
-  public record Question(int partition, int leaderEpoch, long timeMs) {}
-
-  /**
-   * Where a window starts in a partition.
-   *
-   * @param offset the first that is stamped at or after the time, or if none is visible yet, one
-   *     that no such record can come before
-   * @param stampMs that of the record which was found; negative if none was
-   */
-  public record Place(long offset, long stampMs, long logStart, long visibleEnd) {}
-
-  /** As much of a {@link Place} as two questions give. */
-  public record Reach(long offset, long stampMs, long visibleEnd) {}
 
   private final Brokers brokers;
   private final String topicName;
@@ -166,7 +152,7 @@ public final class Offsets {
   /**
    * Asks a replica where the current leader epoch ends. For the leader that is the very end of its
    * log, with every record that it has stamped so far, even those still replicating; another
-   * replica gives {@link #FOLLOWER}.
+   * replica gives {@link InputLog#FOLLOWER}.
    *
    * <p>A broker stamps a batch and extends the log under one lock, and may stall in between, say to
    * roll a segment. The epoch's end is read without that lock. Listing a partition's producers
@@ -195,7 +181,8 @@ public final class Offsets {
         questions,
         ends -> {
           ends.entrySet()
-              .removeIf(end -> end.getValue() != FOLLOWER && !waitedOut.contains(end.getKey()));
+              .removeIf(
+                  end -> end.getValue() != InputLog.FOLLOWER && !waitedOut.contains(end.getKey()));
           handler.accept(ends);
         });
   }
@@ -228,7 +215,7 @@ public final class Offsets {
                               if (part.errorCode() == Errors.NONE.code() && part.endOffset() >= 0) {
                                 ends.put(part.partition(), part.endOffset());
                               } else if (part.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()) {
-                                ends.put(part.partition(), FOLLOWER);
+                                ends.put(part.partition(), InputLog.FOLLOWER);
                               }
                             }
                           }));

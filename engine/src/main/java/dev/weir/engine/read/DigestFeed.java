@@ -1,56 +1,55 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.fetch.FetchScheduler;
+import dev.weir.core.fetch.InputFeed;
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.fetch.InputLog.Leader;
+import dev.weir.core.fetch.WindowEnds;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Digests;
 import dev.weir.core.read.Reader;
-import dev.weir.engine.Context;
-import dev.weir.engine.InputWatch;
-import dev.weir.engine.log.Brokers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Stands before a {@link Feed} for cursors that have digests. In place of fetching, it asks the log
- * only where their windows end so far; it lets the feed have a cursor when digests will not do.
+ * Stands before a {@link FetchScheduler} for cursors that have digests. In place of fetching, it
+ * asks the log only where their windows end so far; it lets the feed have a cursor when digests
+ * will not do.
  */
-final class DigestFeed {
+final class DigestFeed implements InputFeed.Supply {
 
   private final Reader reader;
   private final DigestFollower follower;
   private final Digests digests;
-  private final Brokers brokers;
+  private final InputLog log;
   private final WindowEnds windowEnds;
-  private final InputWatch input;
   private final Map<Integer, Integer> leaderEpochs = new HashMap<>();
 
   private long askedMs;
 
-  DigestFeed(
-      Reader reader, DigestFollower follower, Brokers brokers, Context context, long roomBytes) {
+  DigestFeed(Reader reader, DigestFollower follower, InputLog log, long roomBytes) {
     this.reader = reader;
     this.follower = follower;
-    this.brokers = brokers;
-
-    input = context.input();
+    this.log = log;
     // An answer that does not fit is left for the feed, which gets any cursor that hears nothing.
-    windowEnds = new WindowEnds(brokers, cursor -> {});
+    windowEnds = new WindowEnds(log, cursor -> {});
     digests = reader.digests();
     digests.room(roomBytes);
   }
 
-  /** Does whatever is due for these live cursors, and says when something next will be. */
-  long serve(List<Cursor> cursors, Feed feed, long nowMs) {
+  @Override
+  public long serve(List<Cursor> cursors, FetchScheduler feed, long nowMs) {
     follower.tell(nowMs);
-    boolean mustLook = digests.isEmpty() || !input.mayTrustUnseen(cursors.get(0).windowMs());
+    boolean mustLook = digests.isEmpty() || !log.mayTrustUnseen(cursors.get(0).windowMs());
     long nextMs = mustLook ? feed.ask(cursors, nowMs) : follow(feed, nowMs);
     return Math.min(nextMs, follower.ask(nowMs)); // Now that cursors have made room.
   }
 
-  private long follow(Feed feed, long nowMs) {
+  private long follow(FetchScheduler feed, long nowMs) {
     for (Cursor cursor : reader.liveCursors()) {
-      brokers.leaderOf(cursor.partition()).ifPresent(leader -> notice(cursor, leader, nowMs));
+      log.leaderOf(cursor.partition()).ifPresent(leader -> notice(cursor, leader, nowMs));
     }
     List<Cursor> needLog = new ArrayList<>();
     List<Cursor> following = new ArrayList<>();
@@ -73,7 +72,7 @@ final class DigestFeed {
     return nextMs;
   }
 
-  private void notice(Cursor cursor, Brokers.Leader leader, long nowMs) {
+  private void notice(Cursor cursor, Leader leader, long nowMs) {
     Integer before = leaderEpochs.put(cursor.partition(), leader.epoch());
     boolean sameTopic = cursor.follows(leader.topicId(), leader.epoch(), nowMs);
     if (!sameTopic || (before != null && before != leader.epoch())) {

@@ -3,6 +3,10 @@ package dev.weir.engine.read;
 import dev.weir.core.digest.Digest;
 import dev.weir.core.digest.Routing;
 import dev.weir.core.digest.Terms;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.read.Digests;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Block;
@@ -148,17 +152,17 @@ final class DigestFollower {
       return;
     }
     boolean newRound = terms.rounds().isFetchDue(line.askedMs, nowMs);
-    List<Offsets.Question> unplaced = new ArrayList<>();
-    List<Fetcher.Want> wants = new ArrayList<>();
+    List<Question> unplaced = new ArrayList<>();
+    List<Want> wants = new ArrayList<>();
     // The broker fills the response in order, so whichever is furthest behind goes first.
     led.sort(Comparator.comparingLong(route -> route.readToMs));
     for (Route route : led) {
       if (newRound || route.moreWaits) {
         int epoch = leaderOf(route).map(Brokers.Leader::epoch).orElse(-1);
         if (route.offset == UNPLACED) {
-          unplaced.add(new Offsets.Question(route.number, epoch, 0));
+          unplaced.add(new Question(route.number, epoch, 0));
         } else if (route.served.stream().anyMatch(digests::hasRoom)) {
-          wants.add(new Fetcher.Want(route.number, epoch, route.offset, Optional.empty()));
+          wants.add(new Want(route.number, epoch, route.offset, Optional.empty()));
         } else {
           route.moreWaits = true;
         }
@@ -176,7 +180,7 @@ final class DigestFollower {
     Optional.ofNullable(routes.get(number)).ifPresent(route -> route.offset = offset);
   }
 
-  private void fetch(Node broker, Line line, List<Fetcher.Want> wants, long nowMs) {
+  private void fetch(Node broker, Line line, List<Want> wants, long nowMs) {
     List<Route> asked = wants.stream().map(want -> routes.get(want.partition())).toList();
     line.busy = true;
     line.askedMs = nowMs;
@@ -188,18 +192,18 @@ final class DigestFollower {
           line.heardMs = nowMs;
           boolean progressed = answers.values().stream().anyMatch(one -> !one.batches().isEmpty());
           for (Route route : asked) {
-            Fetcher.Fetched fetched = answers.get(route.number);
+            Fetched<Batch> fetched = answers.get(route.number);
             route.moreWaits = fetched != null && take(route, fetched) && progressed;
           }
         });
   }
 
   /** Says whether the broker had more than would fit in the response. */
-  private boolean take(Route route, Fetcher.Fetched fetched) {
-    if (fetched.outcome() == Fetcher.Outcome.RETRY) {
+  private boolean take(Route route, Fetched<Batch> fetched) {
+    if (fetched.outcome() == Outcome.RETRY) {
       return false;
     }
-    if (fetched.outcome() != Fetcher.Outcome.READ || fetched.endsInCorruption()) {
+    if (fetched.outcome() != Outcome.READ || fetched.endsInCorruption()) {
       route.offset = UNPLACED;
       return false;
     }

@@ -3,6 +3,8 @@ package dev.weir.engine.read;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.control.Plans;
+import dev.weir.core.fetch.InputFeed;
+import dev.weir.core.fetch.InputLog;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
@@ -13,10 +15,8 @@ import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.Worker;
 import dev.weir.engine.log.Brokers;
-import dev.weir.engine.log.Fetcher;
 import dev.weir.query.JsonDecoder;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -56,13 +56,7 @@ final class Lane implements Worker.Task {
   private final Brokers brokers;
   private final KafkaOutbox outbox;
   private final Reader reader;
-  private final Feed liveFeed;
-  private final Feed lateFeed;
-  private final Feed rescueFeed;
-  private final List<Feed> feeds;
-  private final DigestFeed digestFeed;
-  private final IdleProofs proofs;
-  private final WindowEdges edges;
+  private final InputFeed feed;
   private final CoreMeter meter = new CoreMeter();
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
@@ -92,15 +86,10 @@ final class Lane implements Worker.Task {
                 outbox,
                 new SplittableRandom(new SecureRandom().nextLong())::nextLong,
                 CoreMeter::cpuNs));
-    Fetcher fetcher = new Fetcher(brokers);
-    liveFeed = new Feed(reader, brokers, fetcher, clock, context.input());
-    lateFeed = new Feed(reader, brokers, fetcher, clock, context.input());
-    rescueFeed = new Feed(reader, brokers, fetcher, clock, context.input());
-    feeds = List.of(liveFeed, rescueFeed, lateFeed);
+    InputLog log = new KafkaInputLog(brokers, clock, context.input());
     DigestFollower follower = new DigestFollower(context, shared.digests(), reader, brokers);
-    digestFeed = new DigestFeed(reader, follower, brokers, context, shared.outboxBytes());
-    edges = new WindowEdges(reader, brokers, clock, context.input());
-    proofs = new IdleProofs(reader, brokers, fetcher, clock, edges);
+    DigestFeed digests = new DigestFeed(reader, follower, log, shared.outboxBytes());
+    feed = new InputFeed(reader, log, digests, Lane::warnOfLoss);
     stats = reader.stats();
   }
 
@@ -156,19 +145,15 @@ final class Lane implements Worker.Task {
     attend();
     long nowMs = clock.nowMs();
     long nextMs = ask(nowMs);
-    if (hasArrivals()) { // They are scanned once the next request is on its way.
+    if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
       brokers.exchange(0);
-      feeds.forEach(feed -> feed.scan(this::attend));
+      feed.scan(this::attend);
     } else {
       meter.waitIn(() -> brokers.exchange(Math.max(0, nextMs - nowMs)));
     }
-    if (!hasArrivals()) {
+    if (!feed.hasArrivals()) {
       brokers.recycle();
     }
-  }
-
-  private boolean hasArrivals() {
-    return feeds.stream().anyMatch(Feed::hasArrivals);
   }
 
   /** Does what must not wait behind a scan. */
@@ -182,22 +167,27 @@ final class Lane implements Worker.Task {
 
   /** Asks the brokers whatever is due, and says when there will next be something to do. */
   private long ask(long nowMs) {
-    long nextMs = tickedMs + Reader.TICK_MS;
-    if (!outbox.isFull()) {
-      edges.attempt(nowMs);
-      nextMs = Math.min(nextMs, serve(liveFeed, reader.liveToRead(nowMs), nowMs));
-      nextMs = Math.min(nextMs, serve(rescueFeed, reader.rescuesToRead(nowMs), nowMs));
-      nextMs = Math.min(nextMs, serve(lateFeed, reader.lateToRead(nowMs), nowMs));
-    }
-    return nextMs;
+    long nextTickMs = tickedMs + Reader.TICK_MS;
+    return outbox.isFull() ? nextTickMs : Math.min(nextTickMs, feed.ask(nowMs));
   }
 
-  private long serve(Feed feed, List<Cursor> cursors, long nowMs) {
-    if (cursors.isEmpty()) {
-      return Long.MAX_VALUE;
+  private static void warnOfLoss(int partition, long from, long to, InputFeed.Loss why) {
+    switch (why) {
+      case CORRUPT, DELETED ->
+          LOG.warn(
+              "Offsets {} to {} of partition {} are {}; their windows will be missing input",
+              from,
+              to,
+              partition,
+              why == InputFeed.Loss.CORRUPT ? "corrupt" : "deleted before they were read");
+      case TRUNCATED ->
+          LOG.warn(
+              "Partition {} has lost offsets {} to {}, so their windows will be missing input."
+                  + " Did its brokers lose power, or was a leader elected uncleanly?",
+              partition,
+              from,
+              to);
     }
-    proofs.attempt(cursors, nowMs);
-    return feed == liveFeed ? digestFeed.serve(cursors, feed, nowMs) : feed.ask(cursors, nowMs);
   }
 
   private void tick(long nowMs) {

@@ -1,5 +1,11 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.recount.ExactScan;
 import dev.weir.core.recount.Obstacle;
 import dev.weir.engine.LogClock;
@@ -109,7 +115,7 @@ final class InputReader implements AutoCloseable {
     if (scan.isLocated()) {
       return fetch(leader);
     }
-    Optional<Offsets.Place> place = locate(leader);
+    Optional<Place> place = locate(leader);
     place.ifPresent(at -> scan.located(at.offset(), at.logStart(), isOriginalTopic.test(topicId)));
     return place.isPresent();
   }
@@ -119,11 +125,10 @@ final class InputReader implements AutoCloseable {
     boolean timeHasPassed =
         leader.inSync().stream().allMatch(n -> clock.passedMs(n.id()) >= scan.range().toMs());
     boolean atEnd = stuckNs > 0 && timeHasPassed && logEndsAtPosition(leader);
-    var want =
-        new Fetcher.Want(scan.range().partition(), leader.epoch(), scan.position(), lastEpoch);
-    Optional<Fetcher.Fetched> answer =
+    var want = new Want(scan.range().partition(), leader.epoch(), scan.position(), lastEpoch);
+    Optional<Fetched<Batch>> answer =
         ask(handler -> fetcher.fetch(leader.node(), List.of(want), handler));
-    switch (answer.map(Fetcher.Fetched::outcome).orElse(Fetcher.Outcome.RETRY)) {
+    switch (answer.map(Fetched<Batch>::outcome).orElse(Outcome.RETRY)) {
       case READ -> {
         fetched.addAll(answer.get().batches());
         if (fetched.isEmpty() && answer.get().endsInCorruption()) {
@@ -145,7 +150,7 @@ final class InputReader implements AutoCloseable {
   /** As for a live reader's idle partition, the other replicas must agree on who leads. */
   private boolean logEndsAtPosition(Brokers.Leader leader) {
     for (Node replica : leader.inSync()) {
-      long expected = replica.id() == leader.node().id() ? scan.position() : Offsets.FOLLOWER;
+      long expected = replica.id() == leader.node().id() ? scan.position() : InputLog.FOLLOWER;
       Optional<Long> end = ask(handler -> offsets.logEnds(replica, question(leader), handler));
       if (!end.equals(Optional.of(expected))) {
         brokers.refresh();
@@ -155,13 +160,13 @@ final class InputReader implements AutoCloseable {
     return true;
   }
 
-  private Optional<Offsets.Place> locate(Brokers.Leader leader) {
+  private Optional<Place> locate(Brokers.Leader leader) {
     return ask(handler -> locator.locate(leader.node(), question(leader), clock.nowMs(), handler));
   }
 
-  private List<Offsets.Question> question(Brokers.Leader leader) {
+  private List<Question> question(Brokers.Leader leader) {
     ExactScan.Range range = scan.range();
-    return List.of(new Offsets.Question(range.partition(), leader.epoch(), range.fromMs()));
+    return List.of(new Question(range.partition(), leader.epoch(), range.fromMs()));
   }
 
   /** Waits for the answer about the scan's partition; empty if the request failed. */

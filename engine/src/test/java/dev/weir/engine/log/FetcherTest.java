@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.Block;
 import java.io.ByteArrayOutputStream;
@@ -164,7 +165,7 @@ class FetcherTest {
         List.of(
             MemoryRecords.withRecords(0L, LZ4, awkward(500)),
             MemoryRecords.withRecords(500L, Compression.gzip().build(), awkward(500)));
-    Fetcher.Fetched fetched = fetch(log);
+    Fetched<Batch> fetched = fetch(log);
     fetched.batches().forEach(batch -> batch.open().next());
 
     assertThat(walk(fetched)).isEqualTo(kafkasReading(log));
@@ -184,7 +185,7 @@ class FetcherTest {
             marker(22, 1, ControlRecordType.COMMIT),
             transactional(23, 1));
 
-    Fetcher.Fetched fetched = read(bytes(log), aborted(1, 23), aborted(2, 20), aborted(1, 4));
+    Fetched<Batch> fetched = read(bytes(log), aborted(1, 23), aborted(2, 20), aborted(1, 4));
 
     assertThat(fetched.batches())
         .extracting(Batch::events)
@@ -198,7 +199,7 @@ class FetcherTest {
   void aBatchCutShortByTheFetchSizeIsLeftForTheNextFetch() {
     List<MemoryRecords> log = List.of(transactional(0, 1), transactional(2, 1));
     for (int extra = 0; extra < Math.min(200, log.get(1).sizeInBytes()); extra++) {
-      Fetcher.Fetched fetched = read(bytes(log).limit(log.get(0).sizeInBytes() + extra));
+      Fetched<Batch> fetched = read(bytes(log).limit(log.get(0).sizeInBytes() + extra));
 
       assertThat(fetched.batches()).hasSize(1);
       assertThat(fetched.endsInCorruption()).isFalse();
@@ -214,7 +215,7 @@ class FetcherTest {
     int at = log.get(0).sizeInBytes() + damagedAt;
     bytes.put(at, (byte) ~bytes.get(at));
 
-    Fetcher.Fetched fetched = read(bytes);
+    Fetched<Batch> fetched = read(bytes);
 
     assertThat(walk(fetched)).isEqualTo(kafkasReading(log.subList(0, 1)));
     assertThat(fetched.corruptUntil()).isEqualTo(4);
@@ -307,11 +308,11 @@ class FetcherTest {
     return bytes.flip();
   }
 
-  private Fetcher.Fetched fetch(List<MemoryRecords> log) {
+  private Fetched<Batch> fetch(List<MemoryRecords> log) {
     return read(bytes(log));
   }
 
-  private Fetcher.Fetched read(ByteBuffer bytes, AbortedTransaction... aborted) {
+  private Fetched<Batch> read(ByteBuffer bytes, AbortedTransaction... aborted) {
     PartitionData data = new PartitionData().setRecords(MemoryRecords.readableRecords(bytes));
     return Fetcher.read(data.setAbortedTransactions(List.of(aborted)), unpacker);
   }
@@ -324,7 +325,7 @@ class FetcherTest {
     return events;
   }
 
-  private static List<Seen> walk(Fetcher.Fetched fetched) {
+  private static List<Seen> walk(Fetched<Batch> fetched) {
     return fetched.batches().stream().flatMap(batch -> walk(batch).stream()).toList();
   }
 

@@ -1,5 +1,8 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.log.Batch;
 import dev.weir.engine.log.Brokers;
@@ -71,15 +74,13 @@ final class Tail implements AutoCloseable {
       brokers.poll(Math.min(timeoutMs, BACKOFF_MS));
       return;
     }
-    Map<Node, List<Fetcher.Want>> wants = new HashMap<>();
+    Map<Node, List<Want>> wants = new HashMap<>();
     for (int partition = 0; partition < positions.length; partition++) {
       Optional<Brokers.Leader> leader = brokers.leaderOf(partition);
       if (leader.isPresent() && wanted.test(partition) && isSeconded(leader.get(), nowMs)) {
         wants
             .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
-            .add(
-                new Fetcher.Want(
-                    partition, leader.get().epoch(), positions[partition], Optional.empty()));
+            .add(new Want(partition, leader.get().epoch(), positions[partition], Optional.empty()));
       }
     }
     wants.forEach((broker, itsWants) -> ask(broker, itsWants, nowMs));
@@ -105,7 +106,7 @@ final class Tail implements AutoCloseable {
     return others.isEmpty() || others.stream().anyMatch(heard::contains);
   }
 
-  private void ask(Node broker, List<Fetcher.Want> wants, long nowMs) {
+  private void ask(Node broker, List<Want> wants, long nowMs) {
     if (asking.add(broker)) {
       fetcher.fetch(
           broker,
@@ -118,16 +119,16 @@ final class Tail implements AutoCloseable {
     }
   }
 
-  private void take(Fetcher.Want want, Fetcher.Fetched fetched, long askedAtMs) {
+  private void take(Want want, Fetched<Batch> fetched, long askedAtMs) {
     int partition = want.partition();
     if (positions[partition] != want.offset()) {
       return; // A new leader has answered meanwhile.
     }
-    if (fetched != null && fetched.outcome() == Fetcher.Outcome.OUT_OF_RANGE) {
+    if (fetched != null && fetched.outcome() == Outcome.OUT_OF_RANGE) {
       throw new OffsetOutOfRangeException(
           "%s-%d has no offset %d".formatted(brokers.topic(), partition, want.offset()));
     }
-    if (fetched == null || fetched.outcome() != Fetcher.Outcome.READ) {
+    if (fetched == null || fetched.outcome() != Outcome.READ) {
       retryMs = nowMs() + BACKOFF_MS;
       return;
     }

@@ -9,10 +9,27 @@ final class Broker {
   /** Until then it stamps and appends input, but cannot replicate it, so nobody can read it. */
   long stalledUntilMs;
 
+  /** Until then it is cut off from the other brokers, and takes itself for the leader it was. */
+  long deposedUntilMs;
+
   long skewMs;
+
+  private final int id;
 
   /** Never steps back, as the proof that an idle window has closed assumes. */
   private long clockMs;
+
+  Broker(int id) {
+    this.id = id;
+  }
+
+  int id() {
+    return id;
+  }
+
+  boolean isDeposed(long nowMs) {
+    return nowMs < deposedUntilMs;
+  }
 
   void advance(long nowMs) {
     clockMs = Math.max(clockMs, nowMs + skewMs);

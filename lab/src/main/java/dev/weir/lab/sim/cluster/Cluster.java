@@ -15,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The whole simulated system, which advances ten milliseconds at a step. In a step, nodes first
@@ -35,7 +34,7 @@ public final class Cluster {
   private final Blueprint blueprint;
   private final Layout layout;
   private final SplittableRandom random;
-  private final List<Broker> brokers = Stream.generate(Broker::new).limit(BROKERS).toList();
+  private final List<Broker> brokers = IntStream.range(0, BROKERS).mapToObj(Broker::new).toList();
   private final List<Partition> partitions;
   private final List<Shard> shards;
   private final List<Node> nodes = new ArrayList<>();
@@ -58,7 +57,9 @@ public final class Cluster {
     random = new SplittableRandom(blueprint.seed());
     witness = new Witness(blueprint.job(), blueprint.shards());
     partitions =
-        IntStream.range(0, blueprint.partitions()).mapToObj(p -> new Partition(broker(p))).toList();
+        IntStream.range(0, blueprint.partitions())
+            .mapToObj(p -> new Partition(List.of(broker(p), broker(p + 1), broker(p + 2))))
+            .toList();
     shards =
         IntStream.range(0, blueprint.shards()).mapToObj(s -> new Shard(broker(s + 1))).toList();
     blueprint.machines().forEach(this::start);

@@ -20,6 +20,8 @@ public enum Fault {
   NO_CHECKPOINTS(5_000),
   /** Killed, frozen or out of disk, until another takes its place. It may be the coordinator. */
   BROKER_DOWN(6_000),
+  /** Cut off from the other brokers and replaced, while it goes on answering clients. */
+  LEADER_DEPOSED(20_000),
   REPLICATION_STALLED(4_000),
   BROKER_CLOCK_OFF(20_000),
   BATCH_TWICE(1_000),
@@ -86,6 +88,7 @@ public enum Fault {
         restart(cluster, node, forMs);
       }
       case BROKER_DOWN -> broker.downUntilMs = untilMs;
+      case LEADER_DEPOSED -> broker.deposedUntilMs = untilMs;
       case REPLICATION_STALLED -> broker.stalledUntilMs = untilMs;
       case BROKER_CLOCK_OFF -> {
         broker.skewMs = random.nextLong(-3000, 3000);

@@ -94,7 +94,8 @@ final class Invariants {
       if (!used.lossy()) {
         require(span.from() >= first && span.to() <= end, "an offset is in its own window");
         require(
-            !span.closes() || (span.to() == end && log.leader().clockMs() >= endMs),
+            !span.closes()
+                || (span.to() == end && (end < log.end() || log.leader().clockMs() >= endMs)),
             "a window closes on proof");
       }
     }

@@ -2,19 +2,15 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.control.Controller;
 import dev.weir.core.control.Plans;
+import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
-import dev.weir.core.read.Gaps;
 import dev.weir.core.read.Reader;
-import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
-import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.PackedDecoder;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +18,11 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 
-/** Hosts a real {@link Reader} as the engine's lane does, and charges its work to a CPU quota. */
+/** Runs the engine's own {@link Reader} and {@link InputFeed}, and charges them to a CPU quota. */
 final class Lane {
 
-  private static final long PAUSE_MS = 60;
-  private static final long CLOSE_LASTS_MS = 300;
+  /** In one step of the cluster, as on a network where each takes a millisecond. */
+  private static final int MOST_ROUND_TRIPS = 10;
 
   /** A trail and then its partials, each replicated. */
   private static final long SAVE_MS = 20;
@@ -55,12 +51,14 @@ final class Lane {
   private final PackedDecoder decoder;
   private final Reader reader;
   private final Queue<Parcel> outbox = new ArrayDeque<>();
-  private final Map<Integer, Cursor> live = new HashMap<>();
+  private final SimulatedInputLog log;
+  private final InputFeed feed;
   private final Map<Integer, Checkpoint> saved = new HashMap<>();
   private long chargedNs;
   private double grantedNs;
   private long tickedMs;
-  private long nextFetchMs;
+  private long nextAskMs;
+  private boolean hearingAnswers;
 
   /** {@code isSecond} is for a {@link StandingReader}. */
   Lane(
@@ -85,6 +83,13 @@ final class Lane {
                 spanIds::nextLong,
                 this::cpuNs));
     reader.room(node.machine().room());
+    log = new SimulatedInputLog(cluster, node, ns -> chargedNs += ns);
+    feed =
+        new InputFeed(
+            reader,
+            log,
+            InputFeed.Supply.BY_FETCHING,
+            (partition, from, to, why) -> cluster.mark(Mark.INPUT_DELETED_UNREAD));
   }
 
   Reader reader() {
@@ -103,10 +108,10 @@ final class Lane {
   /** How long the oldest event that it could read for a live window has waited. */
   long lagMs(long nowMs) {
     long lagMs = 0;
-    for (Cursor cursor : live.values()) {
-      Partition log = cluster.partition(cursor.partition());
-      if (reader.owns(cursor) && cursor.isLocated() && cursor.position() < log.visibleEnd()) {
-        lagMs = Math.max(lagMs, nowMs - log.blockAt(cursor.position()).timestampMs());
+    for (Cursor cursor : reader.liveCursors()) {
+      Partition input = cluster.partition(cursor.partition());
+      if (cursor.isLocated() && cursor.position() < input.visibleEnd()) {
+        lagMs = Math.max(lagMs, nowMs - input.blockAt(cursor.position()).timestampMs());
       }
     }
     return lagMs;
@@ -133,93 +138,42 @@ final class Lane {
     }
     if (nowMs - tickedMs >= Reader.TICK_MS) {
       tickedMs = nowMs;
+      nextAskMs = nowMs;
       Plans plans = node.plans();
       reader.follow(plans, plans.settledBeforeMs());
       reader.tick(nowMs, node.cores());
     }
-    if (nowMs >= nextFetchMs && node.hears()) {
-      reader.toCount(nowMs).forEach(cursor -> count(cursor, nowMs));
-      boolean more = fetch(nowMs);
-      long windowMs = cluster.blueprint().job().windowMs();
-      long intoWindowMs = nowMs % windowMs;
-      long pauseMs =
-          more || intoWindowMs < CLOSE_LASTS_MS ? 0 : Math.min(PAUSE_MS, windowMs - intoWindowMs);
-      nextFetchMs = nowMs + pauseMs + (more ? 0 : node.delayMs());
+    long offsetsInAStep = (long) (cores * Cluster.STEP_MS * 1e6 / prices.exactNs());
+    for (int round = 0; round < MOST_ROUND_TRIPS && hasCpu() && step(nowMs, offsetsInAStep); ) {
+      round++;
     }
   }
 
-  /** Looks up the edges of a window that has a block after it. */
-  private void count(Cursor cursor, long nowMs) {
-    Partition log = cluster.partition(cursor.partition());
-    long start = log.firstOffsetOf(cursor.windowMs());
-    long end = log.firstOffsetOf(cursor.windowEndMs());
-    boolean isWhole = log.start() == 0 || log.start() < start;
-    if (log.leader().isUp(nowMs) && end < log.visibleEnd() && isWhole) {
-      cluster.mark(Mark.UNREAD_OFFSETS_COUNTED);
-      var unused =
-          reader
-              .gaps()
-              .count(cursor, Optional.of(start).filter(s -> Gaps.lacksStart(cursor)), end, nowMs);
+  /** One turn of the engine's loop. Says whether anything happened. */
+  private boolean step(long nowMs, long offsets) {
+    if (nowMs >= nextAskMs) {
+      nextAskMs = feed.ask(nowMs);
     }
+    boolean scans = feed.hasArrivals();
+    hearingAnswers = true;
+    boolean heard = log.exchange(offsets);
+    hearingAnswers = false;
+    if (scans) {
+      feed.scan(() -> {});
+    }
+    nextAskMs = scans || heard ? nowMs : nextAskMs;
+    return scans || heard;
   }
 
   private boolean hasCpu() {
     return cpuNs() < grantedNs;
   }
 
-  /** Reads a block for each cursor by turns, and says whether any has more to read. */
-  private boolean fetch(long nowMs) {
-    List<Cursor> open = new ArrayList<>(reader.liveToRead(nowMs));
-    open.forEach(cursor -> live.put(cursor.partition(), cursor));
-    open.addAll(reader.rescuesToRead(nowMs));
-    open.addAll(reader.lateToRead(nowMs));
-    open.removeIf(cursor -> !cluster.partition(cursor.partition()).leader().isUp(nowMs));
-    open.forEach(cursor -> place(cursor, nowMs));
-    open.sort(Comparator.comparingLong(Cursor::readToMs));
-    while (!open.isEmpty() && hasCpu()) {
-      open.removeIf(cursor -> hasCpu() && !readBlock(cursor, nowMs));
-    }
-    return !open.isEmpty();
-  }
-
-  private void place(Cursor cursor, long nowMs) {
-    Partition log = cluster.partition(cursor.partition());
-    if (!cursor.isLocated()) {
-      long first = Math.min(log.firstOffsetOf(cursor.windowMs()), log.visibleEnd());
-      cursor.located(first, log.start(), nowMs);
-    } else if (cursor.position() < log.start()) {
-      cluster.mark(Mark.INPUT_DELETED_UNREAD);
-      cursor.lost(log.start(), nowMs);
-    }
-    cursor.sawEnd(log.visibleEnd(), nowMs);
-  }
-
-  /** Says whether the cursor moved. */
-  private boolean readBlock(Cursor cursor, long nowMs) {
-    Partition log = cluster.partition(cursor.partition());
-    if (reader.skips(cursor, nowMs)) {
-      long windowEnd = Math.min(log.firstOffsetOf(cursor.windowEndMs()), log.visibleEnd());
-      cursor.vouch(cursor.windowMs(), windowEnd, log.visibleEnd());
-      reader.skip(cursor, nowMs);
-    }
-    long position = cursor.position();
-    if (position < log.visibleEnd()) {
-      EventBlock block = log.blockAt(position);
-      reader.deliver(cursor, List.of(new Fetched(block)), nowMs);
-      chargedNs += block.events() * prices.fetchNs();
-    } else if (cursor.windowEndMs() <= Math.min(nowMs, log.leader().clockMs())) {
-      long windowMs = cursor.windowMs();
-      cursor.provenEnd(log.end(), log.leader().clockMs());
-      if (cursor.windowMs() > windowMs) {
-        cluster.mark(Mark.CLOSED_BY_IDLE_PROOF);
-      } else if (log.firstOffsetOf(cursor.windowEndMs()) > position) {
-        cluster.mark(Mark.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
-      }
-    }
-    return cursor.position() > position;
-  }
-
   private void post(Scanner.Output output, Optional<Checkpoint> checkpoint) {
+    if (hearingAnswers && output.trail().span().closes()) {
+      cluster.mark(
+          checkpoint.isPresent() ? Mark.CLOSED_BY_IDLE_PROOF : Mark.UNREAD_OFFSETS_COUNTED);
+    }
     chargedNs += output.partials().stream().mapToLong(Partial::strata).sum() * prices.cellNs();
     long busyMs = (long) (Math.max(0, cpuNs() - grantedNs) / node.cores() / 1e6);
     long dueMs = cluster.nowMs() + busyMs + SAVE_MS + 2 * node.delayMs();
@@ -253,41 +207,6 @@ final class Lane {
       if (owns) {
         parcel.checkpoint.ifPresent(reached -> cluster.reached(partition, reached));
       }
-    }
-  }
-
-  /** Charges for the scan when, and as often as, it is opened. */
-  private final class Fetched implements Block {
-    private final Block block;
-
-    Fetched(Block block) {
-      this.block = block;
-    }
-
-    @Override
-    public long baseOffset() {
-      return block.baseOffset();
-    }
-
-    @Override
-    public long nextOffset() {
-      return block.nextOffset();
-    }
-
-    @Override
-    public long timestampMs() {
-      return block.timestampMs();
-    }
-
-    @Override
-    public int events() {
-      return block.events();
-    }
-
-    @Override
-    public Events open() {
-      chargedNs += block.events() * prices.scanNs();
-      return block.open();
     }
   }
 }

@@ -4,12 +4,14 @@ import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** One partition of the input. */
 final class Partition {
@@ -17,20 +19,62 @@ final class Partition {
   @SuppressWarnings("ArrayRecordComponent") // Only carried to its block.
   private record Batch(long[] events, boolean aborted) {}
 
-  private final Broker leader;
+  /** Where a broker has the log ending, for a consumer and with what is still replicating. */
+  record Ends(long visible, long end) {}
+
+  private record Deposed(Broker broker, int epoch, Ends ends) {}
+
+  private final List<Broker> replicas;
   private final Queue<Batch> waiting = new ArrayDeque<>();
   private final NavigableMap<Long, EventBlock> blocks = new TreeMap<>();
   private final NavigableMap<Long, Long> firstOffsetOfWindow = new TreeMap<>();
+  private Broker leader;
+  private int epoch;
+  private Deposed deposed;
+  private long latestWindowMs;
   private long start;
   private long visibleEnd;
   private long end;
 
-  Partition(Broker leader) {
-    this.leader = leader;
+  /** The first replica is the preferred leader. */
+  Partition(List<Broker> replicas) {
+    this.replicas = replicas;
+    leader = replicas.get(0);
   }
 
   Broker leader() {
     return leader;
+  }
+
+  int epoch() {
+    return epoch;
+  }
+
+  List<Broker> inSync(long nowMs) {
+    return replicas.stream()
+        .filter(each -> each == leader || (each.isUp(nowMs) && !each.isDeposed(nowMs)))
+        .toList();
+  }
+
+  /** Empty unless the broker believes that it leads in this epoch. */
+  Optional<Ends> endsAt(Broker broker, int askedEpoch, long nowMs) {
+    if (broker == leader && askedEpoch == epoch) {
+      return Optional.of(new Ends(visibleEnd, end));
+    }
+    return Optional.ofNullable(deposed)
+        .filter(old -> old.broker() == broker && old.epoch() == askedEpoch)
+        .filter(old -> broker.isDeposed(nowMs))
+        .map(Deposed::ends);
+  }
+
+  /** Replaces a leader that is cut off, and goes back to the preferred one when it is in sync. */
+  private void elect(long nowMs) {
+    Broker next =
+        inSync(nowMs).stream().filter(each -> !each.isDeposed(nowMs)).findFirst().orElse(leader);
+    if (next != leader) {
+      deposed = new Deposed(leader, epoch++, new Ends(visibleEnd, end));
+      leader = next;
+    }
   }
 
   /** Producers hold a batch for as long as the leader is down. */
@@ -41,7 +85,8 @@ final class Partition {
   }
 
   /** Replicates what the last step appended, and appends what is waiting. */
-  void step(long nowMs, Consumer<EventBlock> appended) {
+  void step(long nowMs, ObjLongConsumer<EventBlock> appended) {
+    elect(nowMs);
     if (!leader.isUp(nowMs)) {
       return;
     }
@@ -49,9 +94,11 @@ final class Partition {
     for (Batch batch = waiting.poll(); batch != null; batch = waiting.poll()) {
       EventBlock block = new EventBlock(end, leader.clockMs(), batch.events(), batch.aborted());
       blocks.put(end, block);
-      firstOffsetOfWindow.putIfAbsent(Jobs.windowOf(block.timestampMs()), end);
+      // A new leader's clock may be behind the last one's, but a window is a range of offsets.
+      latestWindowMs = Math.max(latestWindowMs, Jobs.windowOf(block.timestampMs()));
+      firstOffsetOfWindow.putIfAbsent(latestWindowMs, end);
       end = block.nextOffset();
-      appended.accept(block);
+      appended.accept(block, latestWindowMs);
     }
   }
 
@@ -89,6 +136,7 @@ final class Partition {
 
   /** Saves the simulator's own memory. */
   void forgetBefore(long offset) {
-    blocks.headMap(Objects.requireNonNullElse(blocks.floorKey(offset), offset)).clear();
+    // A cursor that looks for its window starts at the block before.
+    blocks.headMap(Objects.requireNonNullElse(blocks.floorKey(offset - 1), 0L)).clear();
   }
 }

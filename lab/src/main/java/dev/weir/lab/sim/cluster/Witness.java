@@ -50,8 +50,8 @@ public final class Witness {
     parser = new ResultParser(job);
   }
 
-  void appended(EventBlock block) {
-    truths.computeIfAbsent(Jobs.windowOf(block.timestampMs()), w -> new Truth()).add(block);
+  void appended(EventBlock block, long windowMs) {
+    truths.computeIfAbsent(windowMs, w -> new Truth()).add(block);
   }
 
   void sent(Partial partial, int bytes) {

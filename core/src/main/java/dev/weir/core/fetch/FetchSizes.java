@@ -1,6 +1,6 @@
-package dev.weir.engine.read;
+package dev.weir.core.fetch;
 
-import dev.weir.engine.log.Batch;
+import dev.weir.core.sample.Block;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,13 +34,13 @@ final class FetchSizes {
    * Learns from a fetch. One that was too short for any batch is soon made good, since a cursor
    * that gets nothing comes to be first in a request, where a broker always sends a whole batch.
    */
-  void learn(int partition, List<Batch> batches) {
+  void learn(int partition, List<? extends Block> batches) {
     if (batches.isEmpty()) {
       return;
     }
     Sizes old = byPartition.getOrDefault(partition, Sizes.UNKNOWN);
-    double bytes = batches.stream().mapToInt(Batch::bytes).sum();
-    double largest = batches.stream().mapToInt(Batch::bytes).max().orElseThrow();
+    double bytes = batches.stream().mapToInt(Block::bytes).sum();
+    double largest = batches.stream().mapToInt(Block::bytes).max().orElseThrow();
     long offsets = batches.get(batches.size() - 1).nextOffset() - batches.get(0).baseOffset();
     double batchBytes =
         Math.max(LEAST_BATCH_BYTES, largest + KEPT * Math.max(0, old.batchBytes() - largest));

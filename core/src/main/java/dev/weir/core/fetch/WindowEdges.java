@@ -1,14 +1,14 @@
-package dev.weir.engine.read;
+package dev.weir.core.fetch;
 
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Leader;
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Gaps;
 import dev.weir.core.read.Reader;
-import dev.weir.engine.InputWatch;
-import dev.weir.engine.LogClock;
-import dev.weir.engine.log.Batch;
-import dev.weir.engine.log.Brokers;
-import dev.weir.engine.log.Fetcher;
-import dev.weir.engine.log.Offsets;
+import dev.weir.core.sample.Block;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
-import org.apache.kafka.common.Node;
 
 /**
  * Finds for {@link Gaps} where an unfinished window begins and ends. It asks as an uncommitted
@@ -33,26 +32,18 @@ final class WindowEdges {
   private static final int EDGE_BYTES = 256 << 10;
 
   /** A cursor as it stood when its leader was asked. */
-  private record Asked(Cursor cursor, Brokers.Leader leader, long windowMs, long windowEndMs) {}
+  private record Asked(Cursor cursor, Leader leader, long windowMs, long windowEndMs) {}
 
   private record LogEnd(long offset, long clockMs) {}
 
   private final Reader reader;
-  private final Brokers brokers;
-  private final Offsets offsets;
-  private final Fetcher fetcher;
-  private final LogClock clock;
-  private final InputWatch input;
+  private final InputLog log;
   private final Map<Cursor, LogEnd> provenEnds = new WeakHashMap<>();
   private final Map<Cursor, Long> nextAttemptMs = new WeakHashMap<>();
 
-  WindowEdges(Reader reader, Brokers brokers, LogClock clock, InputWatch input) {
+  WindowEdges(Reader reader, InputLog log) {
     this.reader = reader;
-    this.brokers = brokers;
-    this.clock = clock;
-    this.input = input;
-    offsets = Offsets.ofUncommitted(brokers);
-    fetcher = Fetcher.ofUncommitted(brokers);
+    this.log = log;
   }
 
   /** Notes that nothing from an offset on is stamped before a time. */
@@ -62,13 +53,13 @@ final class WindowEdges {
 
   /** Asks about each cursor that is due. */
   void attempt(long nowMs) {
-    Map<Node, List<Asked>> byLeader = new HashMap<>();
+    Map<Integer, List<Asked>> byLeader = new HashMap<>();
     for (Cursor cursor : reader.toCount(nowMs)) {
-      Optional<Brokers.Leader> leader = brokers.leaderOf(cursor.partition());
+      Optional<Leader> leader = log.leaderOf(cursor.partition());
       if (leader.isPresent() && nowMs >= nextAttemptMs.getOrDefault(cursor, 0L)) {
         nextAttemptMs.put(cursor, Long.MAX_VALUE);
         byLeader
-            .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
+            .computeIfAbsent(leader.get().broker(), broker -> new ArrayList<>())
             .add(new Asked(cursor, leader.get(), cursor.windowMs(), cursor.windowEndMs()));
       }
     }
@@ -76,7 +67,7 @@ final class WindowEdges {
   }
 
   /** A broker answers in order, so the starts are known by the time that the ends are. */
-  private void ask(Node broker, List<Asked> asked) {
+  private void ask(int broker, List<Asked> asked) {
     Map<Asked, Long> starts = new HashMap<>();
     find(
         broker,
@@ -88,32 +79,31 @@ final class WindowEdges {
         asked,
         Asked::windowEndMs,
         (each, end) -> {
-          nextAttemptMs.put(each.cursor(), clock.nowMs() + RETRY_MS);
+          nextAttemptMs.put(each.cursor(), log.nowMs() + RETRY_MS);
           end.ifPresent(offset -> count(each, Optional.ofNullable(starts.get(each)), offset));
         });
   }
 
   /** Tells the handler once for each cursor what is proven to be the first offset from a time. */
   private void find(
-      Node broker,
+      int broker,
       List<Asked> asked,
       ToLongFunction<Asked> timeMs,
       BiConsumer<Asked, Optional<Long>> handler) {
     if (asked.isEmpty()) {
       return;
     }
-    offsets.locate(
+    log.locateUncommitted(
         broker,
         asked.stream()
             .map(
                 a ->
-                    new Offsets.Question(
-                        a.cursor().partition(), a.leader().epoch(), timeMs.applyAsLong(a)))
+                    new Question(a.cursor().partition(), a.leader().epoch(), timeMs.applyAsLong(a)))
             .toList(),
         places -> {
           Map<Asked, Long> found = new HashMap<>();
           for (Asked each : asked) {
-            Offsets.Place place = places.get(each.cursor().partition());
+            Place place = places.get(each.cursor().partition());
             // What came just before the log's start is gone, and may have been stamped later.
             if (place == null || (place.logStart() > 0 && place.offset() <= place.logStart())) {
               handler.accept(each, Optional.empty());
@@ -127,14 +117,14 @@ final class WindowEdges {
 
   /** A broker always sends a request's first batch whole, so larger ones come one at each try. */
   private void confirm(
-      Node broker,
+      int broker,
       Map<Asked, Long> found,
       ToLongFunction<Asked> timeMs,
       BiConsumer<Asked, Optional<Long>> handler) {
     if (found.isEmpty()) {
       return;
     }
-    fetcher.fetch(
+    log.fetchUncommitted(
         broker,
         found.keySet().stream().map(each -> want(each, found.get(each)).upTo(EDGE_BYTES)).toList(),
         answers ->
@@ -146,7 +136,7 @@ final class WindowEdges {
                 }));
   }
 
-  private boolean isEdge(Asked asked, long offset, long timeMs, List<Batch> fromThere) {
+  private boolean isEdge(Asked asked, long offset, long timeMs, List<? extends Block> fromThere) {
     LogEnd end = provenEnds.get(asked.cursor());
     return fromThere.stream()
         .findFirst()
@@ -160,38 +150,38 @@ final class WindowEdges {
     Cursor cursor = asked.cursor();
     boolean lacksStart = Gaps.lacksStart(cursor);
     boolean trusted =
-        input.mayTrustUnseen(asked.windowMs())
+        log.mayTrustUnseen(asked.windowMs())
             && asked.leader().topicId().equals(cursor.topicId())
             && (!lacksStart
-                || start.filter(s -> s > 0 || input.isOriginal(cursor.topicId())).isPresent());
+                || start.filter(s -> s > 0 || log.isOriginal(cursor.topicId())).isPresent());
     if (trusted && isCurrent(asked)) {
       reader
           .gaps()
-          .count(cursor, start.filter(s -> lacksStart), end, clock.nowMs())
+          .count(cursor, start.filter(s -> lacksStart), end, log.nowMs())
           .ifPresent(from -> readPast(asked, from, end));
     }
   }
 
   private void readPast(Asked asked, long from, long end) {
-    fetcher.fetch(
-        asked.leader().node(),
-        List.of(want(asked, from)),
-        answers -> {
-          List<Batch> settled = new ArrayList<>(Batch.settled(batches(asked, answers)));
+    log.fetchSettled(
+        asked.leader().broker(),
+        want(asked, from),
+        batches -> {
+          List<Block> settled = new ArrayList<>(batches);
           settled.removeIf(batch -> batch.baseOffset() < from || batch.baseOffset() >= end);
           if (isCurrent(asked)) {
-            reader.gaps().readPast(asked.cursor(), settled, clock.nowMs());
+            reader.gaps().readPast(asked.cursor(), settled, log.nowMs());
           }
         });
   }
 
-  private static Fetcher.Want want(Asked asked, long offset) {
-    return new Fetcher.Want(
-        asked.cursor().partition(), asked.leader().epoch(), offset, Optional.empty());
+  private static Want want(Asked asked, long offset) {
+    return new Want(asked.cursor().partition(), asked.leader().epoch(), offset, Optional.empty());
   }
 
-  private static List<Batch> batches(Asked asked, Map<Integer, Fetcher.Fetched> answers) {
-    Fetcher.Fetched fetched = answers.get(asked.cursor().partition());
+  private static List<? extends Block> batches(
+      Asked asked, Map<Integer, ? extends Fetched<?>> answers) {
+    Fetched<?> fetched = answers.get(asked.cursor().partition());
     return fetched == null ? List.of() : fetched.batches();
   }
 

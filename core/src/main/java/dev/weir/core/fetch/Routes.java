@@ -1,4 +1,4 @@
-package dev.weir.engine.read;
+package dev.weir.core.fetch;
 
 import java.util.HashMap;
 import java.util.Map;

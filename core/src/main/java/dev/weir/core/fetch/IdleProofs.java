@@ -1,17 +1,17 @@
-package dev.weir.engine.read;
+package dev.weir.core.fetch;
 
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Leader;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
-import dev.weir.engine.LogClock;
-import dev.weir.engine.log.Brokers;
-import dev.weir.engine.log.Fetcher;
-import dev.weir.engine.log.Offsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
-import org.apache.kafka.common.Node;
 
 /**
  * Closes windows in partitions where no later record has come to close them. Silence proves
@@ -35,59 +35,51 @@ final class IdleProofs {
   /** One attempt for one cursor. */
   private static final class Proof {
     final Cursor cursor;
-    final Brokers.Leader leader;
+    final Leader leader;
     final long clockMs;
-    final Fetcher.Want place;
+    final Want place;
     int awaited;
-    long logEnd = Offsets.FOLLOWER;
+    long logEnd = InputLog.FOLLOWER;
     boolean refuted;
 
-    Proof(Cursor cursor, Brokers.Leader leader, long clockMs) {
+    Proof(Cursor cursor, Leader leader, long clockMs) {
       this.cursor = cursor;
       this.leader = leader;
       this.clockMs = clockMs;
-      place =
-          new Fetcher.Want(
-              cursor.partition(), leader.epoch(), cursor.position(), cursor.lastEpoch());
+      place = new Want(cursor.partition(), leader.epoch(), cursor.position(), cursor.lastEpoch());
       awaited = leader.inSync().size() + 1;
     }
   }
 
   private final Reader reader;
-  private final Brokers brokers;
-  private final Offsets offsets;
-  private final Fetcher fetcher;
-  private final LogClock clock;
+  private final InputLog log;
   private final WindowEdges edges;
   private final Map<Cursor, Long> nextAttemptMs = new WeakHashMap<>();
 
-  IdleProofs(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock, WindowEdges edges) {
+  IdleProofs(Reader reader, InputLog log, WindowEdges edges) {
     this.edges = edges;
     this.reader = reader;
-    this.brokers = brokers;
-    this.fetcher = fetcher;
-    this.clock = clock;
-    offsets = new Offsets(brokers);
+    this.log = log;
   }
 
   /** Starts a proof for each cursor that has read all that it can of a window that has ended. */
   void attempt(List<Cursor> cursors, long nowMs) {
-    Map<Node, List<Proof>> byReplica = new HashMap<>();
+    Map<Integer, List<Proof>> byReplica = new HashMap<>();
     for (Cursor cursor : cursors) {
       boolean stuck = cursor.isLocated() && cursor.backlog() == 0 && cursor.windowEndMs() <= nowMs;
       if (stuck && nowMs >= nextAttemptMs.getOrDefault(cursor, 0L)) {
         if (nowMs - cursor.windowEndMs() > GIVE_UP_MS) {
-          brokers.refresh(); // A replica that we are waiting for may have left the in-sync set.
+          log.refresh(); // A replica that we are waiting for may have left the in-sync set.
         }
-        brokers.leaderOf(cursor.partition()).ifPresent(l -> begin(cursor, l, byReplica, nowMs));
+        log.leaderOf(cursor.partition()).ifPresent(l -> begin(cursor, l, byReplica, nowMs));
       }
     }
     byReplica.forEach(this::ask);
   }
 
   private void begin(
-      Cursor cursor, Brokers.Leader leader, Map<Node, List<Proof>> byReplica, long nowMs) {
-    long clockMs = leader.inSync().stream().mapToLong(n -> clock.passedMs(n.id())).min().orElse(0);
+      Cursor cursor, Leader leader, Map<Integer, List<Proof>> byReplica, long nowMs) {
+    long clockMs = leader.inSync().stream().mapToLong(log::passedMs).min().orElse(0);
     if (clockMs >= cursor.windowEndMs() && leader.topicId().equals(cursor.topicId())) {
       nextAttemptMs.put(cursor, nowMs + GIVE_UP_MS);
       Proof proof = new Proof(cursor, leader, clockMs);
@@ -95,32 +87,32 @@ final class IdleProofs {
     }
   }
 
-  private void ask(Node replica, List<Proof> proofs) {
-    offsets.logEnds(
+  private void ask(int replica, List<Proof> proofs) {
+    log.logEnds(
         replica,
         proofs.stream()
-            .map(proof -> new Offsets.Question(proof.cursor.partition(), proof.leader.epoch(), 0))
+            .map(proof -> new Question(proof.cursor.partition(), proof.leader.epoch(), 0))
             .toList(),
         ends -> proofs.forEach(proof -> hear(proof, replica, ends.get(proof.cursor.partition()))));
-    List<Proof> led = proofs.stream().filter(p -> p.leader.node().id() == replica.id()).toList();
+    List<Proof> led = proofs.stream().filter(p -> p.leader.broker() == replica).toList();
     if (!led.isEmpty()) {
-      fetcher.probe(
+      log.probe(
           replica,
           led.stream().map(proof -> proof.place).toList(),
           answers -> led.forEach(proof -> hear(proof, answers.get(proof.cursor.partition()))));
     }
   }
 
-  private void hear(Proof proof, Fetcher.Fetched probed) {
-    proof.refuted |= probed == null || probed.outcome() != Fetcher.Outcome.READ;
+  private void hear(Proof proof, Fetched<?> probed) {
+    proof.refuted |= probed == null || probed.outcome() != Outcome.READ;
     conclude(proof);
   }
 
-  private void hear(Proof proof, Node replica, Long logEnd) {
-    boolean fromLeader = replica.id() == proof.leader.node().id();
-    if (logEnd == null || fromLeader == (logEnd == Offsets.FOLLOWER)) {
+  private void hear(Proof proof, int replica, Long logEnd) {
+    boolean fromLeader = replica == proof.leader.broker();
+    if (logEnd == null || fromLeader == (logEnd == InputLog.FOLLOWER)) {
       proof.refuted = true;
-      brokers.refresh();
+      log.refresh();
     } else if (fromLeader) {
       proof.logEnd = logEnd;
     }
@@ -129,7 +121,7 @@ final class IdleProofs {
 
   private void conclude(Proof proof) {
     if (--proof.awaited == 0) {
-      nextAttemptMs.put(proof.cursor, clock.nowMs() + RETRY_MS);
+      nextAttemptMs.put(proof.cursor, log.nowMs() + RETRY_MS);
       boolean sameTopic = proof.leader.topicId().equals(proof.cursor.topicId());
       if (!proof.refuted && sameTopic && reader.owns(proof.cursor)) {
         proof.cursor.provenEnd(proof.logEnd, proof.clockMs);

@@ -1,14 +1,16 @@
-package dev.weir.engine.read;
+package dev.weir.core.fetch;
 
+import dev.weir.core.fetch.InputFeed.Loss;
+import dev.weir.core.fetch.InputLog.Connection;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Leader;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
-import dev.weir.engine.InputWatch;
-import dev.weir.engine.LogClock;
-import dev.weir.engine.log.Batch;
-import dev.weir.engine.log.Brokers;
-import dev.weir.engine.log.Fetcher;
-import dev.weir.engine.log.Locator;
-import dev.weir.engine.log.Offsets;
+import dev.weir.core.sample.Block;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,24 +19,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
-import org.apache.kafka.common.Node;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a reader's live cursors, or its late ones, supplied from Kafka: finds their places and
- * fetches for them, with one exchange at a time under way on each connection.
+ * Keeps one kind of a reader's cursors supplied from the log: finds their places and fetches for
+ * them, with one exchange at a time under way on each connection.
  *
- * <p>Fetches never wait on the broker. The feed paces itself instead, which makes for few and full
- * responses, and leaves the connection free for other questions. When there is more to read, the
- * next fetch goes out before the last is scanned, so that broker and reader work at the same time.
+ * <p>Fetches never wait on the broker. The scheduler paces itself instead, which makes for few and
+ * full responses, and leaves the connection free for other questions. When there is more to read,
+ * the next fetch goes out before the last is scanned, so that broker and reader work at the same
+ * time.
  *
  * <p>A cursor that sheds ranges of offsets fetches only those that it draws. In place of the rest,
  * its leader is asked where the window ends.
  */
-final class Feed {
-
-  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+public final class FetchScheduler {
 
   private static final long PAUSE_MS = 60;
 
@@ -64,7 +62,7 @@ final class Feed {
   private record Asked(
       Cursor cursor, int leaderEpoch, long windowMs, long position, int lastEpoch, long offsets) {}
 
-  private record Arrival(Asked asked, Fetcher.Fetched fetched) {}
+  private record Arrival(Asked asked, Fetched<?> fetched) {}
 
   /** The exchange on one connection. */
   private static final class Line {
@@ -77,39 +75,33 @@ final class Feed {
   }
 
   private final Reader reader;
-  private final Brokers brokers;
-  private final Fetcher fetcher;
-  private final Locator locator;
-  private final LogClock clock;
-  private final InputWatch input;
+  private final InputLog log;
+  private final InputFeed.LossListener losses;
   private final WindowEnds windowEnds;
   private final FetchSizes sizes = new FetchSizes();
   private final Routes routes = new Routes();
-  private final Map<Integer, Line> lines = new HashMap<>();
+  private final Map<Connection, Line> lines = new HashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
-  private final Map<Cursor, Batch> fetchedTo = new HashMap<>();
+  private final Map<Cursor, Block> fetchedTo = new HashMap<>();
   private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
   private long endsAskedMs;
 
-  Feed(Reader reader, Brokers brokers, Fetcher fetcher, LogClock clock, InputWatch input) {
+  FetchScheduler(Reader reader, InputLog log, InputFeed.LossListener losses) {
+    this.losses = losses;
     this.reader = reader;
-    this.brokers = brokers;
-    this.fetcher = fetcher;
-    this.clock = clock;
-    this.input = input;
-    windowEnds = new WindowEnds(brokers, outOfRange::add);
-    locator = new Locator(brokers, fetcher);
+    this.log = log;
+    windowEnds = new WindowEnds(log, outOfRange::add);
   }
 
   /** Asks whatever is due for these cursors, and says when something next will be. */
-  long ask(List<Cursor> cursors, long nowMs) {
-    Map<Node, List<Asked>> byLeader = new HashMap<>();
+  public long ask(List<Cursor> cursors, long nowMs) {
+    Map<Integer, List<Asked>> byLeader = new HashMap<>();
     List<Cursor> skipping = new ArrayList<>();
     for (Cursor cursor : cursors) {
-      Optional<Brokers.Leader> leader = brokers.leaderOf(cursor.partition());
+      Optional<Leader> leader = log.leaderOf(cursor.partition());
       if (leader.isPresent()) {
         follow(cursor, leader.get(), nowMs);
-        Batch ahead = fetchedTo.get(cursor);
+        Block ahead = fetchedTo.get(cursor);
         long wanted = ALL;
         if (skips(cursor, nowMs)) {
           skipping.add(cursor);
@@ -118,13 +110,13 @@ final class Feed {
         long position = ahead == null ? cursor.position() : ahead.nextOffset();
         int lastEpoch = ahead == null ? cursor.lastEpoch() : ahead.leaderEpoch();
         byLeader
-            .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
+            .computeIfAbsent(leader.get().broker(), broker -> new ArrayList<>())
             .add(
                 new Asked(
                     cursor, leader.get().epoch(), cursor.windowMs(), position, lastEpoch, wanted));
       }
     }
-    Map<Node, List<Asked>> byConnection = byConnection(byLeader);
+    Map<Connection, List<Asked>> byConnection = byConnection(byLeader);
     long pauseMs =
         Math.max(
             PAUSE_MS, Math.min(LONGEST_PAUSE_MS, PAUSE_FOR_EACH_LINE_MS * byConnection.size()));
@@ -135,7 +127,7 @@ final class Feed {
       Line line = line(entry.getKey());
       if (line.busy) {
         if (nowMs - line.askedMs > SUSPECT_AFTER_MS) {
-          brokers.doubt(entry.getKey());
+          log.doubt(entry.getKey().broker());
         }
         continue;
       }
@@ -152,7 +144,7 @@ final class Feed {
   private boolean skips(Cursor cursor, long nowMs) {
     return reader.skips(cursor, nowMs)
         && !outOfRange.contains(cursor)
-        && input.mayTrustUnseen(cursor.windowMs());
+        && log.mayTrustUnseen(cursor.windowMs());
   }
 
   private long askWindowEnds(List<Cursor> skipping, long pauseMs, long nowMs) {
@@ -172,26 +164,26 @@ final class Feed {
     return nowMs + pauseMs;
   }
 
-  private void follow(Cursor cursor, Brokers.Leader leader, long nowMs) {
+  private void follow(Cursor cursor, Leader leader, long nowMs) {
     if (!cursor.follows(leader.topicId(), leader.epoch(), nowMs)) {
       fetchedTo.remove(cursor);
     }
   }
 
-  private Line line(Node connection) {
-    return lines.computeIfAbsent(connection.id(), id -> new Line());
+  private Line line(Connection connection) {
+    return lines.computeIfAbsent(connection, c -> new Line());
   }
 
-  private Map<Node, List<Asked>> byConnection(Map<Node, List<Asked>> byLeader) {
-    Map<Node, List<Asked>> byConnection = new HashMap<>();
+  private Map<Connection, List<Asked>> byConnection(Map<Integer, List<Asked>> byLeader) {
+    Map<Connection, List<Asked>> byConnection = new HashMap<>();
     byLeader.forEach(
         (leader, all) -> {
           if (all.size() > 1) {
-            routes.spread(demands(all), way -> !line(Brokers.connection(leader, way)).busy);
+            routes.spread(demands(all), way -> !line(new Connection(leader, way)).busy);
           }
           for (Asked each : all) {
-            Node connection = Brokers.connection(leader, routes.wayOf(each.cursor().partition()));
-            byConnection.computeIfAbsent(connection, node -> new ArrayList<>()).add(each);
+            Connection connection = new Connection(leader, routes.wayOf(each.cursor().partition()));
+            byConnection.computeIfAbsent(connection, c -> new ArrayList<>()).add(each);
           }
         });
     return byConnection;
@@ -223,7 +215,7 @@ final class Feed {
         : Long.MAX_VALUE;
   }
 
-  private void ask(Node broker, Line line, List<Asked> asked, long nowMs) {
+  private void ask(Connection connection, Line line, List<Asked> asked, long nowMs) {
     line.busy = true;
     line.moreWaits = false;
     line.askedMs = nowMs;
@@ -232,24 +224,24 @@ final class Feed {
             .filter(each -> !each.cursor().isLocated() || outOfRange.contains(each.cursor()))
             .toList();
     if (!lost.isEmpty() && line.turn++ % 2 == 0) { // By turns, so that one cannot starve the rest.
-      locate(broker, line, lost);
+      locate(connection, line, lost);
       return;
     }
     asked.removeAll(lost);
     if (asked.isEmpty()) {
-      locate(broker, line, lost);
+      locate(connection, line, lost);
       return;
     }
     // The broker fills the response in order, so whoever has waited longest goes first.
     asked.sort((a, b) -> Long.compare(a.cursor().readToMs(), b.cursor().readToMs()));
-    fetcher.fetch(
-        broker,
+    log.fetch(
+        connection,
         asked.stream().map(this::want).toList(),
         answers -> {
           line.busy = false;
           line.progressed = false;
           for (Asked each : asked) {
-            Fetcher.Fetched fetched = answers.get(each.cursor().partition());
+            Fetched<?> fetched = answers.get(each.cursor().partition());
             if (fetched != null) {
               line.progressed |= !fetched.batches().isEmpty();
               line.moreWaits |=
@@ -263,14 +255,14 @@ final class Feed {
             line.trustedMs = nowMs;
           } else if (nowMs - line.trustedMs > SUSPECT_SILENCE_MS) {
             line.trustedMs = nowMs;
-            brokers.doubt(broker);
+            log.doubt(connection.broker());
           }
         });
   }
 
-  private void arrive(Asked asked, Fetcher.Fetched fetched, long askedMs) {
+  private void arrive(Asked asked, Fetched<?> fetched, long askedMs) {
     arrivals.add(new Arrival(asked, fetched));
-    if (fetched.outcome() == Fetcher.Outcome.READ) {
+    if (fetched.outcome() == Outcome.READ) {
       asked.cursor().sawEnd(fetched.visibleEnd(), askedMs); // It may have lain unread since.
       sizes.learn(asked.cursor().partition(), fetched.batches());
     }
@@ -279,7 +271,7 @@ final class Feed {
     }
   }
 
-  boolean hasArrivals() {
+  public boolean hasArrivals() {
     return !arrivals.isEmpty();
   }
 
@@ -299,19 +291,18 @@ final class Feed {
     fetchedTo.clear();
   }
 
-  private Fetcher.Want want(Asked asked) {
+  private Want want(Asked asked) {
     int partition = asked.cursor().partition();
-    var want =
-        new Fetcher.Want(partition, asked.leaderEpoch(), asked.position(), asked.lastEpoch());
+    var want = new Want(partition, asked.leaderEpoch(), asked.position(), asked.lastEpoch());
     return asked.offsets() == ALL ? want : want.upTo(sizes.bytesFor(partition, asked.offsets()));
   }
 
-  private void take(Cursor cursor, Fetcher.Fetched fetched, Runnable meanwhile) {
+  private void take(Cursor cursor, Fetched<?> fetched, Runnable meanwhile) {
     switch (fetched.outcome()) {
       case READ -> {
         long asked = cursor.position();
         if (deliver(cursor, fetched.batches(), meanwhile) && fetched.endsInCorruption()) {
-          lose(cursor, fetched.resumeOffset(asked), "corrupt");
+          lose(cursor, fetched.resumeOffset(asked), Loss.CORRUPT);
         }
       }
       case OUT_OF_RANGE -> outOfRange.add(cursor);
@@ -321,12 +312,12 @@ final class Feed {
   }
 
   /** Says whether the cursor took them all. */
-  private boolean deliver(Cursor cursor, List<Batch> batches, Runnable meanwhile) {
+  private boolean deliver(Cursor cursor, List<? extends Block> batches, Runnable meanwhile) {
     int from = 0;
     for (int to = 1; to <= batches.size(); to++) {
       long nextOffset = batches.get(to - 1).nextOffset();
       if (to == batches.size() || nextOffset - cursor.position() >= EVENTS_AT_A_TIME) {
-        reader.deliver(cursor, batches.subList(from, to), clock.nowMs());
+        reader.deliver(cursor, batches.subList(from, to), log.nowMs());
         meanwhile.run();
         if (cursor.position() != nextOffset || !reader.owns(cursor)) {
           return false;
@@ -337,17 +328,16 @@ final class Feed {
     return true;
   }
 
-  private void locate(Node broker, Line line, List<Asked> asked) {
-    locator.locate(
-        broker,
+  private void locate(Connection connection, Line line, List<Asked> asked) {
+    log.locate(
+        connection,
         asked.stream()
-            .map(a -> new Offsets.Question(a.cursor().partition(), a.leaderEpoch(), a.windowMs()))
+            .map(a -> new Question(a.cursor().partition(), a.leaderEpoch(), a.windowMs()))
             .toList(),
-        clock.nowMs(),
         places -> {
           line.busy = false;
           for (Asked each : asked) {
-            Offsets.Place place = places.get(each.cursor().partition());
+            Place place = places.get(each.cursor().partition());
             if (place != null && isCurrent(each)) {
               line.moreWaits = true;
               place(each.cursor(), place);
@@ -356,41 +346,31 @@ final class Feed {
         });
   }
 
-  private void place(Cursor cursor, Offsets.Place place) {
+  private void place(Cursor cursor, Place place) {
     outOfRange.remove(cursor);
     if (!cursor.isLocated()) {
       // A search by time passes over gaps and over records that their producers stamped long ago.
       // So the cursor starts one record early, and sees for itself what came before its window.
-      cursor.located(place.offset() - 1, place.logStart(), clock.nowMs());
-      if (cursor.position() == 0 && !input.isOriginal(cursor.topicId())) {
-        cursor.lost(0, clock.nowMs()); // What came before was in a topic that has been deleted.
+      cursor.located(place.offset() - 1, place.logStart(), log.nowMs());
+      if (cursor.position() == 0 && !log.isOriginal(cursor.topicId())) {
+        cursor.lost(0, log.nowMs()); // What came before was in a topic that has been deleted.
       }
     } else if (cursor.position() < place.logStart()) {
-      lose(cursor, place.logStart(), "deleted before they were read");
+      lose(cursor, place.logStart(), Loss.DELETED);
     } else if (cursor.position() > place.visibleEnd()) {
       truncate(cursor, place.visibleEnd());
     }
-    cursor.sawEnd(place.visibleEnd(), clock.nowMs());
+    cursor.sawEnd(place.visibleEnd(), log.nowMs());
   }
 
-  private void lose(Cursor cursor, long resumeAt, String why) {
-    LOG.warn(
-        "Offsets {} to {} of partition {} are {}; their windows will be missing input",
-        cursor.position(),
-        resumeAt,
-        cursor.partition(),
-        why);
-    cursor.lost(resumeAt, clock.nowMs());
+  private void lose(Cursor cursor, long resumeAt, Loss why) {
+    losses.lost(cursor.partition(), cursor.position(), resumeAt, why);
+    cursor.lost(resumeAt, log.nowMs());
   }
 
   private void truncate(Cursor cursor, long keptTo) {
-    LOG.warn(
-        "Partition {} has lost offsets {} to {}, so their windows will be missing input."
-            + " Did its brokers lose power, or was a leader elected uncleanly?",
-        cursor.partition(),
-        keptTo,
-        cursor.position());
-    cursor.truncated(keptTo, clock.nowMs());
+    losses.lost(cursor.partition(), keptTo, cursor.position(), Loss.TRUNCATED);
+    cursor.truncated(keptTo, log.nowMs());
   }
 
   /** A slow broker's answer may come after another's, or after the partition has moved. */

@@ -1,0 +1,80 @@
+package dev.weir.core.fetch;
+
+import dev.weir.core.read.Cursor;
+import dev.weir.core.read.Reader;
+import java.util.List;
+
+/**
+ * Supplies all of a reader's cursors from an {@link InputLog}, and closes their windows. The host
+ * calls {@link #ask}, lets the log call its handlers, and then calls {@link #scan}. One thread owns
+ * an instance.
+ */
+public final class InputFeed {
+
+  /** How some cursors are supplied. Live ones may have digests in place of fetches. */
+  public interface Supply {
+    /** Does whatever is due, and says when something next will be. */
+    long serve(List<Cursor> cursors, FetchScheduler scheduler, long nowMs);
+
+    Supply BY_FETCHING = (cursors, scheduler, nowMs) -> scheduler.ask(cursors, nowMs);
+  }
+
+  /** Why some offsets cannot be read. */
+  public enum Loss {
+    CORRUPT,
+    DELETED,
+    TRUNCATED
+  }
+
+  /** Hears of offsets whose windows will be missing input. */
+  public interface LossListener {
+    void lost(int partition, long from, long to, Loss why);
+  }
+
+  private final Reader reader;
+  private final Supply liveSupply;
+  private final WindowEdges edges;
+  private final IdleProofs proofs;
+  private final FetchScheduler live;
+  private final FetchScheduler rescue;
+  private final FetchScheduler late;
+
+  public InputFeed(Reader reader, InputLog log, Supply liveSupply, LossListener losses) {
+    this.reader = reader;
+    this.liveSupply = liveSupply;
+    edges = new WindowEdges(reader, log);
+    proofs = new IdleProofs(reader, log, edges);
+    live = new FetchScheduler(reader, log, losses);
+    rescue = new FetchScheduler(reader, log, losses);
+    late = new FetchScheduler(reader, log, losses);
+  }
+
+  /** Asks the log whatever is due, and says when something next will be. */
+  public long ask(long nowMs) {
+    edges.attempt(nowMs);
+    long liveMs = serve(reader.liveToRead(nowMs), liveSupply, live, nowMs);
+    long rescueMs = serve(reader.rescuesToRead(nowMs), Supply.BY_FETCHING, rescue, nowMs);
+    long lateMs = serve(reader.lateToRead(nowMs), Supply.BY_FETCHING, late, nowMs);
+    return Math.min(liveMs, Math.min(rescueMs, lateMs));
+  }
+
+  private long serve(List<Cursor> cursors, Supply supply, FetchScheduler scheduler, long nowMs) {
+    if (cursors.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    proofs.attempt(cursors, nowMs);
+    return supply.serve(cursors, scheduler, nowMs);
+  }
+
+  /** Whether anything has been fetched and not yet scanned. */
+  public boolean hasArrivals() {
+    return live.hasArrivals() || rescue.hasArrivals() || late.hasArrivals();
+  }
+
+  /** See {@link FetchScheduler#scan}. */
+  public void scan(Runnable meanwhile) {
+    live.scan(meanwhile);
+    rescue.scan(meanwhile);
+    late.scan(meanwhile);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.weir.core.fetch;
+
+import dev.weir.core.sample.Block;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * All that a reader asks of the input log. Kafka and the simulator both implement it.
+ *
+ * <p>Nothing here blocks. A request's handler is called exactly once, later and on the same thread,
+ * with an entry for each partition that was answered; if the request failed there are none.
+ * Requests on one connection are answered in order. Brokers are named by their ids.
+ */
+public interface InputLog {
+
+  /** The log end given by a replica that agrees on who the leader is, and is not it. */
+  long FOLLOWER = -1;
+
+  /**
+   * Who leads a partition, as far as is known, and who else could be elected.
+   *
+   * @param topicId differs from before if the topic was deleted and created again
+   */
+  record Leader(int broker, int epoch, List<Integer> inSync, String topicId) {}
+
+  /** One of the connections to a broker. Requests that name only a broker use the first. */
+  record Connection(int broker, int number) {}
+
+  /** A question about a partition, which a broker answers only in this leader epoch. */
+  record Question(int partition, int leaderEpoch, long timeMs) {}
+
+  /**
+   * Where a window starts in a partition.
+   *
+   * @param offset the first that is stamped at or after the time, or if none is visible yet, one
+   *     that no such record can come before
+   * @param stampMs that of the record which was found; negative if none was
+   */
+  record Place(long offset, long stampMs, long logStart, long visibleEnd) {}
+
+  /** A {@link Place} without the log's start, which takes one more request. */
+  record Reach(long offset, long stampMs, long visibleEnd) {}
+
+  /**
+   * Where to read a partition from.
+   *
+   * @param lastEpoch the leader epoch of the batch before the offset, if known. It lets the broker
+   *     notice that this reader has read records which the log has since lost.
+   * @param mostBytes if this is less than one batch, none may come
+   */
+  record Want(
+      int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch, int mostBytes) {
+
+    public Want(int partition, int leaderEpoch, long offset, Optional<Integer> lastEpoch) {
+      this(partition, leaderEpoch, offset, lastEpoch, Integer.MAX_VALUE);
+    }
+
+    /** The last epoch may be {@link Block#UNKNOWN_EPOCH}. */
+    public Want(int partition, int leaderEpoch, long offset, int lastEpoch) {
+      this(partition, leaderEpoch, offset, Optional.of(lastEpoch).filter(epoch -> epoch >= 0));
+    }
+
+    public Want upTo(int bytes) {
+      return new Want(partition, leaderEpoch, offset, lastEpoch, bytes);
+    }
+  }
+
+  /** How a fetch of one partition went. */
+  enum Outcome {
+    READ,
+    /** The offset is no longer, or not yet, in the log. */
+    OUT_OF_RANGE,
+    /** The log was cut back past the offset. */
+    DIVERGED,
+    /** Some other error, such as a change of leader. */
+    RETRY
+  }
+
+  /**
+   * One partition's part of a response.
+   *
+   * @param batches good until the host next lets the log reuse its buffers
+   * @param visibleEnd how far the partition could be read; if it has diverged, where it did so
+   * @param corruptUntil if the batch after these is corrupt, where good ones seem to begin again;
+   *     else -1
+   */
+  record Fetched<B extends Block>(
+      Outcome outcome, List<B> batches, long visibleEnd, long corruptUntil) {
+    /** The offset after the last batch, or {@code otherwise} if there is none. */
+    public long nextOffset(long otherwise) {
+      return batches.isEmpty() ? otherwise : batches.get(batches.size() - 1).nextOffset();
+    }
+
+    public boolean endsInCorruption() {
+      return corruptUntil >= 0;
+    }
+
+    /** Where to read on from after corruption, given the offset that was asked for. */
+    public long resumeOffset(long asked) {
+      return Math.max(nextOffset(asked) + 1, Math.min(corruptUntil, visibleEnd));
+    }
+
+    public static <B extends Block> Fetched<B> failed(Outcome outcome) {
+      return new Fetched<>(outcome, List.of(), -1, -1);
+    }
+  }
+
+  /** The time by the log's clock, as well as this node knows it. */
+  long nowMs();
+
+  /** A time that a broker's own clock is known to have passed. */
+  long passedMs(int broker);
+
+  /** If there is none, it is being looked for. */
+  Optional<Leader> leaderOf(int partition);
+
+  /** Asks any broker again who leads what. */
+  void refresh();
+
+  /** Asks another broker whether this one still leads, since it may be frozen or deposed. */
+  void doubt(int broker);
+
+  /** Whether a search by time can be trusted in this window, for offsets that are not fetched. */
+  boolean mayTrustUnseen(long windowMs);
+
+  /** False for a topic that has replaced the one on which the job began. */
+  boolean isOriginal(String topicId);
+
+  /** Fetches committed batches without waiting for any, and fills the response in order. */
+  void fetch(
+      Connection connection,
+      List<Want> wants,
+      Consumer<Map<Integer, ? extends Fetched<?>>> handler);
+
+  /** Fetches at most one batch, only to learn the outcomes. */
+  void probe(int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler);
+
+  /**
+   * Finds where to start reading for a time, which may be some way before the first such record.
+   */
+  void locate(
+      Connection connection, List<Question> questions, Consumer<Map<Integer, Place>> handler);
+
+  /** Searches by time, among committed records. */
+  void reach(int broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler);
+
+  /**
+   * Asks a replica where the log ends. The leader gives the offset after every record that it has
+   * stamped, even those that are still replicating. Another replica gives {@link #FOLLOWER}.
+   */
+  void logEnds(int broker, List<Question> questions, Consumer<Map<Integer, Long>> handler);
+
+  /** Searches by time, and sees behind an open transaction. */
+  void locateUncommitted(
+      int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler);
+
+  /** The same as {@link #fetch}, but with open and aborted transactions. */
+  void fetchUncommitted(
+      int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler);
+
+  /** Fetches from behind an open transaction the batches that a committed reader is sure to see. */
+  void fetchSettled(int broker, Want want, Consumer<List<? extends Block>> handler);
+}

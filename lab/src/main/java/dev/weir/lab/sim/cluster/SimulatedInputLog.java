@@ -1,0 +1,323 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.sample.Block;
+import dev.weir.lab.sim.model.EventBlock;
+import dev.weir.lab.sim.model.Jobs;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * One reader's Kafka client for the input {@link Partition}s. Its idea of the leaders can be stale,
+ * and its requests wait for the broker and time out. The simulated log has no open transactions.
+ */
+final class SimulatedInputLog implements InputLog {
+
+  private static final String TOPIC_ID = "simulated";
+  private static final long REQUEST_TIMEOUT_MS = 5000;
+  private static final int BYTES_PER_OFFSET = 100;
+
+  /** A request on its way. Its argument says whether the broker is there to answer it. */
+  private record Request(long dueMs, Consumer<Boolean> answer) {}
+
+  private final Cluster cluster;
+  private final Node node;
+  private final Prices prices;
+  private final LongConsumer chargeNs;
+  private final Map<Integer, Leader> leaders = new HashMap<>();
+  private final Map<Connection, Queue<Request>> connections = new LinkedHashMap<>();
+  private final Map<Integer, Long> passedMs = new HashMap<>();
+  private long offsetsPerResponse;
+
+  SimulatedInputLog(Cluster cluster, Node node, LongConsumer chargeNs) {
+    this.cluster = cluster;
+    this.node = node;
+    this.chargeNs = chargeNs;
+    prices = cluster.blueprint().prices();
+  }
+
+  /**
+   * Calls the handlers of the requests that are answered by now, and says whether there were any.
+   *
+   * @param offsets about the most to put in one response. Time stands still during a scan here, so
+   *     a response must be no more than a step's work.
+   */
+  boolean exchange(long offsets) {
+    offsetsPerResponse = offsets;
+    boolean any = false;
+    for (Connection connection : List.copyOf(connections.keySet())) {
+      Queue<Request> requests = connections.get(connection);
+      boolean answers = reaches(connection.broker());
+      long dueByMs = answers ? nowMs() : nowMs() - REQUEST_TIMEOUT_MS;
+      for (int left = requests.size(); left > 0 && requests.peek().dueMs() <= dueByMs; left--) {
+        requests.remove().answer().accept(answers);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private boolean reaches(int broker) {
+    return node.hears() && cluster.broker(broker).isUp(nowMs());
+  }
+
+  @Override
+  public long nowMs() {
+    return cluster.nowMs();
+  }
+
+  @Override
+  public long passedMs(int broker) {
+    if (reaches(broker)) {
+      passedMs.put(broker, cluster.broker(broker).clockMs());
+    }
+    return passedMs.getOrDefault(broker, 0L);
+  }
+
+  @Override
+  public Optional<Leader> leaderOf(int partition) {
+    return Optional.of(leaders.computeIfAbsent(partition, this::trueLeaderOf));
+  }
+
+  private Leader trueLeaderOf(int number) {
+    Partition partition = cluster.partition(number);
+    List<Integer> inSync = partition.inSync(nowMs()).stream().map(Broker::id).toList();
+    return new Leader(partition.leader().id(), partition.epoch(), inSync, TOPIC_ID);
+  }
+
+  /** As in the worst case, it asks a deposed leader if there is one, and so learns nothing. */
+  @Override
+  public void refresh() {
+    if (node.hears()) {
+      leaders.values().removeIf(known -> !cluster.broker(known.broker()).isDeposed(nowMs()));
+    }
+  }
+
+  @Override
+  public void doubt(int broker) {
+    if (node.hears()) {
+      if (cluster.broker(broker).isDeposed(nowMs())) {
+        cluster.mark(Mark.DEPOSED_LEADER_LEFT);
+      }
+      leaders.clear();
+    }
+  }
+
+  @Override
+  public boolean mayTrustUnseen(long windowMs) {
+    return true;
+  }
+
+  @Override
+  public boolean isOriginal(String topicId) {
+    return true;
+  }
+
+  @Override
+  public void fetch(
+      Connection connection,
+      List<Want> wants,
+      Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
+    fetch(connection, wants, Long.MAX_VALUE, handler);
+  }
+
+  @Override
+  public void probe(
+      int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
+    fetch(new Connection(broker, 0), wants, 0, handler);
+  }
+
+  @Override
+  public void fetchUncommitted(
+      int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
+    fetch(new Connection(broker, 0), wants, handler);
+  }
+
+  @Override
+  public void fetchSettled(int broker, Want want, Consumer<List<? extends Block>> handler) {
+    fetchUncommitted(
+        broker,
+        List.of(want),
+        answers ->
+            handler.accept(
+                answers.isEmpty() ? List.of() : answers.get(want.partition()).batches()));
+  }
+
+  private void fetch(
+      Connection connection,
+      List<Want> wants,
+      long mostOffsets,
+      Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
+    send(
+        connection,
+        answered -> {
+          Map<Integer, Fetched<Block>> answers = new HashMap<>();
+          long room = Math.min(mostOffsets, offsetsPerResponse);
+          boolean isEmpty = true;
+          for (Want want : answered ? wants : List.<Want>of()) {
+            Fetched<Block> fetched = read(connection.broker(), want, room, isEmpty);
+            answers.put(want.partition(), fetched);
+            room -= fetched.nextOffset(want.offset()) - want.offset();
+            isEmpty &= fetched.batches().isEmpty();
+          }
+          handler.accept(answers);
+        });
+  }
+
+  /** As Kafka does, it sends the first batch of a response whatever its size. */
+  private Fetched<Block> read(int broker, Want want, long room, boolean isFirst) {
+    Partition log = cluster.partition(want.partition());
+    Optional<Partition.Ends> ends = endsAt(broker, want.partition(), want.leaderEpoch());
+    if (ends.isEmpty()) {
+      return Fetched.failed(Outcome.RETRY);
+    } else if (want.offset() < log.start() || want.offset() > ends.get().end()) {
+      return Fetched.failed(Outcome.OUT_OF_RANGE);
+    }
+    long until = want.offset() + Math.min(room, want.mostBytes() / BYTES_PER_OFFSET);
+    List<Block> blocks = new ArrayList<>();
+    for (long offset = want.offset(); offset < ends.get().visible(); ) {
+      EventBlock block = log.blockAt(offset);
+      if (block.nextOffset() > until && !(isFirst && blocks.isEmpty())) {
+        break;
+      }
+      blocks.add(new Charged(block));
+      chargeNs.accept(block.events() * prices.fetchNs());
+      offset = block.nextOffset();
+    }
+    return new Fetched<>(Outcome.READ, blocks, ends.get().visible(), -1);
+  }
+
+  /**
+   * Empty, which calls for new metadata, unless the broker believes that it leads in this epoch.
+   */
+  private Optional<Partition.Ends> endsAt(int broker, int partition, int epoch) {
+    var ends = cluster.partition(partition).endsAt(cluster.broker(broker), epoch, nowMs());
+    if (ends.isEmpty()) {
+      refresh();
+    }
+    return ends;
+  }
+
+  @Override
+  public void locate(
+      Connection connection, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    ask(connection, questions, handler, this::place);
+  }
+
+  @Override
+  public void locateUncommitted(
+      int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    locate(new Connection(broker, 0), questions, handler);
+  }
+
+  @Override
+  public void reach(int broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
+    ask(
+        new Connection(broker, 0),
+        questions,
+        handler,
+        (at, question) ->
+            place(at, question).map(p -> new Reach(p.offset(), p.stampMs(), p.visibleEnd())));
+  }
+
+  private Optional<Place> place(int broker, Question question) {
+    Partition log = cluster.partition(question.partition());
+    long first = Math.max(log.start(), log.firstOffsetOf(question.timeMs()));
+    return endsAt(broker, question.partition(), question.leaderEpoch())
+        .map(Partition.Ends::visible)
+        .map(
+            visible ->
+                first < visible
+                    ? new Place(first, log.blockAt(first).timestampMs(), log.start(), visible)
+                    : new Place(visible, -1, log.start(), visible));
+  }
+
+  @Override
+  public void logEnds(int broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    ask(new Connection(broker, 0), questions, handler, this::logEnd);
+  }
+
+  private Optional<Long> logEnd(int broker, Question question) {
+    Partition log = cluster.partition(question.partition());
+    if (broker != log.leader().id() && question.leaderEpoch() == log.epoch()) {
+      return Optional.of(FOLLOWER);
+    }
+    if (log.firstOffsetOf(Jobs.windowOf(nowMs())) > log.visibleEnd()) {
+      cluster.mark(Mark.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
+    }
+    return endsAt(broker, question.partition(), question.leaderEpoch()).map(Partition.Ends::end);
+  }
+
+  private <T> void ask(
+      Connection connection,
+      List<Question> questions,
+      Consumer<Map<Integer, T>> handler,
+      BiFunction<Integer, Question, Optional<T>> answering) {
+    send(
+        connection,
+        answered -> {
+          Map<Integer, T> answers = new HashMap<>();
+          for (Question question : answered ? questions : List.<Question>of()) {
+            answering
+                .apply(connection.broker(), question)
+                .ifPresent(answer -> answers.put(question.partition(), answer));
+          }
+          handler.accept(answers);
+        });
+  }
+
+  private void send(Connection connection, Consumer<Boolean> answer) {
+    connections
+        .computeIfAbsent(connection, c -> new ArrayDeque<>())
+        .add(new Request(nowMs() + node.delayMs(), answer));
+  }
+
+  /** Charges for the scan when, and as often as, it is opened. */
+  private final class Charged implements Block {
+    private final Block block;
+
+    Charged(Block block) {
+      this.block = block;
+    }
+
+    @Override
+    public long baseOffset() {
+      return block.baseOffset();
+    }
+
+    @Override
+    public long nextOffset() {
+      return block.nextOffset();
+    }
+
+    @Override
+    public long timestampMs() {
+      return block.timestampMs();
+    }
+
+    @Override
+    public int events() {
+      return block.events();
+    }
+
+    @Override
+    public int bytes() {
+      return (int) (nextOffset() - baseOffset()) * BYTES_PER_OFFSET;
+    }
+
+    @Override
+    public Events open() {
+      chargeNs.accept(block.events() * prices.scanNs());
+      return block.open();
+    }
+  }
+}
