@@ -91,7 +91,7 @@ public enum Fault {
   INPUT_GROWN(3000, 15_000, Need.OPERATOR),
   /** Each of its partitions is taken off its leader, and put back. */
   INPUT_REASSIGNED(3000, 20_000, Need.OPERATOR),
-  /** Each partition of the clock topic moves to the next broker. */
+  /** Each partition of the clock topic moves to another broker. */
   CLOCK_REASSIGNED(12_000, 25_000, Need.OPERATOR),
   /** Each gets a second replica, which leads it. */
   CLOCK_REPLICATED(12_000, 25_000, Need.OPERATOR),

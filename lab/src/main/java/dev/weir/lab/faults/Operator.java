@@ -321,8 +321,9 @@ final class Operator implements AutoCloseable {
     return brokers.subList(1, brokers.size());
   }
 
+  /** To another broker but never the slow one, whose clock would then still be read. */
   private static List<Integer> shift(List<Integer> brokers) {
-    return List.of((brokers.get(0) + 1) % REPLICAS);
+    return List.of(brokers.get(0) == 0 ? 1 : 0);
   }
 
   private static List<Integer> widen(List<Integer> brokers) {
