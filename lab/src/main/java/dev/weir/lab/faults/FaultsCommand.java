@@ -1,5 +1,6 @@
 package dev.weir.lab.faults;
 
+import dev.weir.lab.generate.InputTopic;
 import dev.weir.cli.local.Home;
 import dev.weir.cli.local.LastWill;
 import dev.weir.core.job.Job;
@@ -90,6 +91,18 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--quota",
       description = "Hold each node to --cpus by a cgroup too, once it has started. Needs root.")
   private boolean quota;
+
+  @Option(
+      names = "--quota-after",
+      paramLabel = "SECONDS",
+      description = "Let each new node compile its code for this long at peak before --quota holds it, and strike only when all are held. Default: 0.")
+  private long quotaAfter;
+
+  @Option(
+      names = "--input-replicas",
+      paramLabel = "N",
+      description = "With 1, a machine can carry twice the load, but no broker may fail. Default: ${DEFAULT-VALUE}.")
+  private int inputReplicas = InputTopic.REPLICAS;
 
   @Option(names = "--exact", description = "As for run, to measure what exact answers cost.")
   private boolean exact;
@@ -200,6 +213,7 @@ public final class FaultsCommand implements Callable<Integer> {
         traffic,
         scale == null ? profile.usualScale() : scale,
         partitions,
+        inputReplicas,
         job,
         new Rig.Spec(
             folder,
@@ -207,6 +221,7 @@ public final class FaultsCommand implements Callable<Integer> {
             nodes,
             cpus,
             quota,
+            quotaAfter * 1000,
             exact,
             profile == Profile.STOCK,
             inNamespace,

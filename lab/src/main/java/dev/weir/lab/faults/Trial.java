@@ -56,6 +56,7 @@ final class Trial implements AutoCloseable {
       List<String> traffic,
       double scale,
       int partitions,
+      int inputReplicas,
       Job job,
       Rig.Spec rig) {
 
@@ -94,7 +95,7 @@ final class Trial implements AutoCloseable {
       }
     }
     rig.startBrokers();
-    new InputTopic(plan.job().topic(), plan.partitions(), 0, 0).ensure(rig.kafka());
+    new InputTopic(plan.job().topic(), plan.partitions(), 0, 0, plan.inputReplicas()).ensure(rig.kafka());
     rig.shrinkSegments(plan.job().topic());
     rig.nodes().forEach(Host::start);
     every(1000, rig::reviveCrashed);
@@ -128,7 +129,10 @@ final class Trial implements AutoCloseable {
       GatewayClient gateways = new GatewayClient(rig, plan.job());
       every(100, gateways::stream);
       every(1000, gateways::ask);
+      cpuMeter.peakFrom(loadedMs + WARM_UP_MS);
       Wait.untilTime(loadedMs + WARM_UP_MS);
+      awaitQuotas();
+      long warmMs = System.currentTimeMillis();
       news.accept("The cluster is up and under load");
       FirstAnswers firstAnswers = new FirstAnswers(rig, client, plan.job());
       inflict(new Striker(rig, roles, effects, operator, firstAnswers), roles);
@@ -152,7 +156,7 @@ final class Trial implements AutoCloseable {
       }
       crashes.addAll(rig.crashes());
       return logbook(
-          loadedMs,
+          warmMs,
           windows(owed, report, client, bookkeeper),
           report,
           apartFromJunk(report, forgeries),
@@ -206,9 +210,17 @@ final class Trial implements AutoCloseable {
           news.accept(strike.toText());
           // Forgeries cost nothing, and should not swell the count of faults.
           Wait.millis(strike.forges() && !once ? 3 * WINDOW_MS : REST_MS);
+          awaitQuotas();
         }
       }
     } while (System.currentTimeMillis() < endMs);
+  }
+
+  /** So that the window before a fault is read under the quota too. */
+  private void awaitQuotas() {
+    if (plan.rig().quotaAfterMs() > 0) {
+      Wait.until(START_PATIENCE, () -> cpuMeter.hasHeldAllFor(WINDOW_MS * 3 / 2));
+    }
   }
 
   /** In mid-window, since measuring a heap pauses it. */
@@ -260,7 +272,7 @@ final class Trial implements AutoCloseable {
   }
 
   private Logbook logbook(
-      long loadedMs,
+      long warmMs,
       List<Window> windows,
       Report report,
       List<Report.Violation> violations,
@@ -277,7 +289,7 @@ final class Trial implements AutoCloseable {
             cpuMeter.heldAll(),
             plan.traffic(),
             plan.profile().goals()),
-        loadedMs + WARM_UP_MS,
+        warmMs,
         strikes.stream().sorted(Comparator.comparingLong(Strike::startMs)).toList(),
         windows,
         violations,

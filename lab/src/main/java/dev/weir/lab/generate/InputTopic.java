@@ -22,15 +22,20 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  *
  * @param retentionMs how long to keep events, or 0 for the cluster's default
  * @param retentionBytes how much to keep of one replica of the whole topic, or 0 for no limit
+ * @param replicas how many copies to keep, if there are so many brokers
  */
-public record InputTopic(String name, int partitions, long retentionMs, long retentionBytes) {
+public record InputTopic(String name, int partitions, long retentionMs, long retentionBytes, int replicas) {
 
-  private static final int REPLICAS = 3;
+  public static final int REPLICAS = 3;
   private static final long SMALLEST_SEGMENT_BYTES = 1 << 20;
   private static final long LARGEST_SEGMENT_BYTES = 1 << 30;
   private static final int SEGMENTS_RETAINED = 4;
   private static final int READY_ATTEMPTS = 300;
   private static final long READY_PAUSE_MS = 100;
+
+  public InputTopic(String name, int partitions, long retentionMs, long retentionBytes) {
+    this(name, partitions, retentionMs, retentionBytes, REPLICAS);
+  }
 
   /**
    * Creates the topic if it is absent, and waits until all of its leaders serve.
@@ -67,7 +72,7 @@ public record InputTopic(String name, int partitions, long retentionMs, long ret
   }
 
   private void create(Admin admin) {
-    int replicas = Math.min(REPLICAS, await(admin.describeCluster().nodes()).size());
+    int replicas = Math.min(this.replicas, await(admin.describeCluster().nodes()).size());
     NewTopic topic = new NewTopic(name, partitions, (short) replicas).configs(settings(replicas));
     try {
       await(admin.createTopics(List.of(topic)).all());

@@ -34,6 +34,9 @@ public final class CpuMeter {
   private final Map<Host, Reading> readings = new HashMap<>();
   private final List<CpuUse> uses = new ArrayList<>();
   private final Ticks ticksAtStart = Ticks.read();
+  private final Map<Host, Long> startedMs = new HashMap<>();
+  private final Map<Host, Long> limitedMs = new HashMap<>();
+  private long peakMs = Long.MAX_VALUE / 2;
   private boolean heldAll;
 
   public CpuMeter(List<Host> nodes, Rig.Spec spec) {
@@ -49,9 +52,30 @@ public final class CpuMeter {
       if (last != null && last.process().isAlive()) {
         read(node, last.process()).ifPresent(next -> uses.add(between(last, next)));
       } else {
-        node.processThatLogged(RUNNING).flatMap(p -> read(node, p)).ifPresent(this::limit);
+        limitedMs.remove(node);
+        node.processThatLogged(RUNNING).flatMap(p -> read(node, p)).ifPresent(first -> startedMs.put(node, first.timeMs()));
+      }
+      Reading now = readings.get(node);
+      if (now != null && !limitedMs.containsKey(node) && isWarm(node, now.timeMs())) {
+        limit(now);
+        limitedMs.put(node, now.timeMs());
       }
     }
+  }
+
+  private boolean isWarm(Host node, long nowMs) {
+    return spec.quotaAfterMs() == 0 || nowMs - Math.max(peakMs, startedMs.get(node)) >= spec.quotaAfterMs();
+  }
+
+  /** Tells it when the load is at its peak, before which no node is warming up. */
+  public synchronized void peakFrom(long timeMs) {
+    peakMs = timeMs;
+  }
+
+  /** Whether every node has had its quota for so long. */
+  public synchronized boolean hasHeldAllFor(long ms) {
+    long sinceMs = System.currentTimeMillis() - ms;
+    return nodes.stream().allMatch(node -> limitedMs.getOrDefault(node, Long.MAX_VALUE) <= sinceMs);
   }
 
   private Optional<Reading> read(Host node, ProcessHandle process) {

@@ -26,6 +26,7 @@ public final class Rig implements AutoCloseable {
    *
    * @param cpus each node's {@code --cpus}
    * @param quota whether the kernel holds each node to that too, once it has started
+   * @param quotaAfterMs how much longer a node runs free
    * @param stock whether Kafka keeps its own default settings
    * @param linked whether each host is behind a {@link Link}; this process must be in a new network
    *     namespace
@@ -38,6 +39,7 @@ public final class Rig implements AutoCloseable {
       int nodes,
       double cpus,
       boolean quota,
+      long quotaAfterMs,
       boolean exact,
       boolean stock,
       boolean linked,
