@@ -57,6 +57,19 @@ public record RescueSchedule(Schedule schedule) {
     return beforeCutoff(window, 3);
   }
 
+  /**
+   * When a reader should start on a partition that it was given just now. Near a close it leaves
+   * that window to rescuers, who share its backlog out. A reader that took the backlog on would
+   * shed its own partitions as hard to finish in time, and widen all of their bounds.
+   */
+  public long takeoverMs(long nowMs) {
+    long window = schedule.liveWindow(nowMs);
+    long leadMs = Math.min(20 * roundMs(), schedule.windowMs() / 5);
+    boolean isRescuedAtOnce = rescueFromMs(window) <= schedule.endMs(window);
+    boolean isNear = schedule.endMs(window) - nowMs < leadMs;
+    return isRescuedAtOnce && isNear ? schedule.abandonMs(window) : nowMs;
+  }
+
   private long beforeCutoff(long window, int rounds) {
     return schedule.cutoffMs(window) - rounds * roundMs();
   }

@@ -31,11 +31,21 @@ final class Flushes {
    * range that is being read is left whole, since it is one unit of the sample.
    */
   boolean isDue(Cursor cursor, long lastTickMs, long nowMs) {
+    return nowMs / periodMs != lastTickMs / periodMs && isOlder(cursor, 0, nowMs);
+  }
+
+  /**
+   * Whether a cursor has missed its tick. One that is behind is in the middle of a range at nearly
+   * every tick, and would leave a whole window to be rescued.
+   */
+  boolean isOverdue(Cursor cursor, long nowMs) {
+    return isOlder(cursor, periodMs, nowMs);
+  }
+
+  private boolean isOlder(Cursor cursor, long extraMs, long nowMs) {
     Scanner scanner = cursor.scanner();
     long worthwhile = (long) EVENTS_PER_STRATUM * scanner.strata() + scanner.rowBytes();
     long dueAgeMs = scanner.events() >= worthwhile ? periodMs / 2 : ANYWAY_AFTER_PERIODS * periodMs;
-    return nowMs / periodMs != lastTickMs / periodMs
-        && cursor.spanAgeMs(nowMs) >= dueAgeMs
-        && !scanner.isReadingRange();
+    return cursor.spanAgeMs(nowMs) >= dueAgeMs + extraMs && !scanner.isReadingRange();
   }
 }

@@ -332,7 +332,7 @@ public final class Reader {
         break;
       }
       work.passed(rest.events());
-      if (Flushes.isFull(cursor.scanner())) {
+      if (Flushes.isFull(cursor.scanner()) || flushes.isOverdue(cursor, nowMs)) {
         cursor.flush();
       }
     }

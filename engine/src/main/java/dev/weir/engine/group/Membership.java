@@ -1,6 +1,7 @@
 package dev.weir.engine.group;
 
 import dev.weir.core.control.Plans;
+import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.Context;
@@ -63,6 +64,7 @@ public final class Membership implements Worker.Task {
   private Placement.Share share = Placement.Share.NOTHING;
   private int generation = -1;
   private boolean applied = true;
+  private long takeAtMs;
   private long releaseAtMs = Long.MAX_VALUE;
   private boolean committing;
   private boolean joinedCold;
@@ -160,6 +162,11 @@ public final class Membership implements Worker.Task {
     generation = newGeneration;
     applied = false;
     releaseAtMs = new Schedule(context.layout().job()).handoverMs(context.clock().nowMs());
+    boolean mayWait = !context.exact() && !lanes.partitions().isEmpty();
+    takeAtMs =
+        mayWait
+            ? new RescueSchedule(context.layout().job()).takeoverMs(context.clock().nowMs())
+            : 0;
     assignments.incrementAndGet();
   }
 
@@ -204,6 +211,9 @@ public final class Membership implements Worker.Task {
 
   private void apply() {
     replicas.take(share.seats());
+    if (context.clock().nowMs() < takeAtMs) {
+      return;
+    }
     Set<Integer> gained = new HashSet<>(share.partitions());
     gained.removeAll(lanes.partitions());
     Set<TopicPartition> asked =

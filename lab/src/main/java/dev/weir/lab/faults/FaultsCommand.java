@@ -1,6 +1,5 @@
 package dev.weir.lab.faults;
 
-import dev.weir.lab.generate.InputTopic;
 import dev.weir.cli.local.Home;
 import dev.weir.cli.local.LastWill;
 import dev.weir.core.job.Job;
@@ -11,6 +10,7 @@ import dev.weir.lab.faults.judge.Verdict;
 import dev.weir.lab.faults.rig.FakeClock;
 import dev.weir.lab.faults.rig.Link;
 import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.generate.InputTopic;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,13 +95,15 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(
       names = "--quota-after",
       paramLabel = "SECONDS",
-      description = "Let each new node compile its code for this long at peak before --quota holds it, and strike only when all are held. Default: 0.")
+      description =
+          "Let each new node compile its code for this long at peak before --quota holds it, and strike only when all are held. Default: 0.")
   private long quotaAfter;
 
   @Option(
       names = "--input-replicas",
       paramLabel = "N",
-      description = "With 1, a machine can carry twice the load, but no broker may fail. Default: ${DEFAULT-VALUE}.")
+      description =
+          "With 1, a machine can carry twice the load, but no broker may fail. Default: ${DEFAULT-VALUE}.")
   private int inputReplicas = InputTopic.REPLICAS;
 
   @Option(names = "--exact", description = "As for run, to measure what exact answers cost.")

@@ -95,7 +95,8 @@ final class Trial implements AutoCloseable {
       }
     }
     rig.startBrokers();
-    new InputTopic(plan.job().topic(), plan.partitions(), 0, 0, plan.inputReplicas()).ensure(rig.kafka());
+    new InputTopic(plan.job().topic(), plan.partitions(), 0, 0, plan.inputReplicas())
+        .ensure(rig.kafka());
     rig.shrinkSegments(plan.job().topic());
     rig.nodes().forEach(Host::start);
     every(1000, rig::reviveCrashed);

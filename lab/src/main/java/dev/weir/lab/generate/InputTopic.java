@@ -24,7 +24,8 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * @param retentionBytes how much to keep of one replica of the whole topic, or 0 for no limit
  * @param replicas how many copies to keep, if there are so many brokers
  */
-public record InputTopic(String name, int partitions, long retentionMs, long retentionBytes, int replicas) {
+public record InputTopic(
+    String name, int partitions, long retentionMs, long retentionBytes, int replicas) {
 
   public static final int REPLICAS = 3;
   private static final long SMALLEST_SEGMENT_BYTES = 1 << 20;

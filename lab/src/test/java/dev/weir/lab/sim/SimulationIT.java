@@ -31,6 +31,11 @@ class SimulationIT {
   }
 
   @Test
+  void aNodeThatFailsNearACloseInABurstCostsNoAnswer() {
+    passes("rescue --faults 8");
+  }
+
+  @Test
   void boundsHoldWhicheverStagesShed() {
     passes("coverage --scenario broken-dear,clumped --confidence 95 --windows 4");
   }

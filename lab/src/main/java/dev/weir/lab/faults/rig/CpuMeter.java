@@ -53,7 +53,9 @@ public final class CpuMeter {
         read(node, last.process()).ifPresent(next -> uses.add(between(last, next)));
       } else {
         limitedMs.remove(node);
-        node.processThatLogged(RUNNING).flatMap(p -> read(node, p)).ifPresent(first -> startedMs.put(node, first.timeMs()));
+        node.processThatLogged(RUNNING)
+            .flatMap(p -> read(node, p))
+            .ifPresent(first -> startedMs.put(node, first.timeMs()));
       }
       Reading now = readings.get(node);
       if (now != null && !limitedMs.containsKey(node) && isWarm(node, now.timeMs())) {
@@ -64,7 +66,8 @@ public final class CpuMeter {
   }
 
   private boolean isWarm(Host node, long nowMs) {
-    return spec.quotaAfterMs() == 0 || nowMs - Math.max(peakMs, startedMs.get(node)) >= spec.quotaAfterMs();
+    return spec.quotaAfterMs() == 0
+        || nowMs - Math.max(peakMs, startedMs.get(node)) >= spec.quotaAfterMs();
   }
 
   /** Tells it when the load is at its peak, before which no node is warming up. */

@@ -2,6 +2,7 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
+import dev.weir.core.job.RescueSchedule;
 import dev.weir.engine.group.Placement;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -33,6 +34,8 @@ final class Node {
   private final Plan[] planOfShard;
   private Plans plans;
   private int generation;
+  private List<Integer> given = List.of();
+  private long takeAtMs = Long.MAX_VALUE;
 
   long pausedUntilMs;
   long cutOffUntilMs;
@@ -69,6 +72,10 @@ final class Node {
     if (hears() && generation < cluster.group().generation()) {
       cluster.group().shareOf(this).ifPresent(this::take);
     }
+    if (hears() && nowMs >= takeAtMs) {
+      takeAtMs = Long.MAX_VALUE;
+      lane.take(given);
+    }
     replicas.values().forEach(replica -> replica.work(nowMs));
     standing.ifPresent(second -> second.work(nowMs));
     if (!lane.reader().partitions().isEmpty() || lane.reader().rescues().isUnderWay()) {
@@ -95,7 +102,11 @@ final class Node {
 
   private void take(Placement.Share share) {
     generation = cluster.group().generation();
-    lane.take(share.partitions());
+    given = share.partitions();
+    boolean mayWait =
+        cluster.blueprint().backup().rescues() && !lane.reader().partitions().isEmpty();
+    takeAtMs =
+        mayWait ? new RescueSchedule(cluster.blueprint().job()).takeoverMs(cluster.nowMs()) : 0;
     standing.ifPresent(StandingReader::reassign);
     replicas.keySet().retainAll(share.seats().keySet());
     share
@@ -118,7 +129,7 @@ final class Node {
         machine.merges(),
         false,
         generation,
-        List.copyOf(lane.reader().partitions()),
+        given,
         List.copyOf(replicas.keySet()));
   }
 
