@@ -57,6 +57,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the log."
 
+      - alert: WeirRecountsMayExpire
+        expr: max by (job) (weir_recount_retention_used) > 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: Input may be deleted before it is recounted. Add CPU, or keep the input longer.
+
+      - alert: WeirRecountsImpossible
+        expr: sum by (job) (increase(weir_recounts_total{outcome="unrecountable"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Some windows cannot be recounted, so their totals will stay estimates.
+
       - alert: WeirNoStandby
         expr: sum by (job) (weir_shards_seated) < 2 * sum by (job) (weir_shards_publishing)
         for: 10m
