@@ -56,7 +56,7 @@ public final class HttpOptions {
   @Option(
       names = "--rebuild-cpus",
       paramLabel = "N",
-      description = "The CPU for reading the past day's results after a start. Default: 0.1.")
+      description = "The CPU for reading old results after a start. Default: 0.1.")
   private double rebuildCpus = Gateway.Options.DEFAULT_REBUILD_CPUS;
 
   @Option(

@@ -1,5 +1,6 @@
 package dev.weir.gateway;
 
+import java.util.function.DoubleSupplier;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
@@ -114,11 +115,16 @@ public final class Gateway implements AutoCloseable {
     }
   }
 
-  /** Follows a job's results and status in the background, and is ready once it has caught up. */
-  public void serve(KafkaSettings kafka, Job job, Charter charter) {
+  /**
+   * Follows a job's results and status in the background, and is ready once it has caught up.
+   *
+   * @param alone whether the process has no other role, and so nothing better to do until then
+   */
+  public void serve(KafkaSettings kafka, Job job, Charter charter, boolean alone) {
     Store store = new Store(job, charter.shards(), charter.firstWindowMs(), options.historyBytes());
     Cluster cluster = new Cluster();
-    follower = new Follower(kafka, store, cluster, options.rebuildCpus(), router::wake);
+    DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
+    follower = new Follower(kafka, store, cluster, cpus, router::wake);
     serve(new Source(store, cluster, follower::current), PATIENCE);
     follower.start();
   }

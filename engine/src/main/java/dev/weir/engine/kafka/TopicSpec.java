@@ -38,6 +38,7 @@ public record TopicSpec(
     return List.of(
         keptFor(Duration.ofHours(6), topics.partials(), shards),
         keptFor(Duration.ofMinutes(10), topics.rescue(), 2),
+        keptFor(Duration.ofDays(2), topics.sums(), 2),
         compacted(topics.plan(), shards),
         compacted(topics.ledger(), shards).flushed(),
         keptFor(Duration.ofDays(7), topics.results(), shards).flushed(),

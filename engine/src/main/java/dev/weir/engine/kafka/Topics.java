@@ -103,7 +103,7 @@ public record Topics(String namespace) {
     return namespace + ".digests";
   }
 
-  /** The day's sums, from which a new gateway starts. The first gateway to save them makes it. */
+  /** The day's sums, which gateways save so that a new one can start from them. */
   public String sums() {
     return namespace + ".sums";
   }
@@ -123,6 +123,7 @@ public record Topics(String namespace) {
         rescue(),
         clock(),
         status(),
+        sums(),
         deadLetters());
   }
 

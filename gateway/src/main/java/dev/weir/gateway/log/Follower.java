@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import java.util.function.DoubleSupplier;
 import dev.weir.core.sample.Block;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
@@ -40,7 +41,7 @@ public final class Follower implements AutoCloseable {
   private final Topics topics;
   private final Store store;
   private final Cluster cluster;
-  private final double rebuildCpus;
+  private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
   private final Groups groups = new Groups();
   private final Persistent following = new Persistent("weir-results", this::follow);
@@ -79,7 +80,7 @@ public final class Follower implements AutoCloseable {
 
   /** Calls {@code onWindow} whenever a window has been completed. */
   public Follower(
-      KafkaSettings kafka, Store store, Cluster cluster, double rebuildCpus, Runnable onWindow) {
+      KafkaSettings kafka, Store store, Cluster cluster, DoubleSupplier rebuildCpus, Runnable onWindow) {
     this.kafka = kafka;
     this.topics = new Topics(store.job().namespace());
     this.store = store;
@@ -160,7 +161,7 @@ public final class Follower implements AutoCloseable {
     if (!store.summed()) {
       LOG.info(
           "No gateway has saved the day's sums lately, so this one must read old results before it"
-              + " is ready. Raise --rebuild-cpus to hurry it.");
+              + " is ready. That is quickest with --roles gateway.");
     }
     if (start.hasPast) {
       run(

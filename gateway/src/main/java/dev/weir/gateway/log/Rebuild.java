@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import java.util.function.DoubleSupplier;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.log.Batch;
@@ -26,7 +27,7 @@ final class Rebuild implements Persistent.Work {
   private final KafkaSettings kafka;
   private final Store store;
   private final Groups groups;
-  private final double cpus;
+  private final DoubleSupplier cpus;
   private final String topic;
   private final long startMs;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -38,7 +39,7 @@ final class Rebuild implements Persistent.Work {
   private long paidCpuNs = FREE_CPU_NS;
 
   /** Reads backward from offsets, which were found for a time. */
-  Rebuild(KafkaSettings kafka, Store store, Groups groups, double cpus, long[] from, long fromMs) {
+  Rebuild(KafkaSettings kafka, Store store, Groups groups, DoubleSupplier cpus, long[] from, long fromMs) {
     this.kafka = kafka;
     this.store = store;
     this.groups = groups;
@@ -93,7 +94,7 @@ final class Rebuild implements Persistent.Work {
     long owedNs = threads.getCurrentThreadCpuTime() - paidCpuNs;
     if (owedNs > 0) {
       paidCpuNs += owedNs;
-      LockSupport.parkNanos((long) (owedNs * (1 / cpus - 1)));
+      LockSupport.parkNanos((long) (owedNs * (1 / cpus.getAsDouble() - 1)));
     }
   }
 }

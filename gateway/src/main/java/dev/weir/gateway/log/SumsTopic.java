@@ -62,7 +62,6 @@ final class SumsTopic {
   private final Groups groups;
   private final Topics topics;
   private final String origin;
-  private final short replicas;
 
   /** Whether the manifests that were there at the start are sound enough to build on. */
   private boolean trusted = true;
@@ -72,21 +71,17 @@ final class SumsTopic {
     this.store = store;
     this.groups = groups;
     topics = new Topics(store.job().namespace());
-    TopicDescription results = describe(admin, topics.results());
-    replicas = (short) results.partitions().get(0).replicas().size();
-    String recountsId;
-    try {
-      recountsId = describe(admin, topics.recounts()).topicId().toString();
-    } catch (UnknownTopicOrPartitionException | AuthorizationException e) {
-      recountsId = "";
-    }
-    origin =
-        "%s %s %d %d"
-            .formatted(results.topicId(), recountsId, store.shards(), store.firstWindowMs());
+    String ids = idOf(admin, topics.results()) + " " + idOf(admin, topics.recounts());
+    origin = "%s %d %d".formatted(ids, store.shards(), store.firstWindowMs());
   }
 
-  private static TopicDescription describe(Admin admin, String topic) {
-    return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+  private static String idOf(Admin admin, String topic) {
+    try {
+      var described = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+      return await(described).topicId().toString();
+    } catch (UnknownTopicOrPartitionException | AuthorizationException e) {
+      return "none";
+    }
   }
 
   /** The newest snapshot that is whole, and that holds nothing which the log has since lost. */
@@ -148,8 +143,9 @@ final class SumsTopic {
     Consumer<byte[], byte[]> consumer = consumer();
     try {
       if (!exists(consumer)) {
-        create();
-      } else if (trusted) {
+        return; // Nodes make it again within seconds.
+      }
+      if (trusted) {
         best = manifests(consumer).stream().findFirst().orElse(best);
         var parts = new TopicPartition(topics.sums(), PARTS);
         oldestOffset = consumer.beginningOffsets(List.of(parts)).get(parts);
@@ -198,23 +194,6 @@ final class SumsTopic {
   private long send(Producer<byte[], byte[]> producer, int partition, byte[] value) {
     return await(producer.send(new ProducerRecord<>(topics.sums(), partition, null, value)))
         .offset();
-  }
-
-  /** A part is written after its period begins, and is needed until the horizon has passed that. */
-  private void create() {
-    Map<String, String> configs =
-        Map.of(
-            "cleanup.policy", "delete",
-            "retention.ms", Long.toString(2 * store.horizonMs()),
-            "retention.bytes", "-1",
-            "segment.ms", Long.toString(store.horizonMs() / 4),
-            "max.message.bytes", Integer.toString(Topics.LARGEST_RECORD_BYTES));
-    try (Admin admin = kafka.admin()) {
-      NewTopic topic = new NewTopic(topics.sums(), PARTS + 1, replicas).configs(configs);
-      await(admin.createTopics(List.of(topic)).all());
-    } catch (TopicExistsException e) {
-      // Another gateway was quicker.
-    }
   }
 
   private Consumer<byte[], byte[]> consumer() {

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import java.util.Optional;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.kafka.Json;
 import java.io.UncheckedIOException;
@@ -45,24 +46,12 @@ public final class Cluster {
 
   /** Takes a record of the status topic, which the log stamped at a time. False if it is junk. */
   public boolean offer(byte[] json, long stampMs) {
-    NodeStatus status;
-    try {
-      status = Json.read(json, NodeStatus.class);
-    } catch (UncheckedIOException e) {
-      return false;
-    }
     // One report from the future would push out all the others.
-    boolean sound =
-        status != null
-            && status.node() != null
-            && status.timeMs() > stampMs - GONE_MS
-            && status.timeMs() < stampMs + GONE_MS
-            && Stream.of(status.roles(), status.partitions(), status.shards(), status.publishing())
-                .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull));
-    if (sound) {
-      add(status);
-    }
-    return sound;
+    Optional<NodeStatus> status =
+        NodeStatus.parse(json)
+            .filter(each -> each.timeMs() > stampMs - GONE_MS && each.timeMs() < stampMs + GONE_MS);
+    status.ifPresent(this::add);
+    return status.isPresent();
   }
 
   public synchronized void add(NodeStatus status) {

@@ -1,5 +1,6 @@
 package dev.weir.lab.bench;
 
+import dev.weir.lab.subscribers.GatewayStartCommand;
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.alternatives.InProducerBench;
 import dev.weir.lab.alternatives.PeekBench;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Spec;
       OverloadCommand.class,
       UniformCommand.class,
       SubscribersCommand.class,
+      GatewayStartCommand.class,
       PeekBench.class,
       MergersCommand.class,
       StreamsMergerCommand.class,

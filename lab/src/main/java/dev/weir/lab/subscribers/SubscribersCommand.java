@@ -313,7 +313,7 @@ public final class SubscribersCommand implements Callable<Integer> {
         command, Map.of("WEIR_JAVA_OPTS", "-Xmx512m"), folder.resolve("gateway-" + port + ".log"));
   }
 
-  private static void createInput(KafkaSettings kafka, Job job) throws Exception {
+  static void createInput(KafkaSettings kafka, Job job) throws Exception {
     try (Admin admin = kafka.admin()) {
       var input =
           new NewTopic(job.topic(), 1, (short) 1)
