@@ -110,6 +110,10 @@ final class Founding {
 
   void createShardedTopics(Charter charter) {
     ensure(TopicSpec.sharded(topics, charter.shards()));
+  }
+
+  /** For a node that would take part in publishing. A gateway can still serve what there is. */
+  void requireRecordOfResults(Charter charter) {
     OffsetSpec ofThisJob = OffsetSpec.forTimestamp(charter.firstWindowMs() + job.windowMs());
     if (offsetIn(topics.results(), ofThisJob) >= 0
         && isEmpty(topics.ledger())

@@ -109,6 +109,7 @@ public final class Node implements AutoCloseable {
     charter = founding.agree(producer, options, clock);
     founding.createShardedTopics(charter);
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
+      founding.requireRecordOfResults(charter);
       InputWatch input = new InputWatch(kafka, admin, job.topic(), charter, clock);
       closers.push(new Worker("input", input, failure)::abandon);
       Context context =

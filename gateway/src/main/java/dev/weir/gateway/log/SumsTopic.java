@@ -61,7 +61,8 @@ final class SumsTopic {
   private final Store store;
   private final Groups groups;
   private final Topics topics;
-  private final String origin;
+  private final String resultsId;
+  private String recountsId = "";
 
   /** Whether the manifests that were there at the start are sound enough to build on. */
   private boolean trusted = true;
@@ -71,17 +72,26 @@ final class SumsTopic {
     this.store = store;
     this.groups = groups;
     topics = new Topics(store.job().namespace());
-    String ids = idOf(admin, topics.results()) + " " + idOf(admin, topics.recounts());
-    origin = "%s %d %d".formatted(ids, store.shards(), store.firstWindowMs());
+    resultsId = idOf(admin, topics.results());
+    identifyRecounts(admin);
   }
 
   private static String idOf(Admin admin, String topic) {
+    var described = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+    return await(described).topicId().toString();
+  }
+
+  private void identifyRecounts(Admin admin) {
     try {
-      var described = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
-      return await(described).topicId().toString();
+      recountsId = idOf(admin, topics.recounts());
     } catch (UnknownTopicOrPartitionException | AuthorizationException e) {
-      return "none";
+      LOG.debug("No id for {} yet", topics.recounts(), e);
     }
+  }
+
+  /** Offsets mean nothing in a topic that has been deleted and made again, which changes its id. */
+  private String origin() {
+    return "%s %s %d %d".formatted(resultsId, recountsId, store.shards(), store.firstWindowMs());
   }
 
   /** The newest snapshot that is whole, and that holds nothing which the log has since lost. */
@@ -138,7 +148,12 @@ final class SumsTopic {
    * recounts. So of several gateways only the first writes, and one that is behind never does.
    */
   void save(Snapshot snapshot, int worthSaving) {
-    Manifest best = new Manifest(origin, snapshot.results(), snapshot.recounts(), Map.of());
+    if (recountsId.isEmpty()) {
+      try (Admin admin = kafka.admin()) {
+        identifyRecounts(admin);
+      }
+    }
+    Manifest best = new Manifest(origin(), snapshot.results(), snapshot.recounts(), Map.of());
     long oldestOffset = 0;
     Consumer<byte[], byte[]> consumer = consumer();
     try {
@@ -184,7 +199,7 @@ final class SumsTopic {
         }
         parts.put(sums.key(), part);
       }
-      Manifest manifest = new Manifest(origin, snapshot.results(), snapshot.recounts(), parts);
+      Manifest manifest = new Manifest(origin(), snapshot.results(), snapshot.recounts(), parts);
       send(producer, MANIFESTS, manifest.toBytes(store.shards()));
     } finally {
       producer.close(Duration.ZERO);
@@ -224,7 +239,7 @@ final class SumsTopic {
           MANIFESTS,
           new TreeSet<>(LongStream.range(end - MANIFESTS_READ, end).boxed().toList()),
           (offset, bytes) ->
-              Manifest.parse(bytes, origin, store.shards()).ifPresent(each -> found.add(0, each)));
+              Manifest.parse(bytes, origin(), store.shards()).ifPresent(each -> found.add(0, each)));
     }
     found.sort(Comparator.comparingLong(manifest -> -manifest.progress(store.shards())));
     return found;

@@ -91,9 +91,9 @@ public final class GatewayStartCommand implements Callable<Integer> {
       try (Child first = launch(kafka, "first");
           var results = new MadeUpResults(kafka.settings(), topics.results(), shards, campaigns);
           var recounts = new MadeUpResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
-        await("/readyz", answer -> answer.has("status"));
+        await(first, "/readyz", answer -> answer.has("status"));
         publish(results, hours * 360 - 5 * starts - 1);
-        await(totals(0), answer -> answer.path("windows").asInt() == published);
+        await(first, totals(0), answer -> answer.path("windows").asInt() == published);
         Thread.sleep(5000); // A gateway looks for something to save every few seconds.
         first.kill();
         for (int nth = 0; nth < starts; nth++) {
@@ -121,7 +121,7 @@ public final class GatewayStartCommand implements Callable<Integer> {
   private void time(LocalKafka kafka, int nth) throws Exception {
     long launchedNs = System.nanoTime();
     try (Child gateway = launch(kafka, "new-" + nth)) {
-      await("/readyz", answer -> answer.has("status"));
+      await(gateway, "/readyz", answer -> answer.has("status"));
       long readyNs = System.nanoTime();
       check(0, nth + 1);
       long dayNs = System.nanoTime();
@@ -178,9 +178,9 @@ public final class GatewayStartCommand implements Callable<Integer> {
     return Child.start(command, Map.of(), folder.resolve(name + ".log"));
   }
 
-  private void await(String path, Predicate<JsonNode> expected) throws InterruptedException {
+  private void await(Child gateway, String path, Predicate<JsonNode> expected) throws InterruptedException {
     long untilNs = System.nanoTime() + PATIENCE.toNanos();
-    while (System.nanoTime() < untilNs) {
+    while (gateway.isAlive() && System.nanoTime() < untilNs) {
       try {
         if (expected.test(get(path))) {
           return;
