@@ -14,6 +14,7 @@ import dev.weir.lab.sim.study.ScaleStudy;
 import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.StarvationStudy;
 import dev.weir.lab.sim.study.ThresholdStudy;
+import dev.weir.lab.sim.study.TotalsStudy;
 import picocli.CommandLine.Command;
 
 /** The studies. But for {@code processes}, they need no Kafka and no real time. */
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
       RescueStudy.class,
       CoverageStudy.class,
       SkippingStudy.class,
+      TotalsStudy.class,
       MutationStudy.class,
       ControllerStudy.class,
       ProcessStudy.class,
