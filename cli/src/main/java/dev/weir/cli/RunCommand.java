@@ -91,7 +91,11 @@ final class RunCommand implements Callable<Integer> {
         Node node = Node.start(options, meters, gateway::markWaiting)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
       if (roles.contains(Node.Role.GATEWAY)) {
-        gateway.serve(settings, node.job(), node.charter(), roles.stream().allMatch(Node.Role.GATEWAY::equals));
+        gateway.serve(
+            settings,
+            node.job(),
+            node.charter(),
+            roles.stream().allMatch(Node.Role.GATEWAY::equals));
       } else {
         gateway.markWaiting("This node is warming up.");
         var unused = node.available().thenRun(gateway::markReady);

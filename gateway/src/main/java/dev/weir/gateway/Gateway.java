@@ -1,6 +1,5 @@
 package dev.weir.gateway;
 
-import java.util.function.DoubleSupplier;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.Currency;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.DoubleSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,199 +1,93 @@
 package dev.weir.gateway.log;
 
-import java.util.function.DoubleSupplier;
-import dev.weir.core.sample.Block;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.log.Batch;
 import dev.weir.gateway.store.Cluster;
-import dev.weir.gateway.store.Result;
-import dev.weir.gateway.store.Snapshot;
 import dev.weir.gateway.store.Store;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a store up with the results topic, and a view of the cluster up with the status topic, on
- * one thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is
- * soon ready. It takes the past from a snapshot if there is one, and leaves the rest to a {@link
- * Rebuild}. Once it has caught up it starts that, the {@link RecountFollower} and the {@link
- * Saver}.
+ * Keeps a store up with a job's topics, through a {@link ResultFollower}. Much of what a store
+ * holds is offsets, so if a topic is made again or loses its end, it empties the store and starts
+ * afresh.
  */
 public final class Follower implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
-  private static final long RECENT_MS = 2 * 60_000;
-
-  /** Long enough to ride out a change of leader. */
-  private static final long STALE_MS = 5000;
-
-  /** For this long after a window, the CPU is left to its subscribers. */
-  private static final long DELIVERY_MS = 600;
+  private static final long CHECK_EVERY_MS = 3000;
 
   private final KafkaSettings kafka;
-  private final Topics topics;
   private final Store store;
-  private final Cluster cluster;
-  private final DoubleSupplier rebuildCpus;
-  private final Runnable onWindow;
-  private final Groups groups = new Groups();
-  private final Persistent following = new Persistent("weir-results", this::follow);
+  private final Function<Origin, ResultFollower> starting;
+  private final Persistent watching = new Persistent("weir-origin", this::watch);
 
-  private final List<Persistent> others = new CopyOnWriteArrayList<>();
-
-  private volatile long completeAsOfMs;
-
-  // Owned by the thread, and kept from one attempt to the next.
-  private SumsTopic sums;
-  private boolean restored;
-  private Start start;
-  private Loader loader;
-  private long[] positions;
-  private long lastWindowAtMs;
-
-  /** Where following began, the time for which that was found, and whether anything is older. */
-  private static final class Start {
-    final long timeMs;
-    final long[] offsets;
-    final boolean hasPast;
-
-    /** A fresh snapshot knows where its newest window is, and nothing before that is needed. */
-    Start(Landmarks results, Store store, boolean restored) {
-      long recentMs = results.newestMs() - RECENT_MS;
-      long[] recent = results.at(recentMs);
-      long summedMs = restored ? store.newestSummedMs() : 0;
-      long[] summed = restored ? store.firstOffsets(summedMs) : recent;
-      boolean fresh =
-          restored && IntStream.range(0, recent.length).allMatch(s -> summed[s] >= recent[s]);
-      timeMs = fresh ? summedMs : recentMs;
-      offsets = fresh ? summed : recent;
-      hasPast = !Arrays.equals(offsets, results.earliest());
-    }
-  }
+  private volatile ResultFollower results;
+  private volatile boolean closed;
+  private Origin origin;
 
   /** Calls {@code onWindow} whenever a window has been completed. */
   public Follower(
-      KafkaSettings kafka, Store store, Cluster cluster, DoubleSupplier rebuildCpus, Runnable onWindow) {
+      KafkaSettings kafka,
+      Store store,
+      Cluster cluster,
+      DoubleSupplier rebuildCpus,
+      Runnable onWindow) {
     this.kafka = kafka;
-    this.topics = new Topics(store.job().namespace());
     this.store = store;
-    this.cluster = cluster;
-    this.rebuildCpus = rebuildCpus;
-    this.onWindow = onWindow;
+    starting = found -> new ResultFollower(kafka, found, store, cluster, rebuildCpus, onWindow);
   }
 
   public void start() {
-    store.expectRecounts(true);
-    store.readOldRowsFrom(new KafkaArchive(kafka, store.job(), store.shards(), groups));
-    following.start();
+    watching.start();
   }
 
   /** Whether the store was lately seen to hold the end of the results topic. */
   public boolean current() {
-    return completeAsOfMs > 0 && Tail.nowMs() - completeAsOfMs < STALE_MS;
+    ResultFollower now = results;
+    return now != null && now.current();
   }
 
-  private void follow() throws InterruptedException {
-    long[] statusPosition;
+  private void watch() throws InterruptedException {
+    Topics topics = new Topics(store.job().namespace());
     try (Admin admin = kafka.admin()) {
-      if (sums == null) {
-        restore(admin);
-      }
-      if (start == null) {
-        start = new Start(new Landmarks(admin, topics.results(), store.shards()), store, restored);
-        positions = start.offsets.clone();
-        loader = new Loader(store.job(), false, groups, positions, this::add);
-      }
-      long sinceMs = System.currentTimeMillis() - Cluster.TIMELINE_MS;
-      statusPosition = new Landmarks(admin, topics.status(), 1).at(sinceMs);
-    }
-    try (Tail results = new Tail(kafka, topics.results(), positions, loader::take);
-        Tail statuses = new Tail(kafka, topics.status(), statusPosition, this::takeStatuses)) {
       while (true) {
-        Persistent.stopIfClosed();
-        results.poll(shard -> true, Tail.WAIT_MS);
-        if (results.completeAsOfMs() > completeAsOfMs) {
-          if (completeAsOfMs == 0) {
-            caughtUp();
-          }
-          completeAsOfMs = results.completeAsOfMs();
+        Origin found = Origin.of(admin, topics);
+        ResultFollower old = results;
+        if (old != null && (found.replaces(origin) || old.isOutOfRange())) {
+          LOG.warn(
+              "The results or recounts topic is new or has lost records. Reading both afresh.");
+          results = null;
+          old.stop();
+          store.clear();
         }
-        statuses.poll(partition -> true, 0);
-        if (Tail.nowMs() - lastWindowAtMs > DELIVERY_MS) {
-          store.tidy();
+        if (results == null) {
+          begin(found);
         }
+        Thread.sleep(CHECK_EVERY_MS);
       }
     }
   }
 
-  private void restore(Admin admin) {
-    long beganMs = Tail.nowMs();
-    SumsTopic topic = new SumsTopic(kafka, admin, store, groups);
-    Optional<Snapshot> snapshot = topic.load(admin);
-    snapshot.ifPresent(store::restore);
-    restored = snapshot.isPresent();
-    sums = topic;
-    if (restored) {
-      LOG.info("Loaded the day's sums from {} in {} ms", topics.sums(), Tail.nowMs() - beganMs);
-    }
-  }
-
-  private void add(List<Result> committed) {
-    boolean completed = false;
-    for (Result result : committed) {
-      completed |= store.add(result);
-    }
-    if (completed) {
-      lastWindowAtMs = Tail.nowMs();
-      onWindow.run();
-    }
-  }
-
-  private void caughtUp() {
-    store.loaded(loader.wholeAfter(), start.hasPast ? start.timeMs : 0);
-    if (!store.summed()) {
-      LOG.info(
-          "No gateway has saved the day's sums lately, so this one must read old results before it"
-              + " is ready. That is quickest with --roles gateway.");
-    }
-    if (start.hasPast) {
-      run(
-          "weir-rebuild",
-          new Rebuild(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
-    }
-    run("weir-recounts", new RecountFollower(kafka, store, groups, () -> completeAsOfMs));
-    run("weir-saver", new Saver(store, sums));
-  }
-
-  private void run(String name, Persistent.Work work) {
-    Persistent thread = new Persistent(name, work);
-    others.add(thread);
-    thread.start();
-  }
-
-  private void takeStatuses(Batch batch, int partition) {
-    if (batch.events() == 0) {
-      return;
-    }
-    for (Block.Events at = batch.open(); at.next(); ) {
-      int end = at.valueStart() + at.valueLength();
-      byte[] json = Arrays.copyOfRange(at.buffer(), at.valueStart(), end);
-      if (!cluster.offer(json, batch.timestampMs())) {
-        LOG.debug("Skipping offset {} of {}-{}", at.offset(), topics.status(), partition);
-      }
+  private synchronized void begin(Origin found) {
+    if (!closed) {
+      origin = found;
+      results = starting.apply(found);
+      results.start();
     }
   }
 
   @Override
-  public void close() {
-    following.close();
-    others.forEach(Persistent::close);
+  public synchronized void close() {
+    closed = true;
+    watching.close();
+    ResultFollower last = results;
+    if (last != null) {
+      last.close();
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.gateway.log;
 
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,7 @@ final class Persistent implements AutoCloseable {
   }
 
   private final Thread thread;
+  private volatile boolean outOfRange;
 
   Persistent(String name, Work work) {
     thread = new Thread(() -> persist(work), name);
@@ -36,6 +38,7 @@ final class Persistent implements AutoCloseable {
         } catch (InterruptException e) {
           return;
         } catch (KafkaException e) {
+          outOfRange |= e instanceof OffsetOutOfRangeException;
           String trouble = String.valueOf(e.getMessage());
           if (!trouble.equals(lastTrouble)) {
             LOG.warn(
@@ -49,6 +52,18 @@ final class Persistent implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  boolean wasOutOfRange() {
+    return outOfRange;
+  }
+
+  /** Closes it and waits. A Kafka client may swallow an interrupt, so it is repeated. */
+  void stop() throws InterruptedException {
+    while (thread.isAlive()) {
+      thread.interrupt();
+      thread.join(RETRY_MS);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.gateway.log;
 
-import java.util.function.DoubleSupplier;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.log.Batch;
@@ -9,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 
@@ -39,7 +39,13 @@ final class Rebuild implements Persistent.Work {
   private long paidCpuNs = FREE_CPU_NS;
 
   /** Reads backward from offsets, which were found for a time. */
-  Rebuild(KafkaSettings kafka, Store store, Groups groups, DoubleSupplier cpus, long[] from, long fromMs) {
+  Rebuild(
+      KafkaSettings kafka,
+      Store store,
+      Groups groups,
+      DoubleSupplier cpus,
+      long[] from,
+      long fromMs) {
     this.kafka = kafka;
     this.store = store;
     this.groups = groups;

@@ -201,7 +201,10 @@ public final class ResultParser {
     Rows rows = begun.rows.build();
     if (rows.size() == summary.rows()) {
       uncommitted.add(
-          new Uncommitted(summary, rows, new Location(recounts, shard, begun.firstOffset, offset)));
+          new Uncommitted(
+              summary,
+              rows,
+              new Location(recounts, shard, summary.startMs(), begun.firstOffset, offset)));
     } else {
       lastTornOffset = offset;
     }

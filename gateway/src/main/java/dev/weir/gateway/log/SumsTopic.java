@@ -21,16 +21,12 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,37 +57,19 @@ final class SumsTopic {
   private final Store store;
   private final Groups groups;
   private final Topics topics;
-  private final String resultsId;
-  private String recountsId = "";
+  private final String origin;
 
   /** Whether the manifests that were there at the start are sound enough to build on. */
   private boolean trusted = true;
 
-  SumsTopic(KafkaSettings kafka, Admin admin, Store store, Groups groups) {
+  SumsTopic(KafkaSettings kafka, Origin ids, Store store, Groups groups) {
     this.kafka = kafka;
     this.store = store;
     this.groups = groups;
     topics = new Topics(store.job().namespace());
-    resultsId = idOf(admin, topics.results());
-    identifyRecounts(admin);
-  }
-
-  private static String idOf(Admin admin, String topic) {
-    var described = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
-    return await(described).topicId().toString();
-  }
-
-  private void identifyRecounts(Admin admin) {
-    try {
-      recountsId = idOf(admin, topics.recounts());
-    } catch (UnknownTopicOrPartitionException | AuthorizationException e) {
-      LOG.debug("No id for {} yet", topics.recounts(), e);
-    }
-  }
-
-  /** Offsets mean nothing in a topic that has been deleted and made again, which changes its id. */
-  private String origin() {
-    return "%s %s %d %d".formatted(resultsId, recountsId, store.shards(), store.firstWindowMs());
+    origin =
+        "%s %s %d %d"
+            .formatted(ids.resultsId(), ids.recountsId(), store.shards(), store.firstWindowMs());
   }
 
   /** The newest snapshot that is whole, and that holds nothing which the log has since lost. */
@@ -148,12 +126,7 @@ final class SumsTopic {
    * recounts. So of several gateways only the first writes, and one that is behind never does.
    */
   void save(Snapshot snapshot, int worthSaving) {
-    if (recountsId.isEmpty()) {
-      try (Admin admin = kafka.admin()) {
-        identifyRecounts(admin);
-      }
-    }
-    Manifest best = new Manifest(origin(), snapshot.results(), snapshot.recounts(), Map.of());
+    Manifest best = new Manifest(origin, snapshot.results(), snapshot.recounts(), Map.of());
     long oldestOffset = 0;
     Consumer<byte[], byte[]> consumer = consumer();
     try {
@@ -199,7 +172,7 @@ final class SumsTopic {
         }
         parts.put(sums.key(), part);
       }
-      Manifest manifest = new Manifest(origin(), snapshot.results(), snapshot.recounts(), parts);
+      Manifest manifest = new Manifest(origin, snapshot.results(), snapshot.recounts(), parts);
       send(producer, MANIFESTS, manifest.toBytes(store.shards()));
     } finally {
       producer.close(Duration.ZERO);
@@ -239,7 +212,7 @@ final class SumsTopic {
           MANIFESTS,
           new TreeSet<>(LongStream.range(end - MANIFESTS_READ, end).boxed().toList()),
           (offset, bytes) ->
-              Manifest.parse(bytes, origin(), store.shards()).ifPresent(each -> found.add(0, each)));
+              Manifest.parse(bytes, origin, store.shards()).ifPresent(each -> found.add(0, each)));
     }
     found.sort(Comparator.comparingLong(manifest -> -manifest.progress(store.shards())));
     return found;

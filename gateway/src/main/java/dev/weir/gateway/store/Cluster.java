@@ -1,17 +1,13 @@
 package dev.weir.gateway.store;
 
-import java.util.Optional;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.Json;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 
 /** What the nodes have lately said about themselves, by the log's clock. Thread safe. */
 public final class Cluster {

@@ -49,14 +49,15 @@ record Entry(
     boolean late = in.flag();
     Certainty certainty = CERTAINTIES.get(in.integer());
     boolean recounted = in.flag();
-    Location result = read(in, false, shard);
+    Location result = read(in, false, shard, startMs);
     return recounted
-        ? new Entry(startMs, late, result, certainty, read(in, true, shard), Checks.read(in))
+        ? new Entry(
+            startMs, late, result, certainty, read(in, true, shard, startMs), Checks.read(in))
         : new Entry(startMs, late, result, certainty);
   }
 
-  private static Location read(In in, boolean recount, int shard) {
+  private static Location read(In in, boolean recount, int shard, long startMs) {
     long firstOffset = in.number();
-    return new Location(recount, shard, firstOffset, firstOffset + in.number());
+    return new Location(recount, shard, startMs, firstOffset, firstOffset + in.number());
   }
 }

@@ -91,7 +91,7 @@ final class History {
         .all()
         .flatMap(sums -> sums.entries().stream())
         .filter(entry -> rows(entry.result()).isEmpty())
-        .forEach(entry -> markForgotten(entry.result(), entry.startMs()));
+        .forEach(entry -> markForgotten(entry.result()));
   }
 
   /** The rows at a place in the log, if they are in memory. */
@@ -137,13 +137,13 @@ final class History {
       byWindow.remove(result.startMs());
     }
     resultBytes -= result.bytes();
-    markForgotten(result.location(), result.startMs());
+    markForgotten(result.location());
   }
 
-  private void markForgotten(Location location, long startMs) {
+  private void markForgotten(Location location) {
     int shard = location.shard();
     forgotten = forgotten.with(shard, Math.max(forgotten.offset(shard), location.lastOffset()));
-    resultsFromMs = Math.max(resultsFromMs, startMs + windowMs);
+    resultsFromMs = Math.max(resultsFromMs, location.startMs() + windowMs);
   }
 
   long bytes() {

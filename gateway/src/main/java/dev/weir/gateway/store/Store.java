@@ -35,12 +35,12 @@ public final class Store {
   private final long firstWindowMs;
   private final long budgetBytes;
   private final Map<String, History> histories = new HashMap<>();
-  private final RowCache cache;
+  private RowCache cache;
 
   // Every result after the tail and up to the head has been added.
   private Cursor tail;
   private Cursor head;
-  private long loadedFromMs = Long.MAX_VALUE;
+  private long loadedFromMs;
 
   // The sums hold every result up to the first of these, and every recount up to the second.
   private Cursor restored;
@@ -56,11 +56,21 @@ public final class Store {
     this.shards = shards;
     this.firstWindowMs = firstWindowMs;
     this.budgetBytes = budgetBytes;
-    this.tail = Cursor.start(shards);
-    this.head = tail;
-    this.recounted = tail;
+    clear();
+  }
+
+  /** Forgets everything. */
+  public synchronized void clear() {
+    tail = Cursor.start(shards);
+    head = tail;
+    recounted = tail;
+    restored = null;
+    loadedFromMs = Long.MAX_VALUE;
+    summed = false;
+    version++;
+    recounts++;
     long windowsHeld = History.resultHorizonMs(job.windowMs()) / job.windowMs();
-    this.cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
+    cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
     for (Query query : job.queries()) {
       histories.put(query.name(), new History(job, query, shards));
     }
@@ -89,7 +99,7 @@ public final class Store {
   }
 
   /** Lets totals and recounts use rows that are no longer in memory. */
-  public void readOldRowsFrom(Archive archive) {
+  public synchronized void readOldRowsFrom(Archive archive) {
     cache.readFrom(archive);
   }
 

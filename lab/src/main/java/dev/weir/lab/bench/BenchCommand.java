@@ -1,12 +1,12 @@
 package dev.weir.lab.bench;
 
-import dev.weir.lab.subscribers.GatewayStartCommand;
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.alternatives.InProducerBench;
 import dev.weir.lab.alternatives.PeekBench;
 import dev.weir.lab.alternatives.merger.MergersCommand;
 import dev.weir.lab.alternatives.merger.StreamsMergerCommand;
 import dev.weir.lab.bench.uniform.UniformCommand;
+import dev.weir.lab.subscribers.GatewayStartCommand;
 import dev.weir.lab.subscribers.SubscribersCommand;
 import java.io.IOException;
 import java.io.PrintWriter;

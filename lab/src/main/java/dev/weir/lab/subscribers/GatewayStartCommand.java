@@ -61,7 +61,10 @@ public final class GatewayStartCommand implements Callable<Integer> {
   @Option(names = "--sampled-every", description = "One window in this many is sampled.")
   private int sampledEvery = 10;
 
-  @Option(names = "--starts", description = "New gateways to time. Before each, one recount and five results are published.")
+  @Option(
+      names = "--starts",
+      description =
+          "New gateways to time. Before each, one recount and five results are published.")
   private int starts = 5;
 
   @Option(names = "--gateway-cpus", paramLabel = "LIST", description = "Cores to pin gateways to.")
@@ -90,7 +93,8 @@ public final class GatewayStartCommand implements Callable<Integer> {
       SubscribersCommand.createInput(kafka.settings(), job);
       try (Child first = launch(kafka, "first");
           var results = new MadeUpResults(kafka.settings(), topics.results(), shards, campaigns);
-          var recounts = new MadeUpResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
+          var recounts =
+              new MadeUpResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
         await(first, "/readyz", answer -> answer.has("status"));
         publish(results, hours * 360 - 5 * starts - 1);
         await(first, totals(0), answer -> answer.path("windows").asInt() == published);
@@ -178,7 +182,8 @@ public final class GatewayStartCommand implements Callable<Integer> {
     return Child.start(command, Map.of(), folder.resolve(name + ".log"));
   }
 
-  private void await(Child gateway, String path, Predicate<JsonNode> expected) throws InterruptedException {
+  private void await(Child gateway, String path, Predicate<JsonNode> expected)
+      throws InterruptedException {
     long untilNs = System.nanoTime() + PATIENCE.toNanos();
     while (gateway.isAlive() && System.nanoTime() < untilNs) {
       try {
@@ -195,7 +200,8 @@ public final class GatewayStartCommand implements Callable<Integer> {
 
   private JsonNode get(String path) throws IOException, InterruptedException {
     var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
-    return Json.read(http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);
+    return Json.read(
+        http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);
   }
 
   private PrintWriter out() {

@@ -144,6 +144,32 @@ class GatewayIT {
   }
 
   @Test
+  void startsAfreshWhenItsResultsTopicIsDeletedAndMadeAgain() throws Exception {
+    KafkaSettings kafka = SharedKafka.get().settings();
+    Job job = createJob(kafka, "again", "LogAppendTime");
+    try (Gateway gateway = follow(kafka, job, 0);
+        Admin admin = kafka.admin()) {
+      try (var merger = transactional(kafka, "again")) {
+        merger.beginTransaction();
+        send(merger, "again.results", row(3), window(0, 0));
+        merger.commitTransaction();
+      }
+      assertThat(awaitLatestSpend(gateway)).isEqualTo(3);
+
+      admin.deleteTopics(List.of("again.results")).all().get();
+      var anew = List.of(new NewTopic("again.results", 1, (short) 1));
+      await().ignoreExceptions().untilAsserted(() -> admin.createTopics(anew).all().get());
+      try (var merger = transactional(kafka, "again")) {
+        merger.beginTransaction();
+        send(merger, "again.results", row(4), window(WINDOW_MS, 0));
+        merger.commitTransaction();
+      }
+
+      awaitAnswer(gateway.port(), "latest", all -> all.path("window_start").asLong() == WINDOW_MS);
+    }
+  }
+
+  @Test
   void saysThatItIsBehindWhileItsBrokerIsFrozen() throws Exception {
     try (LocalKafka own = LocalKafka.in(folder).heap("256m").start();
         Gateway gateway =

@@ -139,7 +139,8 @@ class SavedSumsIT {
   private void createTopics() throws Exception {
     try (Admin admin = kafka.admin()) {
       var stamped = Map.of("message.timestamp.type", "LogAppendTime");
-      List<String> names = List.of(topics.results(), topics.recounts(), topics.status(), topics.sums());
+      List<String> names =
+          List.of(topics.results(), topics.recounts(), topics.status(), topics.sums());
       admin
           .createTopics(
               names.stream().map(n -> new NewTopic(n, SHARDS, (short) 1).configs(stamped)).toList())

@@ -72,7 +72,8 @@ public final class TotalsStudy extends Study {
     List<Draw> all = new ArrayList<>();
     for (Overload overload : overloads) {
       for (int draw = 0; draw < draws; draw++) {
-        var pipeline = new Pipeline(job, load.partitions(), overload.partialsPerWindow(), random.nextLong());
+        var pipeline =
+            new Pipeline(job, load.partitions(), overload.partialsPerWindow(), random.nextLong());
         all.add(new Draw(overload, pipeline, random.nextLong(), new TotalsTrial()));
       }
     }
@@ -118,12 +119,18 @@ public final class TotalsStudy extends Study {
     List<Outcome> served = outcomes(runs, Rule.GATEWAY, fields);
     demand(
         served.size() < FULL || coverage(served) >= 0.95,
-        "totals of %s held %s in %s".formatted(LEVELS.get(fields), percent(coverage(served), 1), name));
+        "totals of %s held %s in %s"
+            .formatted(LEVELS.get(fields), percent(coverage(served), 1), name));
     List<Object> row = new ArrayList<>(List.of(LEVELS.get(fields), name, served.size()));
     for (Rule rule : Rule.values()) {
       List<Outcome> own = outcomes(runs, rule, fields);
       double width =
-          own.stream().mapToDouble(Outcome::width).sorted().skip(own.size() / 2).findFirst().orElse(0);
+          own.stream()
+              .mapToDouble(Outcome::width)
+              .sorted()
+              .skip(own.size() / 2)
+              .findFirst()
+              .orElse(0);
       row.add(percent(coverage(own), 1) + ", " + percent(width, 1));
     }
     return row.toArray();
@@ -142,12 +149,19 @@ public final class TotalsStudy extends Study {
 
   private void printAudits(List<Run> runs) {
     Table table =
-        new Table(List.of("arms", "median held", "least held", "runs", "alarms", "median windows to alarm"));
+        new Table(
+            List.of(
+                "arms", "median held", "least held", "runs", "alarms", "median windows to alarm"));
     for (int nth = 0; nth < TotalsTrial.NARROWINGS.size(); nth++) {
       int narrowing = nth;
-      double[] shares = runs.stream().mapToDouble(r -> r.scores.get(narrowing).share()).sorted().toArray();
+      double[] shares =
+          runs.stream().mapToDouble(r -> r.scores.get(narrowing).share()).sorted().toArray();
       int[] alarms =
-          runs.stream().mapToInt(r -> r.firstAlarms.get(narrowing)).filter(at -> at > 0).sorted().toArray();
+          runs.stream()
+              .mapToInt(r -> r.firstAlarms.get(narrowing))
+              .filter(at -> at > 0)
+              .sorted()
+              .toArray();
       table.add(
           "x " + TotalsTrial.NARROWINGS.get(nth),
           percent(shares[shares.length / 2], 1),
@@ -165,6 +179,8 @@ public final class TotalsStudy extends Study {
             "no alarm, though under 80% held, in " + run.name);
       }
     }
-    demand(runs.stream().anyMatch(run -> run.firstAlarms.stream().anyMatch(at -> at > 0)), "narrow bounds raised no alarm");
+    demand(
+        runs.stream().anyMatch(run -> run.firstAlarms.stream().anyMatch(at -> at > 0)),
+        "narrow bounds raised no alarm");
   }
 }

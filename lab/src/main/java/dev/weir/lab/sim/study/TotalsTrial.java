@@ -167,7 +167,8 @@ final class TotalsTrial {
         byKey.computeIfAbsent(key, first -> new ArrayList<>()).add(group.getValue());
       }
       for (Total total : span.totals(Filter.ALL, IntStream.range(0, fields).toArray())) {
-        List<Spend> parts = byKey.get(IntStream.range(0, fields).mapToObj(total.group()::value).toList());
+        List<Spend> parts =
+            byKey.get(IntStream.range(0, fields).mapToObj(total.group()::value).toList());
         if (parts.stream().flatMap(p -> p.windowsWithRow.stream()).distinct().count() == windows) {
           judge(total, parts, outcomes);
         }

@@ -1,0 +1,108 @@
+package dev.weir.gateway.log;
+
+import static dev.weir.gateway.Log.PACING;
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static dev.weir.gateway.Log.bound;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.wire.Out;
+import dev.weir.gateway.Log;
+import dev.weir.gateway.store.Filter;
+import dev.weir.gateway.store.ShardSums;
+import dev.weir.gateway.store.Snapshot;
+import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.Unanswerable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The records of the sums topic, damaged. */
+class SavedSumsTest {
+
+  private static final int ROUNDS = 20_000;
+
+  private final Random random = new Random(1);
+  private final Log log = new Log(1);
+  private Snapshot snapshot;
+  private ShardSums sums;
+  private Manifest manifest;
+
+  @BeforeEach
+  void takeASnapshot() {
+    Store store = log.store(Long.MAX_VALUE);
+    store.add(log.window(0, 0).row("c1", "east", bound(9.5, 8, 11), 3, 1).commit());
+    store.add(log.window(1, 0).row("c1", "east", 7).row("c2", "west", 8).commit());
+    store.add(log.window(2, 0).missingInput().row("c1", "east", bound(1, 1, null), 3, 1).commit());
+    store.addRecount(log.window(0, 0).row("c1", "east", 9).recount());
+    snapshot = store.snapshot();
+    sums = snapshot.sums().get(0);
+    var parts = Map.of(sums.key(), new Manifest.Part(sums.edition(), 5));
+    manifest = new Manifest("here", snapshot.results(), snapshot.recounts(), parts);
+  }
+
+  @Test
+  void aManifestOfOtherTopicsIsNotUsed() {
+    assertThat(Manifest.parse(manifest.toBytes(1), "here", 1)).contains(manifest);
+    assertThat(Manifest.parse(manifest.toBytes(1), "elsewhere", 1)).isEmpty();
+  }
+
+  @Test
+  void aDamagedRecordIsNotUsed() {
+    for (int round = 0; round < ROUNDS; round++) {
+      assertThat(parse(damage(sums.toBytes()))).isEmpty();
+      assertThat(Manifest.parse(damage(manifest.toBytes(1)), "here", 1)).isEmpty();
+    }
+  }
+
+  @Test
+  void nonsenseWithAGoodChecksumBreaksNothing() {
+    int restored = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      Manifest.parse(reseal(manifest.toBytes(1)), "here", 1).ifPresent(m -> m.lacks(snapshot));
+      Optional<ShardSums> odd = parse(reseal(sums.toBytes())).filter(s -> s.key().shard() == 0);
+      if (odd.isPresent()) {
+        restored++;
+        use(odd.get());
+      }
+    }
+    assertThat(restored).isBetween(1, ROUNDS - 1);
+  }
+
+  private void use(ShardSums odd) {
+    Store store = log.store(Long.MAX_VALUE);
+    store.restore(new Snapshot(snapshot.results(), snapshot.recounts(), List.of(odd)));
+    store.firstOffsets(store.newestSummedMs());
+    store.add(log.window(3, 0).row("c1", "east", 1).commit());
+    store.audit(PACING, START, START + 4 * WINDOW);
+    try {
+      store.span(PACING, START, START + 4 * WINDOW).totals(Filter.ALL, 0);
+    } catch (Unanswerable refusal) {
+      // Any other exception would be a 500.
+    }
+    store.snapshot().sums().forEach(ShardSums::toBytes);
+  }
+
+  private static Optional<ShardSums> parse(byte[] bytes) {
+    return ShardSums.parse(bytes, Log.JOB, UnaryOperator.identity());
+  }
+
+  private byte[] damage(byte[] bytes) {
+    int at = random.nextInt(bytes.length);
+    if (random.nextInt(4) == 0) {
+      return Arrays.copyOf(bytes, at);
+    }
+    bytes[at] = (byte) (bytes[at] ^ (1 + random.nextInt(255)));
+    return bytes;
+  }
+
+  private byte[] reseal(byte[] sealed) {
+    byte[] body = damage(Arrays.copyOf(sealed, sealed.length - Integer.BYTES));
+    return new Out().copy(body, 0, body.length).seal();
+  }
+}
