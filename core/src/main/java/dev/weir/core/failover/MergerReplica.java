@@ -49,7 +49,7 @@ public final class MergerReplica {
   /** The most by which a slow log widens the margin before the deadline. */
   private static final long MOST_COMMIT_ALLOWANCE_MS = 300;
 
-  private static final long WATCH_MS = 10;
+  private static final long WATCH_MS = 20;
   private static final long IDLE_MS = 500;
 
   /**
@@ -69,6 +69,9 @@ public final class MergerReplica {
   /** Hears what an operator or a test would want to know. */
   public interface Observer {
     void changed(ReplicaState from, ReplicaState to);
+
+    /** The leader is about to draft and write a window's result. */
+    void publishing(long windowMs);
 
     void published(Result result, Decision decision);
 
@@ -99,6 +102,7 @@ public final class MergerReplica {
   private long ownClaimOffset = -1;
   private long steppedMs;
   private long abortedWindowMs;
+  private Optional<Long> rewrite = Optional.empty();
   private boolean hasRendered;
 
   /** When the last commit that it considered would have shown, until a commit succeeds. */
@@ -189,7 +193,7 @@ public final class MergerReplica {
     long replacedMs = log.inputReplacedMs();
     OptionalInt partitions = log.inputPartitions();
     if (partitions.isEmpty()) {
-      log.poll(2, records);
+      log.poll(WATCH_MS, records);
       return;
     }
     if (replacedMs != log.inputReplacedMs()) {
@@ -197,11 +201,18 @@ public final class MergerReplica {
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     merger.inputHas(partitions.getAsInt());
-    Optional<Long> due = merger.due(nowMs, detector.readToMs());
+    Optional<Long> due =
+        rewrite
+            .filter(w -> !merger.ledger().has(w))
+            .or(() -> merger.due(nowMs, detector.readToMs()));
+    rewrite = Optional.empty();
     log.holdPartials(due.isPresent() && merger.isFull());
     if (due.isEmpty()) {
       idle(nowMs);
       return;
+    }
+    if (state == LEADER) {
+      observer.publishing(due.get());
     }
     Merger.Draft draft = merger.draft(due.get());
     render(draft); // A standby does so too: then it is ready, and its code is compiled.
@@ -214,12 +225,13 @@ public final class MergerReplica {
     }
   }
 
-  /** Polls often while a window can still be on time, and otherwise until the next one ends. */
+  /** Waits for records, but no longer than to the next cutoff or close. */
   private void idle(long nowMs) {
     long openWindowMs = setup.layout().job().windowOf(nowMs);
     long lastEnded = openWindowMs - schedule.windowMs();
     if (!merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs)) {
-      log.poll(WATCH_MS, records);
+      log.poll(
+          Math.max(WATCH_MS, Math.min(IDLE_MS, schedule.cutoffMs(lastEnded) - nowMs)), records);
       return;
     }
     long untilEndMs = schedule.endMs(openWindowMs) - nowMs;
@@ -287,6 +299,8 @@ public final class MergerReplica {
     boolean awaitsInput = !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
     if (awaitsInput || !decide(draft).equals(transaction.decision())) {
       abortedWindowMs = windowMs;
+      // Otherwise only a late mark has changed, which is no reason to start waiting for input.
+      rewrite = Optional.of(windowMs).filter(w -> !awaitsInput);
       become(ABORTING);
       reply = log.abort();
     } else {
@@ -315,6 +329,7 @@ public final class MergerReplica {
   private void backOff() {
     if (state.leads()) {
       transaction = null;
+      rewrite = Optional.empty();
       commitNoEarlierThanMs = 0;
       ledgerTimeoutAtMs = Long.MAX_VALUE;
       log.resign();

@@ -98,6 +98,15 @@ class MergerReplicaTest {
   }
 
   @Test
+  void anIncompleteResultThatTurnsLateWhileItIsWrittenIsWrittenAgainAtOnce() {
+    writingMs = 400;
+    clockMs = 1300;
+    hear(new Heartbeat("me", true, END_MS + clockMs));
+    runUntil(2500);
+    assertThat(log.visible).containsExactly("late");
+  }
+
+  @Test
   void aLeaderThatReadsALaterClaimResignsAndLeavesItsRivalInPeace() {
     log.claim("other");
     finish(0);
@@ -170,6 +179,9 @@ class MergerReplicaTest {
     public void changed(ReplicaState from, ReplicaState to) {
       states.add(to);
     }
+
+    @Override
+    public void publishing(long windowMs) {}
 
     @Override
     public void published(Result result, Decision decision) {}
