@@ -19,6 +19,10 @@ public final class Extrapolation {
 
   private double amount;
   private double thinAmount;
+
+  /** The part of the amount that is from partitions in which no block was opened. */
+  private double unsampled;
+
   private double variance;
 
   /** ΣV²/ν over partitions, for the Welch-Satterthwaite degrees of freedom. */
@@ -51,6 +55,10 @@ public final class Extrapolation {
   void addThin(double more, double itsVariance, double degreesOfFreedom) {
     add(more, itsVariance, degreesOfFreedom);
     thinAmount += more;
+  }
+
+  void addUnsampled(double more) {
+    unsampled += more;
   }
 
   void addCountingNoise(double linearPart, double quadraticPart) {
@@ -119,7 +127,9 @@ public final class Extrapolation {
    * @param reach of the phantom on the upper arm
    */
   public Arms arms(Confidence confidence, double reach) {
-    double raised = variance(confidence);
+    // What no drawn block stands for may be anything from nothing to double, in all at once.
+    double raised =
+        variance(confidence) + unsampled * unsampled / (confidence.z() * confidence.z());
     // A sum of a few things is skewed, and needs a little more above than the two parts give.
     double skew = Math.max(0, reachAbove - reachBelow) / 2;
     return new Arms(

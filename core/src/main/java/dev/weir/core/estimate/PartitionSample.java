@@ -225,6 +225,7 @@ public final class PartitionSample {
       into.addThin(amount, amount * amount, Double.POSITIVE_INFINITY);
     }
     into.addCountingNoise(amount * (1 + effectiveOdds), 0);
+    into.addUnsampled(blocks > 0 ? 0 : amount);
   }
 
   private double certainWorth(double[] slots, int partial) {

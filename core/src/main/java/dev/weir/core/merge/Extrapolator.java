@@ -34,12 +34,12 @@ final class Extrapolator {
   private final Confidence confidence;
   private final BlockSamples samples;
   private final double windowExposure;
-  private final double strayShare;
   private final double skippedShare;
   private final int[] termOf;
 
   // By source, over all groups.
   private final double[] typicalEvent;
+  private final double[] strayShare;
   private final int[] mostStrata;
 
   // For the group in hand.
@@ -53,10 +53,10 @@ final class Extrapolator {
     confidence = Confidence.stated(output.query().confidence());
     samples = sums.samples();
     windowExposure = samples.exposure();
-    strayShare = sums.strayShare();
     skippedShare = sums.unopened().events() / (double) sums.counts().events();
     termOf = output.sources().stream().mapToInt(Layout.Source::term).toArray();
     typicalEvent = new double[termOf.length];
+    strayShare = new double[termOf.length];
     mostStrata = new int[termOf.length];
     worths = new BlockWorth[layout.terms().size()];
     Arrays.setAll(worths, term -> new BlockWorth());
@@ -76,8 +76,27 @@ final class Extrapolator {
         mostStrata[source] = Math.max(mostStrata[source], group.strataIn(source));
       }
       typicalEvent[source] = value / Math.max(1, events);
+      strayShare[source] = strayShare(groups, source);
     }
     groups.forEach(this::extrapolate);
+  }
+
+  /**
+   * The share of a source's events that were outside their stratum's fullest partition: 0 if keys
+   * are hashed. A stratum with one event says nothing, and with no other keys count as spread.
+   */
+  private static double strayShare(List<Group> groups, int source) {
+    double events = 0;
+    double inFullest = 0;
+    for (Group group : groups) {
+      for (StratumSums stratum : group.strata()) {
+        if (stratum.events() > 1 && group.addsTo(stratum, source)) {
+          events += stratum.estimatedEvents();
+          inFullest += stratum.mostEventsInPartition();
+        }
+      }
+    }
+    return events == 0 ? 1 : 1 - inFullest / events;
   }
 
   private void extrapolate(Group group) {
@@ -154,7 +173,7 @@ final class Extrapolator {
             Math.max(home, stratum.fullestPartition().map(PartitionSample::exposure).orElse(0.0));
       }
     }
-    if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
+    if (strayShare[source] > MOST_STRAYS || strays > MOST_STRAYS * events) {
       // Where little was skipped, the group's rate elsewhere limits what single events can add.
       double unseen = confidence.phantoms() / (1 - skippedShare);
       double limit = poissonLimit(UNEVENNESS * skippedShare * (events + unseen));
@@ -164,7 +183,7 @@ final class Extrapolator {
     } else if (group.strataIn(source) < Math.max(1, mostStrata[source])) {
       sum.allowForEvents(Math.max(home, windowExposure));
     } else {
-      double limit = poissonLimit(strayShare * skippedShare * events);
+      double limit = poissonLimit(strayShare[source] * skippedShare * events);
       sum.allowForEvents(home);
       sum.allowForUpTo(Math.max(UNSEEN_STRAYS * events, limit), confidence);
     }

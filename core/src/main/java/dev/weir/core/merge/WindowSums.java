@@ -196,22 +196,6 @@ public final class WindowSums {
     return samples;
   }
 
-  /**
-   * The share of the events that were outside their stratum's fullest partition: 0 if keys are
-   * hashed. A stratum with one event says nothing, and with no other keys count as spread.
-   */
-  double strayShare() {
-    double events = 0;
-    double inFullest = 0;
-    for (StratumSums stratum : strata.values()) {
-      if (stratum.events() > 1) {
-        events += stratum.estimatedEvents();
-        inFullest += stratum.mostEventsInPartition();
-      }
-    }
-    return events == 0 ? 1 : 1 - inFullest / events;
-  }
-
   public Collection<StratumSums> strata() {
     return strata.values();
   }

@@ -34,7 +34,44 @@ enum Mutation {
       "estimate/Confidence",
       "Math.sqrt(z * z * Math.max(0, variance) + phantom * phantom)",
       "2.0 * Math.sqrt(Math.max(0, variance))",
-      "coverage --scenario rare-dear --stages decode-no-peek --confidence 95 --windows 6");
+      "coverage --scenario rare-dear --stages decode-no-peek --confidence 95 --windows 6"),
+  BLOCK_VARIANCE_UNWEIGHTED(
+      "estimate/PartitionSample",
+      "standsFor[i] * (standsFor[i] + 1) * some",
+      "standsFor[i] * some",
+      Mutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
+  NO_PHANTOM_BLOCK(
+      "estimate/Extrapolation",
+      "confidence.arm(raised, reach) + skew",
+      "confidence.arm(raised, 0)",
+      Mutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
+  PHANTOM_BLOCKS_TOO_MANY(
+      "estimate/Extrapolation",
+      "confidence.arm(raised, reach) + skew",
+      "confidence.arm(raised, 4 * reach)",
+      Mutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
+  NOTHING_FOR_AN_UNSAMPLED_STRETCH(
+      "estimate/PartitionSample",
+      "blocks > 0 ? ofBlocks : total * skipped / lengthRead",
+      "ofBlocks",
+      Mutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
+  PEERS_IGNORED(
+      "merge/SkippedBounds",
+      "Math.max(ofPast, ofPeers)",
+      "ofPast",
+      Mutation.SKIPPING + "--traffic mostly-zero --overload keep-5"),
+  KEYS_TAKEN_TO_BE_HASHED(
+      "merge/Extrapolator",
+      "strayShare[source] > MOST_STRAYS || strays > MOST_STRAYS * events",
+      "false",
+      Mutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
+  OUTLIERS_FORGOTTEN(
+      "merge/SkippedBounds",
+      "Math.max(ofPast, ofPeers)",
+      "ofPeers",
+      "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 10000 --windows 30 --draws 4");
+
+  private static final String SKIPPING = "skipping --windows 2 --draws 6 --rate 20000 ";
 
   private final String source;
   private final String right;

@@ -77,7 +77,8 @@ class LearnedBoundsTest {
     assertThat(result.eventsUnopened()).isEqualTo(4 * BLOCK_EVENTS);
     assertThat(result.eventsMissing()).hasValue(0);
     assertThat(total(result)).isCloseTo(EVENTS * PRICE, withinPercentage(1e-6));
-    assertThat(spend(result, 0).isWithin(0.01)).isTrue();
+    assertThat(spend(result, 0).isWithin(0.03)).isTrue();
+    assertThat(spend(result, 0).isWithin(0.019)).as("the last 2%% may hold nothing").isFalse();
   }
 
   @Test
