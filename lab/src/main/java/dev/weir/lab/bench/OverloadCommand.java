@@ -1,5 +1,7 @@
 package dev.weir.lab.bench;
 
+import dev.weir.core.job.SetupException;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -40,9 +42,25 @@ final class OverloadCommand implements Callable<Integer> {
       description = "Default: 5.")
   private double factor;
 
+  @Option(names = "--points", paramLabel = "FILE", description = "A CSV file to add each contender with a percentage to.")
+  private Path points;
+
+  @Option(names = "--svg", paramLabel = "FILE", description = "Draw all of --points. With --runs 0, measure nothing first.")
+  private Path svg;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PrintWriter out = spec.commandLine().getOut();
+    if (svg != null && points == null) {
+      throw new SetupException("--svg draws the file that --points names.");
+    }
+    List<Measurement> all = runs == 0 ? List.of() : measure(spec.commandLine().getOut());
+    if (svg != null) {
+      new OverloadCurves(points).figure().write(svg);
+    }
+    return all.stream().allMatch(measurement -> measurement.violations().isEmpty()) ? 0 : 1;
+  }
+
+  private List<Measurement> measure(PrintWriter out) throws IOException, InterruptedException {
     options.defaultScale(0.05);
     Bench bench = new Bench(options, out);
     List<Contender> order = new ArrayList<>(bench.prepare(systems, options.workload(-1, factor)));
@@ -52,8 +70,19 @@ final class OverloadCommand implements Callable<Integer> {
           bench.measure("Run " + (run + 1), order, options.workload(run, factor));
       Tables.bounds(found, out);
       all.addAll(found);
+      for (Measurement measurement : found) {
+        record(measurement, options.workload(run, factor));
+      }
       Collections.reverse(order);
     }
-    return all.stream().allMatch(measurement -> measurement.violations().isEmpty()) ? 0 : 1;
+    return all;
+  }
+
+  private void record(Measurement measurement, Workload workload) throws IOException {
+    Contender asked = Contender.parse(measurement.name());
+    if (points != null && asked.unit() == Contender.Unit.EXACT_IN_BURST) {
+      String series = asked.engine() + " " + workload.scenarioNames().replace(',', ' ');
+      new OverloadCurves(points).add(OverloadCurves.Run.of(series, asked.amount(), measurement));
+    }
   }
 }

@@ -113,7 +113,7 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
         "--max-lag=" + lagMs / 1000.0);
   }
 
-  private String scenarioNames() {
+  String scenarioNames() {
     return scenarios.stream().map(Scenario::toString).collect(joining(","));
   }
 
