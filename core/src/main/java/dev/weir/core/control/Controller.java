@@ -20,15 +20,16 @@ public interface Controller {
    *
    * @param backlogEvents what the log holds of it, unread
    * @param closeMs the end of the oldest such window that is being read
+   * @param closingEvents what is left to read of that window, with what has yet to come
    * @param partitionRates each partition's events a second, averaged over a little longer
    */
   record Live(
-      double eventsPerSecond, long backlogEvents, long closeMs, List<Double> partitionRates) {
+      double eventsPerSecond, long backlogEvents, long closeMs, double closingEvents, List<Double> partitionRates) {
     Live plus(Live other) {
       return new Live(
           eventsPerSecond + other.eventsPerSecond,
           backlogEvents + other.backlogEvents,
-          Math.min(closeMs, other.closeMs),
+          Math.min(closeMs, other.closeMs), (closeMs <= other.closeMs ? closingEvents : 0) + (other.closeMs <= closeMs ? other.closingEvents : 0),
           Stream.concat(partitionRates.stream(), other.partitionRates.stream()).toList());
     }
   }
@@ -54,7 +55,7 @@ public interface Controller {
    */
   record Load(long nowMs, Cpu cpu, Live live, Late late, boolean keysAreHashed) {
     public static final Load NONE =
-        new Load(0, new Cpu(1, 0, 0), new Live(0, 0, 0, List.of()), Late.NONE, false);
+        new Load(0, new Cpu(1, 0, 0), new Live(0, 0, 0, 0, List.of()), Late.NONE, false);
   }
 
   void tick(Load load, Usage usage);

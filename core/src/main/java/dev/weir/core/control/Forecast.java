@@ -7,13 +7,14 @@ import dev.weir.core.control.Tuning.Patience;
  * the queue would take to clear if no more events came, so the lag at a window's close is how long
  * its result must wait.
  *
+ * @param closingEvents what is left of the oldest live window, with what has yet to come
  * @param debtCpuS counts just as the backlog that a quota would have left
  * @param untilCloseS negative after the close
  * @param lastChanceS see {@link Tuning}
  */
 record Forecast(
     double eventsPerSecond,
-    double backlogEvents,
+    double backlogEvents, double closingEvents,
     double cores,
     double debtCpuS,
     double untilCloseS,
@@ -27,7 +28,8 @@ record Forecast(
 
   /** What each event may cost if the window is to be read so soon after its close. */
   double onTimeNs(double lagS) {
-    return affordableNs(untilCloseS, Math.max(lagS, lastChanceS - untilCloseS));
+    double cpuS = cores * Math.max(lastChanceS, untilCloseS + lagS) - debtCpuS;
+ return 1e9 * cpuS / Math.max(1, closingEvents);
   }
 
   /** What each event may cost while the lag is bearable now, or will be by the close. */

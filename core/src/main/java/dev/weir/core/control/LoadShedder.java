@@ -126,7 +126,9 @@ public final class LoadShedder implements Controller {
   private Ruling rule() {
     double horizonS = Math.max(tuning.horizonS(), forecast.untilCloseS());
     double steadyNs = forecast.affordableNs(horizonS, tuning.steadyLagS());
-    double oldestNs = affordable.of(Math.min(steadyNs, forecast.onTimeNs(2 * tuning.steadyLagS())));
+    double nowNs = Math.min(steadyNs, forecast.onTimeNs(2 * tuning.steadyLagS()));
+    double debouncedNs = affordable.of(nowNs);
+    double oldestNs = forecast.untilCloseS() > 0 ? debouncedNs : nowNs;
     Budget oldest =
         switch (mode) {
           case EXACT -> Budget.EXACT;
@@ -187,7 +189,7 @@ public final class LoadShedder implements Controller {
   private Forecast forecast() {
     return new Forecast(
         load.live().eventsPerSecond(),
-        (double) load.live().backlogEvents(),
+        (double) load.live().backlogEvents(), load.live().closingEvents(),
         load.cpu().cores() * (backlogOverdueS() > 0 ? 1 - tuning.backlogCpuShare() : 1),
         load.cpu().debtCpuS(),
         (load.live().closeMs() - load.nowMs()) / 1e3,

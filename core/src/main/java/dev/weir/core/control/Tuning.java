@@ -75,7 +75,7 @@ public record Tuning(
         /* lastingOverload= */ 1.1,
         /* decodeCpuShare= */ 0.15,
         /* leastKeep= */ 0.002,
-        /* heavyKeepShare= */ 0.35,
+        /* heavyKeepShare= */ 0.5,
         /* backlogS= */ 15,
         /* backlogCpuShare= */ 1 / 3.0);
   }

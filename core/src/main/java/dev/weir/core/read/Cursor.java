@@ -205,17 +205,7 @@ public final class Cursor {
     if (!block.isSound()) {
       return passOver(block);
     }
-    if (block.nextOffset() > cutAt) {
-      blindUntilMs = Math.min(blindUntilMs, block.timestampMs());
-    }
-    while (block.timestampMs() >= windowEndMs() && !isDone()) {
-      if (windowMs > nowMs + MOST_AHEAD_MS) {
-        parkedUntilMs = nowMs + windowLengthMs;
-        return false;
-      }
-      close(false);
-    }
-    if (isDone()) {
+    if (!closeBefore(block, nowMs)) {
       return false;
     }
     boolean first = isAtStart();
@@ -234,6 +224,25 @@ public final class Cursor {
       scanner.offer(block, first ? new Budget(1, budget.effort()) : budget);
     }
     return true;
+  }
+
+  /**
+   * Closes the windows that end before a sound block at its position.
+   *
+   * @return false if the block is not to be taken
+   */
+  boolean closeBefore(Block block, long nowMs) {
+    if (block.nextOffset() > cutAt) {
+      blindUntilMs = Math.min(blindUntilMs, block.timestampMs());
+    }
+    while (block.timestampMs() >= windowEndMs() && !isDone()) {
+      if (windowMs > nowMs + MOST_AHEAD_MS) {
+        parkedUntilMs = nowMs + windowLengthMs;
+        return false;
+      }
+      close(false);
+    }
+    return !isDone();
   }
 
   private boolean passOver(Block unsound) {
@@ -342,15 +351,18 @@ public final class Cursor {
 
   /** A budget with ranges that suit this partition's windows. */
   Budget inRanges(Budget budget) {
-    double toCome = (double) backlogInWindow();
-    if (!knowsWindowEnd() && heardMs > windowEndMs()) {
-      toCome *=
-          (double) windowLengthMs
-              / (double) (heardMs - windowMs); // Not all of it is this window's.
-    } else if (!knowsWindowEnd()) {
-      toCome += eventsPerSecond * (double) Math.min(windowLengthMs, windowEndMs() - heardMs) / 1e3;
+    return budget.inRangesFor((double) (position - enteredAt) + leftOfWindow(), blockOffsets);
+  }
+
+  /** About how many offsets of its window it has yet to pass, whether or not they have come. */
+  double leftOfWindow() {
+    if (knowsWindowEnd()) {
+      return (double) backlogInWindow();
+    } else if (heardMs > windowEndMs()) {
+      long fromMs = Math.max(windowMs, Math.min(readToMs, windowEndMs() - 1));
+      return (double) backlog() * (double) (windowEndMs() - fromMs) / (double) (heardMs - fromMs);
     }
-    return budget.inRangesFor((double) (position - enteredAt) + toCome, blockOffsets);
+    return (double) backlog() + eventsPerSecond * (double) Math.min(windowLengthMs, windowEndMs() - heardMs) / 1e3;
   }
 
   /** How many events it has ever taken from digests. */

@@ -320,11 +320,12 @@ public final class Reader {
 
   private void take(
       Cursor cursor, List<? extends Block> blocks, Budget budget, boolean tapped, long nowMs) {
-    long windowMs = cursor.windowMs();
     for (Block block : blocks) {
-      // A window's start is its dearest part, and other partitions may have yet to close the last.
-      boolean closed = cursor.windowMs() > windowMs;
-      if (tapped && (closed || !digests.forestall(cursor, block, budget, nowMs))) {
+      if (!budget.decodesAll() && waitsAtClose(cursor, block)) {
+        cursor.closeBefore(block, nowMs);
+        break;
+      }
+      if (tapped && !digests.forestall(cursor, block, budget, nowMs)) {
         break;
       }
       Block rest = Slice.of(block, cursor.position(), block.nextOffset());
@@ -336,6 +337,18 @@ public final class Reader {
         cursor.flush();
       }
     }
+  }
+
+  /**
+   * Whether a block is only to close its cursor's window, and be fetched again. A window's start is
+   * its dearest part, so it is not begun while other partitions have yet to close the last.
+   */
+  private boolean waitsAtClose(Cursor cursor, Block block) {
+    return block.timestampMs() >= cursor.windowEndMs()
+        && block.isSound()
+        && block.baseOffset() == cursor.position()
+        && live.get(cursor.partition()) == cursor
+        && live.values().stream().anyMatch(other -> other != cursor && other.windowMs() <= cursor.windowMs());
   }
 
   /** Keeps a digest until its offsets come up. */
@@ -381,19 +394,6 @@ public final class Reader {
       digests.pass(live.get(partition), nowMs);
     }
     rescues.expire(nowMs, settledBeforeMs);
-    double rate = 0;
-    List<Double> usualRates = new ArrayList<>();
-    long backlog = 0;
-    long closeMs = schedule.endMs(windowOf(nowMs));
-    for (Cursor cursor : live.values()) {
-      if (nowMs - cursor.heardMs() < STALE_MS && !cursor.isParked(nowMs)) {
-        rate += cursor.eventsPerSecond();
-        usualRates.add(cursor.usualEventsPerSecond());
-        long unseenMs = Math.max(0, Math.min(SILENT_MS, nowMs - cursor.heardMs()));
-        backlog += cursor.backlog() + (long) (cursor.eventsPerSecond() * unseenMs / 1e3);
-        closeMs = cursor.backlog() > 0 ? Math.min(closeMs, cursor.windowEndMs()) : closeMs;
-      }
-    }
     Stream.concat(live.values().stream(), late.values().stream())
         .filter(cursor -> flushes.isDue(cursor, tickedMs, nowMs))
         .forEach(Cursor::flush);
@@ -403,12 +403,31 @@ public final class Reader {
         new Controller.Load(
             nowMs,
             new Controller.Cpu(cores, usedCores, 0),
-            new Controller.Live(rate, backlog, closeMs, usualRates),
+            measureLive(nowMs),
             measureLate(nowMs),
             allocation.areKeysHashed());
     controller.tick(load, work.lap(cpuNs - tickedCpuNs));
     tickedMs = nowMs;
     tickedCpuNs = cpuNs;
+  }
+
+  private Controller.Live measureLive(long nowMs) {
+    List<Cursor> heard =
+        live.values().stream().filter(c -> nowMs - c.heardMs() < STALE_MS && !c.isParked(nowMs)).toList();
+    double rate = 0;
+    long backlog = 0;
+    long closeMs = schedule.endMs(windowOf(nowMs));
+    for (Cursor cursor : heard) {
+      rate += cursor.eventsPerSecond();
+      long unseenMs = Math.max(0, Math.min(SILENT_MS, nowMs - cursor.heardMs()));
+      backlog += cursor.backlog() + (long) (cursor.eventsPerSecond() * unseenMs / 1e3);
+      closeMs = cursor.backlog() > 0 ? Math.min(closeMs, cursor.windowEndMs()) : closeMs;
+    }
+    double closing = 0;
+    for (Cursor cursor : heard) {
+      closing += cursor.windowEndMs() <= closeMs ? cursor.leftOfWindow() : 0;
+    }
+    return new Controller.Live(rate, backlog, closeMs, closing, heard.stream().map(Cursor::usualEventsPerSecond).toList());
   }
 
   /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */
