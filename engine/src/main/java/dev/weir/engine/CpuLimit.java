@@ -19,8 +19,14 @@ public final class CpuLimit {
   /** Long enough that one merge or one compilation does not look like an overload. */
   private static final double OVERHEAD_HALF_LIFE_S = 4;
 
-  /** Shedding cannot make a cold JVM compile less, so lanes are never squeezed beyond this. */
+  /**
+   * Shedding cannot make a cold JVM compile less. So under a limit that nothing enforces, lanes are
+   * never squeezed beyond this.
+   */
   private static final double MOST_OVERHEAD = 0.4;
+
+  /** Under one that is enforced, what other threads take is really gone. */
+  private static final double MOST_ENFORCED_OVERHEAD = 0.8;
 
   private static final Path CGROUPS = Path.of("/sys/fs/cgroup");
 
@@ -77,7 +83,12 @@ public final class CpuLimit {
     measuredBackgroundNs = backgroundNs;
     double others = Math.min(cpus(), usedInForeground - laneCpuNs.getAndSet(0) / elapsedNs);
     double kept = Math.pow(0.5, elapsedNs / 1e9 / OVERHEAD_HALF_LIFE_S);
-    overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
+    overhead =
+        Math.max(
+            0,
+            Math.min(
+                others + (overhead - others) * kept,
+                (isEnforced() ? MOST_ENFORCED_OVERHEAD : MOST_OVERHEAD) * cpus()));
     measuredNs = nowNs;
     processCpuNs = totalNs;
   }
@@ -100,7 +111,11 @@ public final class CpuLimit {
   }
 
   public Pool.Allowance forLanes() {
-    return new Pool.Allowance(cpus() - overhead, asked >= granted);
+    return new Pool.Allowance(cpus() - overhead, isEnforced());
+  }
+
+  private boolean isEnforced() {
+    return asked >= granted;
   }
 
   public double cpus() {

@@ -89,6 +89,7 @@ final class Vitals implements Worker.Task {
     Worker.rest(STEP_MS);
     cpu.measure();
     lanes.balance();
+    lanes.nodePublishes(!replicas.publishing().isEmpty());
     if (++steps % STEPS_PER_RECHECK == 0) {
       cpu.recheck();
     }

@@ -24,12 +24,18 @@ public interface Controller {
    * @param partitionRates each partition's events a second, averaged over a little longer
    */
   record Live(
-      double eventsPerSecond, long backlogEvents, long closeMs, double closingEvents, List<Double> partitionRates) {
+      double eventsPerSecond,
+      long backlogEvents,
+      long closeMs,
+      double closingEvents,
+      List<Double> partitionRates) {
     Live plus(Live other) {
       return new Live(
           eventsPerSecond + other.eventsPerSecond,
           backlogEvents + other.backlogEvents,
-          Math.min(closeMs, other.closeMs), (closeMs <= other.closeMs ? closingEvents : 0) + (other.closeMs <= closeMs ? other.closingEvents : 0),
+          Math.min(closeMs, other.closeMs),
+          (closeMs <= other.closeMs ? closingEvents : 0)
+              + (other.closeMs <= closeMs ? other.closingEvents : 0),
           Stream.concat(partitionRates.stream(), other.partitionRates.stream()).toList());
     }
   }

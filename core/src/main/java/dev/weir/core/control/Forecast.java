@@ -14,7 +14,8 @@ import dev.weir.core.control.Tuning.Patience;
  */
 record Forecast(
     double eventsPerSecond,
-    double backlogEvents, double closingEvents,
+    double backlogEvents,
+    double closingEvents,
     double cores,
     double debtCpuS,
     double untilCloseS,
@@ -29,7 +30,7 @@ record Forecast(
   /** What each event may cost if the window is to be read so soon after its close. */
   double onTimeNs(double lagS) {
     double cpuS = cores * Math.max(lastChanceS, untilCloseS + lagS) - debtCpuS;
- return 1e9 * cpuS / Math.max(1, closingEvents);
+    return 1e9 * cpuS / Math.max(1, closingEvents);
   }
 
   /** What each event may cost while the lag is bearable now, or will be by the close. */

@@ -189,7 +189,8 @@ public final class LoadShedder implements Controller {
   private Forecast forecast() {
     return new Forecast(
         load.live().eventsPerSecond(),
-        (double) load.live().backlogEvents(), load.live().closingEvents(),
+        (double) load.live().backlogEvents(),
+        load.live().closingEvents(),
         load.cpu().cores() * (backlogOverdueS() > 0 ? 1 - tuning.backlogCpuShare() : 1),
         load.cpu().debtCpuS(),
         (load.live().closeMs() - load.nowMs()) / 1e3,

@@ -362,7 +362,8 @@ public final class Cursor {
       long fromMs = Math.max(windowMs, Math.min(readToMs, windowEndMs() - 1));
       return (double) backlog() * (double) (windowEndMs() - fromMs) / (double) (heardMs - fromMs);
     }
-    return (double) backlog() + eventsPerSecond * (double) Math.min(windowLengthMs, windowEndMs() - heardMs) / 1e3;
+    return (double) backlog()
+        + eventsPerSecond * (double) Math.min(windowLengthMs, windowEndMs() - heardMs) / 1e3;
   }
 
   /** How many events it has ever taken from digests. */

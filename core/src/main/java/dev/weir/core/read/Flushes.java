@@ -45,7 +45,8 @@ final class Flushes {
   private boolean isOlder(Cursor cursor, long extraMs, long nowMs) {
     Scanner scanner = cursor.scanner();
     long worthwhile = (long) EVENTS_PER_STRATUM * scanner.strata() + scanner.rowBytes();
-    long dueAgeMs = scanner.events() >= worthwhile ? periodMs / 2 : ANYWAY_AFTER_PERIODS * periodMs;
+    long dueAgeMs =
+        scanner.eventsOpened() >= worthwhile ? periodMs / 2 : ANYWAY_AFTER_PERIODS * periodMs;
     return cursor.spanAgeMs(nowMs) >= dueAgeMs + extraMs && !scanner.isReadingRange();
   }
 }

@@ -99,6 +99,7 @@ public final class Reader {
 
   private Allocation allocation;
   private long settledBeforeMs;
+  private boolean besidePublisher;
   private int room = 1 << 16;
 
   private Controller.Load load = Controller.Load.NONE;
@@ -186,8 +187,26 @@ public final class Reader {
 
   /** The live cursors to read for now. Newer windows wait while an older one has a backlog. */
   public List<Cursor> liveToRead(long nowMs) {
-    Stream<Cursor> free = live.values().stream().filter(c -> !rescues.holdsBack(c, nowMs));
+    Stream<Cursor> free =
+        live.values().stream()
+            .filter(c -> !rescues.holdsBack(c, nowMs) && !yieldsToMerger(c, nowMs));
     return controller.ruling().mayRead() ? oldestFirst(free, nowMs) : List.of();
+  }
+
+  /** Says whether a merger that publishes results shares this reader's CPU. */
+  public void sharesCpuWithPublisher(boolean shares) {
+    besidePublisher = shares;
+  }
+
+  /**
+   * An overloaded reader would take all the CPU that the last window's merge is waiting for. It
+   * loses little by beginning the next window later, since it only samples that more thinly.
+   */
+  private boolean yieldsToMerger(Cursor cursor, long nowMs) {
+    return besidePublisher
+        && settledBeforeMs < cursor.windowMs()
+        && nowMs - cursor.windowMs() < Math.min(schedule.deadlineMs(), schedule.windowMs() / 5)
+        && controller.ruling().later().mean().blockKeep() < 1;
   }
 
   /** The cursors that may not finish in time, and whose windows' edges {@link #gaps} needs. */
@@ -320,12 +339,14 @@ public final class Reader {
 
   private void take(
       Cursor cursor, List<? extends Block> blocks, Budget budget, boolean tapped, long nowMs) {
+    long windowMs = cursor.windowMs();
     for (Block block : blocks) {
       if (!budget.decodesAll() && waitsAtClose(cursor, block)) {
         cursor.closeBefore(block, nowMs);
         break;
       }
-      if (tapped && !digests.forestall(cursor, block, budget, nowMs)) {
+      boolean closed = cursor.windowMs() > windowMs; // Digests of the next window may yet come.
+      if (tapped && (closed || !digests.forestall(cursor, block, budget, nowMs))) {
         break;
       }
       Block rest = Slice.of(block, cursor.position(), block.nextOffset());
@@ -348,7 +369,8 @@ public final class Reader {
         && block.isSound()
         && block.baseOffset() == cursor.position()
         && live.get(cursor.partition()) == cursor
-        && live.values().stream().anyMatch(other -> other != cursor && other.windowMs() <= cursor.windowMs());
+        && live.values().stream()
+            .anyMatch(other -> other != cursor && other.windowMs() <= cursor.windowMs());
   }
 
   /** Keeps a digest until its offsets come up. */
@@ -413,7 +435,9 @@ public final class Reader {
 
   private Controller.Live measureLive(long nowMs) {
     List<Cursor> heard =
-        live.values().stream().filter(c -> nowMs - c.heardMs() < STALE_MS && !c.isParked(nowMs)).toList();
+        live.values().stream()
+            .filter(c -> nowMs - c.heardMs() < STALE_MS && !c.isParked(nowMs))
+            .toList();
     double rate = 0;
     long backlog = 0;
     long closeMs = schedule.endMs(windowOf(nowMs));
@@ -427,7 +451,8 @@ public final class Reader {
     for (Cursor cursor : heard) {
       closing += cursor.windowEndMs() <= closeMs ? cursor.leftOfWindow() : 0;
     }
-    return new Controller.Live(rate, backlog, closeMs, closing, heard.stream().map(Cursor::usualEventsPerSecond).toList());
+    return new Controller.Live(
+        rate, backlog, closeMs, closing, heard.stream().map(Cursor::usualEventsPerSecond).toList());
   }
 
   /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */

@@ -438,6 +438,11 @@ public final class Scanner {
     return events;
   }
 
+  /** The events of the partial in hand that were not shed with their range. */
+  public long eventsOpened() {
+    return events - ranges.unopened().events();
+  }
+
   public long eventsEverOpened() {
     return everOpened;
   }

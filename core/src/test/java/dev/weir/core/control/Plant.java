@@ -76,8 +76,12 @@ final class Plant {
       }
       boolean owesLastWindow = backlog > arrivedInWindow + 1;
       long closeMs = nextWindowMs() - (owesLastWindow ? schedule.windowMs() : 0);
-      double closing = owesLastWindow ? backlog - arrivedInWindow : backlog + eventsPerSecond * (closeMs - nowMs) / 1e3;
- Live live = new Live(eventsPerSecond, (long) backlog, closeMs, closing, List.of(eventsPerSecond));
+      double closing =
+          owesLastWindow
+              ? backlog - arrivedInWindow
+              : backlog + eventsPerSecond * (closeMs - nowMs) / 1e3;
+      Live live =
+          new Live(eventsPerSecond, (long) backlog, closeMs, closing, List.of(eventsPerSecond));
       controller.tick(new Load(nowMs, new Cpu(cores, usedCores, 0), live, late, false), usage);
       budgets.add(controller.ruling().budget());
     }

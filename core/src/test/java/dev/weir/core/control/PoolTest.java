@@ -100,7 +100,8 @@ class PoolTest {
   }
 
   private void report(Controller reader, long nowMs, double used, double rate, long backlog) {
-    Live live = new Live(rate, backlog, CLOSE_MS, backlog + rate * (CLOSE_MS - nowMs) / 1e3, List.of(rate));
+    Live live =
+        new Live(rate, backlog, CLOSE_MS, backlog + rate * (CLOSE_MS - nowMs) / 1e3, List.of(rate));
     reader.tick(new Load(nowMs, new Cpu(1, used, 0), live, Late.NONE, false), new Usage());
   }
 }

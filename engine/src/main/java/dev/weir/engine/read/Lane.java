@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ final class Lane implements Worker.Task {
       CpuLimit cpu,
       LockedPool pool,
       Supplier<Plans> plans,
+      BooleanSupplier publishes,
       IntSupplier room,
       BiConsumer<Integer, Checkpoint> checkpoints,
       DigestTopic digests,
@@ -200,6 +202,7 @@ final class Lane implements Worker.Task {
     Plans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.room(shared.room().getAsInt());
+    reader.sharesCpuWithPublisher(shared.publishes().getAsBoolean());
     reader.tick(nowMs, meter.coreShare());
     stats = reader.stats();
     demand = reader.liveCursors().stream().collect(toMap(Cursor::partition, Lane::demandOf));

@@ -58,6 +58,7 @@ public final class Lanes implements AutoCloseable {
   private final Balance balance = new Balance();
   private final Map<Integer, Object> moving = new HashMap<>();
   private volatile int room;
+  private volatile boolean publishes;
 
   public Lanes(Context context, CpuLimit cpu, Supplier<Plans> plans) {
     this.context = context;
@@ -67,7 +68,14 @@ public final class Lanes implements AutoCloseable {
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
     shared =
         new Lane.Shared(
-            cpu, pool, plans, () -> room, this::reached, new DigestTopic(context), outboxBytes);
+            cpu,
+            pool,
+            plans,
+            () -> publishes,
+            () -> room,
+            this::reached,
+            new DigestTopic(context),
+            outboxBytes);
   }
 
   /** As many for each core: of three lanes on two cores, two fall behind together. */
@@ -136,6 +144,11 @@ public final class Lanes implements AutoCloseable {
     moving.remove(partition);
     saved.remove(partition);
     laneOf.remove(partition).release(partition);
+  }
+
+  /** Says whether this node publishes any shard, and so needs CPU at each close. */
+  public void nodePublishes(boolean anyShard) {
+    publishes = anyShard;
   }
 
   /** Call about once a second. */

@@ -1,9 +1,9 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,10 +42,16 @@ final class OverloadCommand implements Callable<Integer> {
       description = "Default: 5.")
   private double factor;
 
-  @Option(names = "--points", paramLabel = "FILE", description = "A CSV file to add each contender with a percentage to.")
+  @Option(
+      names = "--points",
+      paramLabel = "FILE",
+      description = "A CSV file to add each contender with a percentage to.")
   private Path points;
 
-  @Option(names = "--svg", paramLabel = "FILE", description = "Draw all of --points. With --runs 0, measure nothing first.")
+  @Option(
+      names = "--svg",
+      paramLabel = "FILE",
+      description = "Draw all of --points. With --runs 0, measure nothing first.")
   private Path svg;
 
   @Override

@@ -31,7 +31,12 @@ final class OverloadCurves {
       "series,cpu_percent,median_spend_bound_percent,spend_on_target_percent,delay_ms";
 
   /** One contender's worst window in one trial. Spend is not on target if it came late. */
-  record Run(String series, double cpuPercent, double boundPercent, double onTargetPercent, double delayMs) {
+  record Run(
+      String series,
+      double cpuPercent,
+      double boundPercent,
+      double onTargetPercent,
+      double delayMs) {
 
     static Run of(String series, double cpuShare, Measurement m) {
       boolean onTime = m.longestDelayMs() <= Schedule.DEADLINE_MS;
@@ -54,7 +59,14 @@ final class OverloadCurves {
     }
 
     String toCsv() {
-      return String.format(Locale.ROOT, "%s,%.0f,%.2f,%.0f,%.0f", series, cpuPercent, boundPercent, onTargetPercent, delayMs);
+      return String.format(
+          Locale.ROOT,
+          "%s,%.0f,%.2f,%.0f,%.0f",
+          series,
+          cpuPercent,
+          boundPercent,
+          onTargetPercent,
+          delayMs);
     }
   }
 
@@ -65,24 +77,54 @@ final class OverloadCurves {
   }
 
   void add(Run run) throws IOException {
-    Files.write(file, Files.exists(file) ? List.of(run.toCsv()) : List.of(HEADER, run.toCsv()), CREATE, APPEND);
+    Files.write(
+        file,
+        Files.exists(file) ? List.of(run.toCsv()) : List.of(HEADER, run.toCsv()),
+        CREATE,
+        APPEND);
   }
 
   Figure figure() throws IOException {
     Map<String, List<Run>> bySeries =
-        Files.readAllLines(file).stream().skip(1).map(Run::parse).collect(groupingBy(Run::series, LinkedHashMap::new, toList()));
+        Files.readAllLines(file).stream()
+            .skip(1)
+            .map(Run::parse)
+            .collect(groupingBy(Run::series, LinkedHashMap::new, toList()));
     return new Figure(
         "A fivefold burst, with CPU as a share of what Weir needs to answer it exactly. Nodes sized for normal load have 30%."
             + "\nEach point is the burst's worst window, in the median run. A delay of 20 s is where the benchmark stopped waiting.",
         3,
         List.of(
-            chart(bySeries, "Bound on spend", Axis.log("median group, either way", "%", 0.1, 1e5), Run::boundPercent, "target", 1),
-            chart(bySeries, "Spend on target", Axis.linear("on time and within ±1%", "%", 0, 100), Run::onTargetPercent, "", Double.NaN),
-            chart(bySeries, "Delay", Axis.log("close to client", " s", 0.03, 50), run -> run.delayMs() / 1e3, "deadline", 2)));
+            chart(
+                bySeries,
+                "Bound on spend",
+                Axis.log("median group, either way", "%", 0.1, 1e5),
+                Run::boundPercent,
+                "target",
+                1),
+            chart(
+                bySeries,
+                "Spend on target",
+                Axis.linear("on time and within ±1%", "%", 0, 100),
+                Run::onTargetPercent,
+                "",
+                Double.NaN),
+            chart(
+                bySeries,
+                "Delay",
+                Axis.log("close to client", " s", 0.03, 50),
+                run -> run.delayMs() / 1e3,
+                "deadline",
+                2)));
   }
 
   private static Chart chart(
-      Map<String, List<Run>> bySeries, String title, Axis y, ToDoubleFunction<Run> value, String guide, double level) {
+      Map<String, List<Run>> bySeries,
+      String title,
+      Axis y,
+      ToDoubleFunction<Run> value,
+      String guide,
+      double level) {
     List<Series> series = new ArrayList<>();
     bySeries.forEach(
         (name, runs) -> {
@@ -95,6 +137,7 @@ final class OverloadCurves {
     if (!Double.isNaN(level)) {
       series.add(Series.guide(guide, new Point(10, level), new Point(100, level)));
     }
-    return new Chart(title, Axis.linear("CPU", "%", 10, 100).withTicks(15, 30, 45, 60, 80, 100), y, series);
+    return new Chart(
+        title, Axis.linear("CPU", "%", 10, 100).withTicks(15, 30, 45, 60, 80, 100), y, series);
   }
 }
