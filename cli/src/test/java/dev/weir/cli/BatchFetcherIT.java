@@ -75,6 +75,8 @@ class BatchFetcherIT {
           .isInstanceOf(OffsetOutOfRangeException.class);
       assertThatThrownBy(() -> fetcher.read(9, 0, 1, Duration.ofSeconds(60), batch -> {}))
           .hasMessageContaining("no longer has");
+      assertThatThrownBy(() -> fetch(fetcher, end - 1, end + 10))
+          .hasMessageContaining("ends before");
       assertThat(fetch(fetcher, end - 1, end)).containsExactly(expected.get(expected.size() - 1));
     }
   }

@@ -14,10 +14,15 @@ import org.apache.kafka.common.errors.TimeoutException;
 /** Reads given offsets of a topic, batch by batch, and blocks until it has. For one thread. */
 public final class BatchFetcher implements AutoCloseable {
 
+  /** A new leader may show less than it has, for about this long at most. */
+  private static final Duration SHORT_LOG_PATIENCE = Duration.ofSeconds(5);
+
   private final Brokers brokers;
   private final Fetcher fetcher;
   private long position;
   private boolean asking;
+  private boolean atEnd;
+  private long endReachedNs;
 
   public BatchFetcher(KafkaSettings kafka, String topic) {
     brokers = new Brokers(kafka, topic);
@@ -33,6 +38,7 @@ public final class BatchFetcher implements AutoCloseable {
   public void read(int partition, long from, long to, Duration patience, Consumer<Batch> each) {
     position = from;
     asking = false;
+    atEnd = false;
     long reached = from;
     int updates = brokers.updates();
     long progressNs = System.nanoTime();
@@ -74,6 +80,11 @@ public final class BatchFetcher implements AutoCloseable {
           if (fetched != null && fetched.outcome() == Outcome.OUT_OF_RANGE) {
             throw new OffsetOutOfRangeException("The log no longer holds " + where(partition));
           }
+          noteEnd(
+              partition,
+              fetched != null
+                  && fetched.outcome() == Outcome.READ
+                  && fetched.visibleEnd() <= position);
           for (Batch batch : fetched == null ? List.<Batch>of() : fetched.batches()) {
             if (batch.baseOffset() < to) {
               each.accept(batch);
@@ -81,6 +92,16 @@ public final class BatchFetcher implements AutoCloseable {
             position = batch.nextOffset();
           }
         });
+  }
+
+  /** A log that was cut back or created again may end before the offsets that are wanted do. */
+  private void noteEnd(int partition, boolean isAtEnd) {
+    if (!atEnd) {
+      endReachedNs = System.nanoTime();
+    } else if (isAtEnd && System.nanoTime() - endReachedNs > SHORT_LOG_PATIENCE.toNanos()) {
+      throw new OffsetOutOfRangeException("The log ends before " + where(partition));
+    }
+    atEnd = isAtEnd;
   }
 
   private String where(int partition) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -331,18 +332,27 @@ final class Operator implements AutoCloseable {
   }
 
   private String clockCreateTime(long holdMs) {
-    admin.set(topics.clock(), PRODUCERS_STAMP);
-    String evidence = expect("CreateTime", admin.setting(topics.clock(), STAMPS), "stamps");
-    Wait.millis(holdMs);
+    String evidence = spoilClock(() -> admin.set(topics.clock(), PRODUCERS_STAMP), holdMs);
     admin.set(topics.clock(), BROKERS_STAMP);
     return evidence;
   }
 
+  /** Nodes may put the setting right before it can be read back, and then they say so. */
+  private String spoilClock(Runnable cause, long holdMs) {
+    String repair = topics.clock() + " the settings " + STAMPS;
+    LongSupplier repairs = () -> rig.nodes().stream().mapToLong(node -> node.logged(repair)).sum();
+    long before = repairs.getAsLong();
+    cause.run();
+    Wait.millis(holdMs);
+    return admin.setting(topics.clock(), STAMPS).equals("CreateTime")
+        ? "stamps CreateTime"
+        : some(repairs.getAsLong() - before, "repairs by a node");
+  }
+
   /** With Kafka's defaults, and then again as the reference says. */
   private String clockByHand(long holdMs) {
-    admin.replace(new NewTopic(topics.clock(), Optional.empty(), Optional.empty()));
-    String evidence = expect("CreateTime", admin.setting(topics.clock(), STAMPS), "stamps");
-    Wait.millis(holdMs);
+    NewTopic plain = new NewTopic(topics.clock(), Optional.empty(), Optional.empty());
+    String evidence = spoilClock(() -> admin.replace(plain), holdMs);
     admin.replace(
         new NewTopic(topics.clock(), Map.of(0, List.of(0), 1, List.of(1), 2, List.of(2)))
             .configs(

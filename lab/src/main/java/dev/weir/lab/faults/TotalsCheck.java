@@ -92,6 +92,7 @@ final class TotalsCheck {
     return windows.stream()
         .map(window -> window.groups(query).getOrDefault(group, Totals.zero(query)))
         .mapToDouble(totals -> totals.value(query, measure))
+        .filter(value -> !Double.isNaN(value)) // The SUM of no events is null.
         .sum();
   }
 }
