@@ -34,8 +34,12 @@ final class Coordinator implements Worker.Task {
   /** Several, so that no reader waits for the slowest. A new coordinator begins them again. */
   private static final int WINDOWS_IN_HAND = 4;
 
-  private static final Duration POLL = Duration.ofMillis(250);
-  private static final long REPEAT_MS = 1000;
+  /** How long it waits for news, and how often it repeats its requests. */
+  private static final long ROUND_MS = 2000;
+
+  /** It sleeps through a burst. If shedding goes on longer, other nodes may yet have CPU spare. */
+  private static final long LONGEST_BURST_MS = 180_000;
+
   private static final long SAVE_MS = 60_000;
 
   /** After a takeover or a failure, live windows have the node and the brokers to themselves. */
@@ -58,6 +62,7 @@ final class Coordinator implements Worker.Task {
 
   private List<Long> requested = List.of();
   private long notBeforeMs;
+  private long calmMs;
   private long requestedMs;
   private long savedMs;
 
@@ -90,10 +95,11 @@ final class Coordinator implements Worker.Task {
     if (!publishesShardZero.getAsBoolean()) {
       finish();
     }
-    if (nowMs() < notBeforeMs) {
-      Worker.rest(POLL.toMillis());
-    } else if (pacer.isClosing()) {
-      Worker.rest(5 * Pacer.REST_MS);
+    calmMs = pacer.isInBurst() && calmMs > 0 ? calmMs : nowMs();
+    if (nowMs() < notBeforeMs || (pacer.isInBurst() && nowMs() - calmMs < LONGEST_BURST_MS)) {
+      Worker.rest(ROUND_MS / 2);
+    } else if (pacer.closingMs() > 0) {
+      Worker.rest(pacer.closingMs());
     } else {
       try {
         pacer.run(log == null ? this::claim : this::serve);
@@ -116,7 +122,7 @@ final class Coordinator implements Worker.Task {
     List<Long> next = backlog.next(WINDOWS_IN_HAND);
     inHand.keySet().retainAll(next);
     waiting.forEach((need, count) -> count.set(backlog.waiting(need)));
-    if (inHand.keySet().containsAll(next) || nowMs() - requestedMs > REPEAT_MS) {
+    if (inHand.keySet().containsAll(next) || nowMs() - requestedMs >= ROUND_MS) {
       request(next);
     }
     for (long windowMs : next) {
@@ -130,7 +136,7 @@ final class Coordinator implements Worker.Task {
         return;
       }
     }
-    for (Report report : log.poll(POLL)) {
+    for (Report report : log.poll(Duration.ofMillis(ROUND_MS))) {
       inHand.values().forEach(window -> window.take(report));
     }
     retention.check(backlog.oldestWaitingMs(), reader);
@@ -144,7 +150,7 @@ final class Coordinator implements Worker.Task {
     List<Request> requests =
         next.stream().filter(inHand::containsKey).map(w -> inHand.get(w).request()).toList();
     List<Long> ids = requests.stream().map(Request::id).toList();
-    if (!ids.equals(requested) || (!ids.isEmpty() && nowMs() - requestedMs > REPEAT_MS)) {
+    if (!ids.equals(requested) || (!ids.isEmpty() && nowMs() - requestedMs >= ROUND_MS)) {
       log.request(requests);
       requested = ids;
       requestedMs = nowMs();

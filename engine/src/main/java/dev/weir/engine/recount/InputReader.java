@@ -31,7 +31,7 @@ import org.apache.kafka.common.errors.TimeoutException;
  */
 final class InputReader implements AutoCloseable {
 
-  private static final int EVENTS_AT_A_TIME = 1000;
+  private static final int EVENTS_AT_A_TIME = 2000;
   private static final long RETRY_MS = 50;
 
   private final Brokers brokers;

@@ -1,7 +1,6 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.read.Reader;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
@@ -19,9 +18,6 @@ import java.util.function.BooleanSupplier;
  */
 final class Pacer {
 
-  /** How long a thread waits before it asks again. */
-  static final long REST_MS = 10;
-
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** The share of the node's CPU that is left unused, for live work to vary in. */
@@ -30,7 +26,8 @@ final class Pacer {
   /** Live load may be about to rise, and other processes on the machine need CPU too. */
   static final double MOST_SHARE = 0.5;
 
-  private static final long BUCKET_MS = 2 * REST_MS;
+  private static final long BUCKET_MS = 20;
+  private static final long RECHECK_MS = 100;
 
   /** A burst may pause for breath. */
   private static final long CALM_MS = 2000;
@@ -55,33 +52,40 @@ final class Pacer {
     this.isWarm = isWarm;
   }
 
-  /** Whether a window is closing, so that readers and mergers want all the CPU there is. */
-  boolean isClosing() {
+  /** How much longer a window is closing, so that readers and mergers want all the CPU; or 0. */
+  long closingMs() {
     long quietMs = Math.min(QUIET_BEFORE_CLOSE_MS + job.deadlineMs() / 4, job.windowMs() / 5);
     long beforeMs = Math.min(QUIET_BEFORE_CLOSE_MS, quietMs / 2);
-    return Math.floorMod(clock.nowMs() + beforeMs, job.windowMs()) < quietMs;
+    return Math.max(0, quietMs - Math.floorMod(clock.nowMs() + beforeMs, job.windowMs()));
   }
 
-  /** Whether a thread may take a step now. */
-  synchronized boolean mayRun() {
+  /** Whether the node is shedding, or has just been. */
+  synchronized boolean isInBurst() {
+    if (!lanes.stats().stream().allMatch(lane -> lane.budget().decodesAll())) {
+      shedMs = clock.nowMs();
+    }
+    return clock.nowMs() - shedMs < CALM_MS;
+  }
+
+  /** How long a thread must wait before it asks again, or 0 if it may take a step now. */
+  synchronized long waitMs() {
     long nowNs = System.nanoTime();
     double cores = spareCores();
     creditNs = Math.min(creditNs + cores * (double) (nowNs - filledNs), cores * BUCKET_MS * 1e6);
     filledNs = nowNs;
-    return creditNs > 0 && !isClosing();
+    if (cores == 0) {
+      return isInBurst() ? CALM_MS / 2 : RECHECK_MS;
+    }
+    return creditNs > 0 ? closingMs() : (long) Math.min(RECHECK_MS, 1 - creditNs / cores / 1e6);
   }
 
   private double spareCores() {
-    long nowMs = clock.nowMs();
-    double liveCores = 0;
-    for (Reader.Stats lane : lanes.stats()) {
-      liveCores += lane.eventsPerSecond() * lane.exactNs() / 1e9;
-      shedMs = lane.budget().decodesAll() ? shedMs : nowMs;
-    }
-    if (nowMs - shedMs < CALM_MS || !lanes.haveSpare() || !isWarm.getAsBoolean()) {
+    if (isInBurst() || !lanes.haveSpare() || !isWarm.getAsBoolean()) {
       return 0;
     }
     // What was measured is a second old. The arrival rate shows a rise in a tenth of that.
+    double liveCores =
+        lanes.stats().stream().mapToDouble(l -> l.eventsPerSecond() * l.exactNs() / 1e9).sum();
     double spare = Math.min(cpu.idleCores(), cpu.forLanes().cores() - liveCores);
     return Math.max(0, Math.min(spare - HEADROOM * cpu.cpus(), MOST_SHARE * cpu.cpus()));
   }

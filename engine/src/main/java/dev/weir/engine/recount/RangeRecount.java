@@ -105,6 +105,7 @@ public final class RangeRecount {
           input.step();
         }
         if (scan.obstacle().isPresent()) {
+          nextPartition.set(partitions); // The other threads need not begin any more.
           throw refusal("Partition " + p, scan.obstacle().get());
         }
       }

@@ -88,9 +88,9 @@ final class RecountLog implements AutoCloseable {
             .consumer(
                 Map.of(
                     "fetch.max.wait.ms",
-                    1000,
-                    "request.timeout.ms",
                     5000,
+                    "request.timeout.ms",
+                    7000,
                     "max.poll.records",
                     2000));
   }

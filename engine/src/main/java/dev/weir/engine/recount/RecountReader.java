@@ -76,10 +76,13 @@ final class RecountReader implements Worker.Task {
       task = requests.take(lanes.partitions()).orElse(null);
     } else if (!requests.isWanted(task)) {
       endTask();
-    } else if (pacer.mayRun()) {
-      pacer.run(this::work);
     } else {
-      Worker.rest(Pacer.REST_MS);
+      long waitMs = pacer.waitMs();
+      if (waitMs > 0) {
+        Worker.rest(waitMs);
+      } else {
+        pacer.run(this::work);
+      }
     }
   }
 

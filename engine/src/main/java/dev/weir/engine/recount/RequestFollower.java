@@ -24,7 +24,8 @@ final class RequestFollower implements Worker.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(RequestFollower.class);
 
-  private static final long WAIT_MS = 1000;
+  /** Long, so that an idle node spends nothing on waking. A request ends the wait. */
+  private static final int WAIT_MS = 10_000;
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final LogClock clock;
@@ -42,9 +43,9 @@ final class RequestFollower implements Worker.Task {
                     "auto.offset.reset",
                     "latest",
                     "fetch.max.wait.ms",
-                    3000,
+                    WAIT_MS,
                     "request.timeout.ms",
-                    5000));
+                    WAIT_MS + 2000));
     consumer.assign(List.of(new TopicPartition(context.topics().recountLedger(), 0)));
   }
 
@@ -58,7 +59,7 @@ final class RequestFollower implements Worker.Task {
       }
     } catch (KafkaException e) {
       LOG.debug("Requests for recounts cannot be read", e);
-      Worker.rest(WAIT_MS);
+      Worker.rest(WAIT_MS / 10);
     }
   }
 
@@ -67,7 +68,7 @@ final class RequestFollower implements Worker.Task {
     notifyAll();
   }
 
-  /** A task, or else nothing after the next request or a short wait. */
+  /** A task, or else nothing after the next request or a wait. */
   @SuppressWarnings("WaitNotInLoop") // The caller asks again.
   synchronized Optional<WorkList.Task> take(Set<Integer> ownPartitions) {
     Optional<WorkList.Task> task = work.take(ownPartitions, clock.nowMs());
