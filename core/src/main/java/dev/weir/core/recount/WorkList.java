@@ -19,7 +19,9 @@ public final class WorkList {
   /** One partition of one request. */
   public record Task(long requestId, long windowMs, int partition, Extent known) {}
 
-  /** A coordinator repeats its requests every few seconds. Without one, work would be for nothing. */
+  /**
+   * A coordinator repeats its requests every few seconds. Without one, work would be for nothing.
+   */
   private static final long STALE_MS = 5000;
 
   private static final long HELP_AFTER_MS = 5000;

@@ -21,13 +21,16 @@ final class Pacer {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** The share of the node's CPU that is left unused, for live work to vary in. */
-  private static final double HEADROOM = 0.07;
+  private static final double HEADROOM = 0.04;
 
   /** Live load may be about to rise, and other processes on the machine need CPU too. */
   static final double MOST_SHARE = 0.5;
 
   private static final long BUCKET_MS = 20;
   private static final long RECHECK_MS = 100;
+
+  /** The coordinator works even with no CPU spare, and readers must not pay for that later. */
+  private static final long MOST_DEBT_MS = 200;
 
   /** A burst may pause for breath. */
   private static final long CALM_MS = 2000;
@@ -99,7 +102,7 @@ final class Pacer {
       long spentNs = THREADS.getCurrentThreadCpuTime() - beforeNs;
       cpu.spentInBackground(spentNs);
       synchronized (this) {
-        creditNs -= (double) spentNs;
+        creditNs = Math.max(creditNs - (double) spentNs, -cpu.cpus() * MOST_DEBT_MS * 1e6);
       }
     }
   }

@@ -84,8 +84,8 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(
       names = "--cpus",
       paramLabel = "N",
-      description = "For each node. Default: ${DEFAULT-VALUE}.")
-  private double cpus = 0.12;
+      description = "For each node. Default: 0.12, or 0.4 for RECOUNTS.")
+  private Double cpus;
 
   @Option(
       names = "--quota",
@@ -183,7 +183,7 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private Trial.Plan plan(Path folder) throws IOException {
-    String jobText = jobFile == null ? JobFile.defaultText() : Files.readString(jobFile);
+    String jobText = jobFile == null ? profile.usualJob() : Files.readString(jobFile);
     jobText += "\nshards: " + shards + "\n";
     Job job = JobFile.parse(jobText);
     if (job.windowMs() != Track.WINDOW_MS || job.deadlineMs() != Logbook.DEADLINE_MS) {
@@ -221,7 +221,7 @@ public final class FaultsCommand implements Callable<Integer> {
             folder,
             jobCopy,
             nodes,
-            cpus,
+            cpus == null ? profile.usualCpus() : cpus,
             quota,
             quotaAfter * 1000,
             exact,

@@ -29,7 +29,11 @@ import static dev.weir.lab.faults.Fault.SPLIT;
 import static dev.weir.lab.faults.Fault.STOP;
 import static dev.weir.lab.faults.Fault.TENTH_OF_NODES_DOWN;
 
+import dev.weir.cli.local.Home;
 import dev.weir.lab.faults.judge.Goal;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -120,7 +124,7 @@ enum Profile {
           Targets.CLUSTER,
           Stream.of(Fault.values()).filter(Fault::isOperators).toArray(Fault[]::new))),
 
-  /** As MIXED, but with calm between short bursts, so that faults strike during recounts. */
+  /** As MIXED, but every window needs a recount and CPU is spare, so faults strike recounts. */
   RECOUNTS(Traffic.BRIEF_BURSTS, List.of(), Targets.overlapping()),
 
   /** Flapping load, and no fault. */
@@ -199,6 +203,18 @@ enum Profile {
   /** Other runs delete their input once it is counted, whether or not it awaits a recount. */
   boolean keepsInput() {
     return this == OPERATORS || this == RECOUNTS;
+  }
+
+  /** A breakdown with room for two labels is an estimate however much CPU there is. */
+  String usualJob() throws IOException {
+    return this == RECOUNTS
+        ? Files.readString(Home.path().resolve("examples/pacing-breakdown.yaml"))
+            + "\nlabels_per_stratum: 2\nrows_per_stratum: 16\n"
+        : JobFile.defaultText();
+  }
+
+  double usualCpus() {
+    return this == RECOUNTS ? 0.4 : 0.12;
   }
 
   /** Smaller where all the input is kept. */
