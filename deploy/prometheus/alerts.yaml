@@ -37,6 +37,12 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of results lack some of their input."
 
+      - alert: WeirTopicUnfit
+        expr: max by (job) (weir_topics_unfit) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A topic has a setting that the job cannot work with. Run weir doctor.
+
       - alert: WeirClockWentBack
         expr: increase(weir_events_stragglers_total[10m]) > 0
         labels: {severity: page}

@@ -33,7 +33,7 @@ public record Topics(String namespace) {
     return "pulse".getBytes(StandardCharsets.UTF_8);
   }
 
-  /** One partition, kept for ever. Its first record is the job's {@code Charter}. */
+  /** One partition, kept for ever. Its first well-formed record is the job's {@code Charter}. */
   public String job() {
     return namespace + ".job";
   }
@@ -83,7 +83,7 @@ public record Topics(String namespace) {
     return namespace + ".rescue";
   }
 
-  /** One partition pinned to each broker. Writing to it reads that broker's clock. */
+  /** Each broker leads a partition. Writing to that reads that broker's clock. */
   public String clock() {
     return namespace + ".clock";
   }
