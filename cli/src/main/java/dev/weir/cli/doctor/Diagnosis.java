@@ -78,7 +78,7 @@ public final class Diagnosis {
       } else if (topic.name().equals(Topics.TRANSACTION_LOG)) {
         diagnosis.checkFlush(
             topic,
-            "If every broker loses power, a result's transaction can be left open for good.");
+            "If every broker loses power during a commit, that one result can be lost or doubled.");
       }
       own.stream()
           .filter(spec -> spec.name().equals(topic.name()))
@@ -122,8 +122,10 @@ public final class Diagnosis {
               "kafka-topics --alter --topic %s --partitions %d"
                   .formatted(topic.name(), spec.partitions())));
     }
-    if (spec.isFlushed()) {
+    if (!spec.preferred().containsKey("min.insync.replicas")) { // Else it has one copy on purpose.
       checkDurability(topic);
+    }
+    if (spec.isFlushed()) {
       checkFlush(topic, "If every broker loses power, results that clients have seen can be lost.");
     }
   }

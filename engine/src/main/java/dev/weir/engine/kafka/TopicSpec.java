@@ -42,7 +42,7 @@ public record TopicSpec(
         compacted(topics.plan(), shards),
         compacted(topics.ledger(), shards).flushed(),
         keptFor(Duration.ofDays(7), topics.results(), shards).flushed(),
-        keptFor(Duration.ofDays(7), topics.decisions(), shards).flushed(),
+        keptFor(Duration.ofDays(7), topics.decisions(), shards),
         keptFor(Duration.ofDays(7), topics.recounts(), shards).flushed(),
         compacted(topics.recountLedger(), 1),
         keptFor(Duration.ofHours(1), topics.recountPartials(), shards));

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import dev.weir.core.control.Plan;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Decision;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.utils.Utils;
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {
 
+  private static final int MOST_CLAIMS_AT_ONCE = 50;
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(Decision decision, List<byte[]> records) {}
@@ -29,6 +31,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private Node broker;
   private Publisher publisher;
   private boolean holdsClaim;
+  private int staleEpochs;
   private Rendered rendered;
 
   /** The offset of its claim, until it is sure to know all that was published before that. */
@@ -126,15 +129,35 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply claim(String node) {
-    if (publisher == null) {
-      publisher = Publisher.open(context, context.kafka(), shard);
-    }
-    long offset = publisher.claim(node);
+    long offset = claimInANewEpoch(node);
     holdsClaim = true;
     consumer.savedBy(publisher.ledgerLeaders());
     consumer.expectClaimAt(offset);
     unvouchedClaim = offset;
     return Reply.of(offset);
+  }
+
+  /**
+   * A coordinator that has lost power may have forgotten epochs which the ledger has on disk, and
+   * each claim gains only one. So if two claims in a row are refused for their epoch, which a rival
+   * would seldom cause, it claims again without backing off.
+   */
+  private long claimInANewEpoch(String node) {
+    while (true) {
+      if (publisher == null) {
+        publisher = Publisher.open(context, context.kafka(), shard);
+      }
+      try {
+        long offset = publisher.claim(node);
+        staleEpochs = 0;
+        return offset;
+      } catch (InvalidProducerEpochException stale) {
+        if (staleEpochs++ % MOST_CLAIMS_AT_ONCE == 0) {
+          throw stale;
+        }
+        resign();
+      }
+    }
   }
 
   @Override
