@@ -15,14 +15,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks at the input topic's settings twice a second. Each batch that is fetched is checked by
+ * Looks at the input topic's settings every two seconds. Each batch that is fetched is checked by
  * itself; this is for offsets that are not fetched, and for telling the operator what to put right.
  */
 public final class InputWatch implements Worker.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(InputWatch.class);
 
-  private static final int EVERY_MS = 500;
+  private static final int EVERY_MS = 2000;
   private static final int STEPS_BETWEEN_IDS = 4;
   private static final int ANSWER_MS = 1000;
   private static final long REMINDER_MS = 30_000;

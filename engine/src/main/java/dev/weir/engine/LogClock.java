@@ -24,7 +24,7 @@ public final class LogClock implements Worker.Task {
 
   private static final long RETRY_MS = 20;
 
-  private static final long SURVEY_MS = 250;
+  private static final long QUICK_SURVEY_MS = 250;
   private static final long LONGEST_GAP_MS = 20_000;
   private static final long SILENCE_MS = 2000;
 
@@ -37,7 +37,7 @@ public final class LogClock implements Worker.Task {
   private final ClockReadings readings =
       new ClockReadings(System.currentTimeMillis() - monotonicMs());
   private volatile long recoveredMs;
-  private long surveyedMs = Long.MIN_VALUE / 2;
+  private long surveyAtMs = Long.MIN_VALUE / 2;
 
   public LogClock(
       KafkaSettings kafka, Admin admin, Topics topics, String inputTopic, long windowMs) {
@@ -71,9 +71,10 @@ public final class LogClock implements Worker.Task {
   @Override
   public void step() {
     List<PartitionInfo> partitions = brokers.partitionsOf(brokers.topic());
-    if (monotonicMs() - surveyedMs >= SURVEY_MS) {
-      surveyedMs = monotonicMs();
-      if (placement.mend(partitions, brokers.partitionsOf(inputTopic), surveyedMs)) {
+    if (monotonicMs() >= surveyAtMs) {
+      boolean changing = placement.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
+      surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);
+      if (changing) {
         brokers.refresh();
       }
     }
@@ -90,7 +91,8 @@ public final class LogClock implements Worker.Task {
         dials.computeIfAbsent(leader.id(), Dial::new).readIfReady(leader, partition.partition());
       }
     }
-    brokers.poll(settled ? Math.min(SURVEY_MS, lastEndMs + windowMs + RETRY_MS - nowMs) : RETRY_MS);
+    long restMs = Math.min(surveyAtMs - monotonicMs(), lastEndMs + windowMs + RETRY_MS - nowMs);
+    brokers.poll(settled ? Math.max(0, restMs) : RETRY_MS);
   }
 
   @Override
@@ -137,6 +139,7 @@ public final class LogClock implements Worker.Task {
         passedMs = stamp.getAsLong();
       } else {
         readings.failed(broker);
+        surveyAtMs = Math.min(surveyAtMs, doneAtMs + QUICK_SURVEY_MS);
       }
       failing = stamp.isEmpty();
       reading = false;

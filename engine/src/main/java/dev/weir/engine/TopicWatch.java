@@ -22,7 +22,7 @@ final class TopicWatch implements Worker.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(TopicWatch.class);
 
-  private static final long EVERY_MS = 5000;
+  private static final long EVERY_MS = 10_000;
 
   private final Context context;
   private final OwnTopics ownTopics;

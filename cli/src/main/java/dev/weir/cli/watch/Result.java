@@ -18,11 +18,6 @@ public record Result(String text, JsonNode json, long appendedMs) {
 
   private static final int MOST_SHARDS = 1 << 16;
 
-  public static Result of(byte[] value, long appendedMs) {
-    return new Result(
-        new String(value, StandardCharsets.UTF_8), Json.read(value, JsonNode.class), appendedMs);
-  }
-
   /** Empty for anything else that somebody has written to the topic. */
   public static Optional<Result> parse(byte[] value, long appendedMs) {
     return Json.parse(value, JsonNode.class)

@@ -58,7 +58,7 @@ class SummariesTest {
   private static Result row(long start, String group, Number estimate, Number low, Number high) {
     return result(
         """
-        {"kind":"row","query":"q","window_start":%s,"group":{"campaign":"%s"},"reasons":[],
+        {"kind":"row","query":"q","window_start":%s,"shard":0,"group":{"campaign":"%s"},"reasons":[],
          "measures":{"spend":{"estimate":%s,"low":%s,"high":%s}}}"""
             .formatted(start, group, estimate, low, high),
         0);
@@ -74,6 +74,6 @@ class SummariesTest {
   }
 
   private static Result result(String json, long appendedMs) {
-    return Result.of(json.getBytes(StandardCharsets.UTF_8), appendedMs);
+    return Result.parse(json.getBytes(StandardCharsets.UTF_8), appendedMs).orElseThrow();
   }
 }

@@ -103,7 +103,7 @@ class OrdinaryClientsIT {
     return output
         .lines()
         .filter(line -> line.startsWith("{"))
-        .map(line -> Result.of(line.getBytes(UTF_8), 0))
+        .map(line -> Result.parse(line.getBytes(UTF_8), 0).orElseThrow())
         .toList();
   }
 }
