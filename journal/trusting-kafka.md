@@ -57,3 +57,42 @@ would lengthen every takeover.
 
 Mergers used to wait 400 ms for the partition count and then use the old one. They now ask again
 every 100 ms and upward, and publish nothing without an answer.
+
+## Every broker loses power
+
+Three brokers on machines of their own, unsynced writes dropped, 2 s windows, two shards, and a
+`read_committed` client for each job. These machines keep unsynced data in memory for minutes; Linux's
+default is 30 s.
+
+| `flush.messages=1` on | Results that a client had seen | Gone afterwards | Twice |
+|---|---|---|---|
+| Nothing | 972 | 218 | 0 |
+| Results, ledger and Kafka's transaction log | 972 | 0 | 0 |
+| The same and decisions | 972 | 0 | 0 |
+| Results and ledger; three jobs, two power cuts | 1,194 | 0 | 0 |
+
+**What flushing broke.** With Kafka's transaction log unflushed, the coordinator forgot producer
+epochs that the ledger had on disk. Each claim was refused and gained one epoch, with a backoff of 3 s
+between claims, so nothing was published for about a minute after the brokers were back. A publisher
+now claims again at once in that state, and was back 5 s after its first refusal. By reasoning, not
+seen: if power fails in the few milliseconds of a commit, a coordinator that has forgotten it can leave
+that one result lost or doubled. Only flushing the transaction log closes that. The whole cluster shares
+it, so Weir does not change it, and `doctor` asks for it.
+
+**The cost**, from a window's end to a client, in ms. One broker on an ext4 disk that other work
+shared; 18 to 25 windows in each run, two runs of each, taken in turns.
+
+| Flushed | 2,000 events/s: median | 800,000 events/s: median | 90th percentile | Worst |
+|---|---|---|---|---|
+| Nothing | 72, 56 | 51, 54 | 56, 66 | 74 |
+| **Results and ledger** | 65, 74 | 61, 60 | 108, 107 | 120 |
+| The same and the transaction log | 68, 65 | 59, 68 | 109, 133 | 152 |
+| Nothing, in an earlier series | 60, 56 | 44, 64 | 53, 115 | 149 |
+| Results, ledger, transaction log and decisions, in that series | 74, 71 | 121, 89 | 200, 183 | 339 |
+
+On the three machines, whose disks sync in under a millisecond, no difference showed. Slow disks were
+not measured.
+
+**Choice.** Decisions are not flushed. Readers' trails go there, several for each partition and window
+and one on the path of every close, and a power cut that loses them has by default lost the input that
+replay would need too. `replay` names such windows.

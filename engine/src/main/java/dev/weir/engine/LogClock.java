@@ -72,7 +72,8 @@ public final class LogClock implements Worker.Task {
   public void step() {
     List<PartitionInfo> partitions = brokers.partitionsOf(brokers.topic());
     if (monotonicMs() >= surveyAtMs) {
-      boolean changing = placement.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
+      boolean changing =
+          placement.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
       surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);
       if (changing) {
         brokers.refresh();

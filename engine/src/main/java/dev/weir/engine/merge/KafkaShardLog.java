@@ -1,6 +1,5 @@
 package dev.weir.engine.merge;
 
-import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import dev.weir.core.control.Plan;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Decision;
@@ -13,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.utils.Utils;
 
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
