@@ -38,7 +38,6 @@ public final class CpuLimit {
   private volatile double granted = granted();
   private volatile double overhead;
   private volatile double used;
-  private volatile long reservedUntilMs;
   private volatile double usedInForeground;
   private long measuredBackgroundNs;
   private long measuredNs = System.nanoTime();
@@ -91,18 +90,6 @@ public final class CpuLimit {
                 (isEnforced() ? MOST_ENFORCED_OVERHEAD : MOST_OVERHEAD) * cpus()));
     measuredNs = nowNs;
     processCpuNs = totalNs;
-  }
-
-  /**
-   * Asks the lanes to pause until a time, or with 0 to go on. On a core or less they would
-   * otherwise take half of the CPU from a result that is being published.
-   */
-  public void reserveUntil(long timeMs) {
-    reservedUntilMs = timeMs;
-  }
-
-  public boolean isReserved(long nowMs) {
-    return granted <= 1 && nowMs < reservedUntilMs;
   }
 
   /** Looks again at what the system grants, which can change under a running process. */

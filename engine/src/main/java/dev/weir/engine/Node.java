@@ -157,7 +157,7 @@ public final class Node implements AutoCloseable {
     PlanFollower plans = new PlanFollower(context);
     closers.push(context.start("plans", plans)::close);
     Lanes lanes = new Lanes(context, cpu, plans);
-    MergerReplicas replicas = new MergerReplicas(context, cpu);
+    MergerReplicas replicas = new MergerReplicas(context);
     Membership.Offer offer =
         new Membership.Offer(
             cpu.cpus(),

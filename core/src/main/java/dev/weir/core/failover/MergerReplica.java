@@ -70,9 +70,6 @@ public final class MergerReplica {
   public interface Observer {
     void changed(ReplicaState from, ReplicaState to);
 
-    /** The leader is about to draft and write a window's result. */
-    void publishing(long windowMs);
-
     void published(Result result, Decision decision);
 
     void corruptPartial(long offset);
@@ -210,9 +207,6 @@ public final class MergerReplica {
     if (due.isEmpty()) {
       idle(nowMs);
       return;
-    }
-    if (state == LEADER) {
-      observer.publishing(due.get());
     }
     Merger.Draft draft = merger.draft(due.get());
     render(draft); // A standby does so too: then it is ready, and its code is compiled.

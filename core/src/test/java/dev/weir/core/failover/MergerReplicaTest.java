@@ -181,9 +181,6 @@ class MergerReplicaTest {
     }
 
     @Override
-    public void publishing(long windowMs) {}
-
-    @Override
     public void published(Result result, Decision decision) {}
 
     @Override

@@ -3,7 +3,6 @@ package dev.weir.engine.merge;
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.merge.Merger;
 import dev.weir.engine.Context;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.Worker;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +22,11 @@ public final class MergerReplicas implements AutoCloseable {
   private record Running(MergerReplica replica, List<Worker> workers) {}
 
   private final Context context;
-  private final CpuLimit cpu;
   private final MergeMeters meters;
   private final long startedMs;
   private final Map<Integer, Running> running = new TreeMap<>();
 
-  public MergerReplicas(Context context, CpuLimit cpu) {
-    this.cpu = cpu;
+  public MergerReplicas(Context context) {
     this.context = context;
     meters = new MergeMeters(context.meters(), context.layout().job().queries());
     startedMs = context.clock().nowMs();
@@ -71,7 +68,7 @@ public final class MergerReplicas implements AutoCloseable {
             startedMs,
             ThreadLocalRandom.current().nextLong());
     var log = new KafkaShardLog(context, shard);
-    var task = new ReplicaTask(setup, nodes, log, meters, cpu);
+    var task = new ReplicaTask(setup, nodes, log, meters);
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
         task.replica(),

@@ -4,7 +4,6 @@ import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.failover.ReplicaState;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Result;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.Worker;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
@@ -17,15 +16,10 @@ final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaTask.class);
 
-  /** Publishing that takes longer is waiting for Kafka, and not for CPU. */
-  private static final long LONGEST_RESERVATION_MS = 1500;
-
   private static final long REST_AFTER_FAILURE_MS = 10;
 
   private final int shard;
   private final long windowMs;
-  private final long deadlineMs;
-  private final CpuLimit cpu;
   private final KafkaShardLog log;
   private final MergeMeters meters;
   private final MergerReplica replica;
@@ -33,13 +27,7 @@ final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
   private long warnedMs;
 
   ReplicaTask(
-      MergerReplica.Setup setup,
-      List<String> replicas,
-      KafkaShardLog log,
-      MergeMeters meters,
-      CpuLimit cpu) {
-    this.cpu = cpu;
-    deadlineMs = setup.layout().job().deadlineMs();
+      MergerReplica.Setup setup, List<String> replicas, KafkaShardLog log, MergeMeters meters) {
     this.log = log;
     this.meters = meters;
     shard = setup.settings().shard();
@@ -72,9 +60,6 @@ final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
   public void changed(ReplicaState from, ReplicaState to) {
     long tookMs = log.nowMs() - changedMs;
     changedMs += tookMs;
-    if (from.leads() && to != ReplicaState.WRITING && to != ReplicaState.COMMITTING) {
-      cpu.reserveUntil(0);
-    }
     if (from == ReplicaState.CLAIMING && to == ReplicaState.LEADER) {
       meters.claims().increment();
       LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, tookMs);
@@ -85,12 +70,6 @@ final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
     } else {
       LOG.debug("Shard {} is in state {}, after {} ms in state {}", shard, to, tookMs, from);
     }
-  }
-
-  @Override
-  public void publishing(long startMs) {
-    cpu.reserveUntil(
-        Math.min(startMs + windowMs + deadlineMs, log.nowMs() + LONGEST_RESERVATION_MS));
   }
 
   @Override

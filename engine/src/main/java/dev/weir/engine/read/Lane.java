@@ -36,7 +36,6 @@ final class Lane implements Worker.Task {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   private static final long HANDOVER_MS = 1000;
-  private static final long RESERVED_REST_MS = 20;
   private static final double CATCH_UP_S = 5;
 
   /**
@@ -147,10 +146,6 @@ final class Lane implements Worker.Task {
     }
     attend();
     long nowMs = clock.nowMs();
-    if (shared.cpu().isReserved(nowMs)) {
-      meter.waitIn(() -> Worker.rest(RESERVED_REST_MS));
-      return;
-    }
     long nextMs = ask(nowMs);
     if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
       brokers.exchange(0);

@@ -66,9 +66,6 @@ final class Replica implements MergerReplica.Observer {
     }
   }
 
-  @Override
-  public void publishing(long windowMs) {}
-
   // The witness hears of a result from the log, since a replica may never learn of its commit.
   @Override
   public void published(Result result, Decision decision) {}
