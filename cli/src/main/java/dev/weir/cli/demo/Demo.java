@@ -50,7 +50,7 @@ public final class Demo implements AutoCloseable {
 
   private static final long NODE_DOWN_MS = 20_000;
   private static final long RESULT_PATIENCE_MS = 60_000;
-  private static final long RETAINED_BYTES = 2L << 30;
+  private static final long RETAINED_BYTES = 8L << 30;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Size size;
@@ -188,13 +188,18 @@ public final class Demo implements AutoCloseable {
       return new Answer(false, "The demo is about to end.");
     }
     List<NodeStatus> nodes = ClusterStatus.nodes(stage.kafka(), TOPICS, System.currentTimeMillis());
-    int factor = size.burstFactor(nodes.stream().mapToDouble(NodeStatus::exactCapacity).sum());
+    double exactCapacity = nodes.stream().mapToDouble(NodeStatus::exactCapacity).sum();
+    int factor = size.burstFactor(exactCapacity);
     long extra = (factor - 1) * size.eventsPerSecond();
     bursts++;
     generate("burst", 1 + bursts, startMs, seconds, extra);
     return announce(
-        "Burst: %s times the load for %s s, from %s."
-            .formatted(factor, seconds, Words.clock(startMs)));
+        "Burst: %s times the load for %s s, from %s. The nodes could answer about %.0f%% of it exactly."
+            .formatted(
+                factor,
+                seconds,
+                Words.clock(startMs),
+                Math.min(100, 100 * exactCapacity / (double) (factor * size.eventsPerSecond()))));
   }
 
   private synchronized Answer killNode() {
@@ -244,7 +249,7 @@ public final class Demo implements AutoCloseable {
 
   private int verify(long toMs) throws InterruptedException {
     out.println("\nChecking the results against exact answers from the log...");
-    out.println("(Good means on time and within 1%, which a breakdown seldom is in a burst.)");
+    out.println("(Good means on time and within 1% in every measure, which few are in a burst.)");
     IntStream.rangeClosed(1, size.nodes()).forEach(node -> stage.kill("node-" + node));
     Child verifier = stage.start("verify", "verify", "--to", toMs);
     for (long shown = 0; verifier.isAlive(); Thread.sleep(200)) {

@@ -76,6 +76,11 @@ public record Result(String text, JsonNode json, long appendedMs) {
     return json.path("measures").valueStream().mapToDouble(Result::arm).max().orElse(0);
   }
 
+  /** The same for its first measure alone. */
+  double firstArm() {
+    return json.path("measures").valueStream().mapToDouble(Result::arm).findFirst().orElse(0);
+  }
+
   /** A row for a person to read. */
   public String line() {
     StringJoiner line = new StringJoiner("  ");

@@ -1,5 +1,6 @@
 package dev.weir.cli.watch;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,23 +35,26 @@ public final class Summaries {
       return Optional.empty();
     }
     open.remove(key);
-    return tally.rowsSeen == tally.rows ? Optional.of(tally.summary(result)) : Optional.empty();
+    return tally.firstArms.size() == tally.rows
+        ? Optional.of(tally.summary(result))
+        : Optional.empty();
   }
 
   private static final class Tally {
     private final BitSet shards = new BitSet();
     private final Set<String> reasons = new TreeSet<>();
+    private final List<Double> firstArms = new ArrayList<>();
     private long events;
     private long eventsDecoded;
     private int rows;
-    private int rowsSeen;
+
     private int rowsDegraded;
     private double widestArm;
     private boolean late;
     private long appendedMs;
 
     void addRow(Result row) {
-      rowsSeen++;
+      firstArms.add(row.firstArm());
       rowsDegraded += row.reasons().isEmpty() ? 0 : 1;
       reasons.addAll(row.reasons());
       widestArm = Math.max(widestArm, row.widestArm());
@@ -67,6 +71,8 @@ public final class Summaries {
     }
 
     WindowSummary summary(Result window) {
+      double medianArm =
+          firstArms.stream().sorted().skip(firstArms.size() / 2).findFirst().orElse(0.0);
       return new WindowSummary(
           window.query(),
           window.windowStart(),
@@ -75,6 +81,7 @@ public final class Summaries {
           eventsDecoded,
           rows,
           rowsDegraded,
+          Double.isFinite(medianArm) ? medianArm : null,
           Double.isFinite(widestArm) ? widestArm : null,
           List.copyOf(reasons),
           late,

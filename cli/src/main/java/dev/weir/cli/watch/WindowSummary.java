@@ -6,6 +6,8 @@ import java.util.Locale;
 /**
  * One query's window over all of its shards.
  *
+ * @param medianArm the median over rows of the first measure's wider arm, relative to its estimate;
+ *     null if it is open
  * @param widestArm the widest arm of any bound, relative to its estimate; null if one is open
  * @param delayMs from the window's end until the log stamped its last shard
  */
@@ -17,12 +19,13 @@ public record WindowSummary(
     long eventsDecoded,
     int rows,
     int rowsDegraded,
+    Double medianArm,
     Double widestArm,
     List<String> reasons,
     boolean late,
     long delayMs) {
 
-  private static final String COLUMNS = "%-8s  %-20s  %11s  %7s  %6s  %9s  %11s  %7s  %s";
+  private static final String COLUMNS = "%-8s  %-20s  %11s  %7s  %6s  %9s  %8s  %11s  %7s  %s";
 
   public static final String HEADING =
       String.format(
@@ -33,6 +36,7 @@ public record WindowSummary(
           "decoded",
           "rows",
           "on target",
+          "median",
           "widest",
           "delay",
           "result");
@@ -47,7 +51,8 @@ public record WindowSummary(
         events == 0 ? "-" : Words.percent((double) eventsDecoded / events),
         rows,
         rows == 0 ? "-" : Words.percent(1 - (double) rowsDegraded / rows),
-        widest(),
+        width(medianArm),
+        width(widestArm),
         Words.seconds(delayMs),
         verdict() + (late ? ", LATE" : ""));
   }
@@ -56,11 +61,11 @@ public record WindowSummary(
     return widestArm != null && widestArm == 0;
   }
 
-  private String widest() {
-    if (widestArm == null) {
+  private static String width(Double arm) {
+    if (arm == null) {
       return "open";
     }
-    return isExact() ? "-" : Words.plusMinus(widestArm);
+    return arm == 0 ? "-" : Words.plusMinus(arm);
   }
 
   private String verdict() {

@@ -20,7 +20,8 @@ class SummariesTest {
     WindowSummary summary = summaries.add(window(0, 1, 0, 10_200)).orElseThrow();
 
     assertThat(summary)
-        .isEqualTo(new WindowSummary("q", 0, 10_000, 1000, 250, 1, 0, 0.01, List.of(), false, 300));
+        .isEqualTo(
+            new WindowSummary("q", 0, 10_000, 1000, 250, 1, 0, 0.01, 0.01, List.of(), false, 300));
     assertThat(summary.line()).contains("1,000", "25%", "+/-1.00%", "0.30 s", "estimated");
   }
 

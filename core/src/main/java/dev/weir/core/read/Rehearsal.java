@@ -21,7 +21,7 @@ final class Rehearsal {
   private static final int ONE_IN = 200;
   private static final int EVENTS_PER_PARTIAL = 50_000;
   private static final int ROOM = 2048;
-  private static final Budget[] BUDGETS = {new Budget(1, 0.001), new Budget(0.9, 0.01)};
+  private static final Budget[] BUDGETS = {new Budget(1, 0.001), new Budget(0.7, 0.01, 500)};
 
   private final Scanner scanner;
   private final Allocation allocation;
@@ -54,6 +54,8 @@ final class Rehearsal {
     }
     rehearsed += block.events();
     credit -= (long) block.events() * (rehearsed < WARM_UP_EVENTS ? ONE_IN_WHILE_COLD : ONE_IN);
-    return scanner.offer(block, BUDGETS[++runs % 8 == 0 ? 1 : 0]) ? block.events() : 0;
+    long openedSoFar = scanner.eventsEverOpened();
+    scanner.offer(block, BUDGETS[++runs % 8 == 0 ? 1 : 0]);
+    return (int) (scanner.eventsEverOpened() - openedSoFar);
   }
 }
