@@ -107,16 +107,18 @@ final class Bookkeeper {
   }
 
   /**
-   * Call once the input has ended and the results are in. It waits for the recounts.
+   * Call once the input has ended and the results are in.
    *
+   * @param awaitRecounts whether to demand every recount that is due
    * @param operated whether an operator may have destroyed any window's input
    */
-  synchronized Report finish(long toMs, boolean operated) throws InterruptedException {
+  synchronized Report finish(long toMs, boolean awaitRecounts, boolean operated)
+      throws InterruptedException {
     count(toMs, true);
     Span span = new Span(charter.firstWindowMs(), toMs);
     long destroyedBeforeMs = operated ? toMs : Math.max(freedBeforeMs, deletedByFaultBeforeMs);
     var recounts = new Verifier.RecountsOwed(RECOUNT_PATIENCE, destroyedBeforeMs);
-    return verifier(kafka, job, span, Optional.of(recounts))
+    return verifier(kafka, job, span, Optional.of(recounts).filter(owed -> awaitRecounts))
         .audit(List.of(new Census(partitions, span, span.fromMs(), truth, acks)));
   }
 

@@ -106,6 +106,11 @@ public final class FaultsCommand implements Callable<Integer> {
           "With 1, a machine can carry twice the load, but no broker may fail. Default: ${DEFAULT-VALUE}.")
   private int inputReplicas = InputTopic.REPLICAS;
 
+  @Option(
+      names = "--wait-for-recounts",
+      description = "At the end, demand every recount, as RECOUNTS does. Nodes need CPU to spare.")
+  private boolean waitForRecounts;
+
   @Option(names = "--exact", description = "As for run, to measure what exact answers cost.")
   private boolean exact;
 
@@ -217,6 +222,7 @@ public final class FaultsCommand implements Callable<Integer> {
         partitions,
         inputReplicas,
         job,
+        waitForRecounts || profile == Profile.RECOUNTS,
         new Rig.Spec(
             folder,
             jobCopy,

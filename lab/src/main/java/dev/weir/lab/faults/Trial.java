@@ -58,6 +58,7 @@ final class Trial implements AutoCloseable {
       int partitions,
       int inputReplicas,
       Job job,
+      boolean awaitsRecounts,
       Rig.Spec rig) {
 
     /** All that describes the traffic, which is endless. */
@@ -148,7 +149,7 @@ final class Trial implements AutoCloseable {
       Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(client::has));
       Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
       chores.shutdown();
-      Report report = bookkeeper.finish(toMs, operator.isPresent());
+      Report report = bookkeeper.finish(toMs, plan.awaitsRecounts(), operator.isPresent());
       try {
         bookkeeper.replay(toMs);
         operator.ifPresent(unused -> bookkeeper.replayAgain());

@@ -129,7 +129,7 @@ public final class Verdict {
   private Finding recounted() {
     return Finding.unless(
         breaches(RECOUNTS),
-        "Every recount is exact, and none is lost or repeated",
+        "Every recount is exact and comes once, and none that was waited for is lost",
         String.join(
             "; ", cases(run -> Stream.ofNullable(run.recounts()).map(Report.Recounts::toText))));
   }
