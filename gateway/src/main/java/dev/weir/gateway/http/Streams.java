@@ -95,6 +95,7 @@ final class Streams implements AutoCloseable {
   /** Tells every subscriber that there may be a new window. */
   void wake() {
     lanes.forEach(Lane::wake);
+    summaries.forgetUnused();
   }
 
   private void sweep(Lane lane) {

@@ -5,6 +5,7 @@ import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Invocable;
 
@@ -98,40 +99,53 @@ final class Subscriber {
 
   /** Sends the next window, or the reason why it never will. False if there is neither yet. */
   private boolean sendNext() {
+    Optional<Events.Event> next;
     try {
-      lane.events.after(cursor, selection).ifPresent(this::send);
+      next = lane.events.after(cursor, selection);
     } catch (Unanswerable cause) {
       end(Problem.of(cause));
+      return true;
     }
-    return writing;
+    // A window waits for its summary, to share one write, but only until the next sweep.
+    if (next.isPresent() && !summarize(next.get().window.endMs())) {
+      send(next.get());
+    }
+    return next.isPresent();
   }
 
   private boolean sendSummary() {
     if (summary != null) {
       eventSinceMs = System.currentTimeMillis();
-      write(summary.eventFor(dashboard.orElseThrow().view));
-      summary = null;
+      write(withSummary(ByteBuffer.allocate(0)));
     }
     return writing;
   }
 
-  private void summarize(long toMs) {
-    if (dashboard.isPresent() && toMs > summarizedToMs) {
-      summarizedToMs = toMs;
-      var unused =
-          dashboard
-              .get()
-              .summaries
-              .upTo(dashboard.get().view, toMs)
-              .thenAcceptAsync(
-                  ready -> {
-                    if (toMs == summarizedToMs) {
-                      summary = ready;
-                      advance();
-                    }
-                  },
-                  lane);
+  private ByteBuffer withSummary(ByteBuffer chunk) {
+    if (summary == null || rest != null) {
+      return chunk;
     }
+    ByteBuffer event = summary.eventFor(dashboard.orElseThrow().view);
+    summary = null;
+    return ByteBuffer.allocate(chunk.remaining() + event.remaining()).put(chunk).put(event).flip();
+  }
+
+  /** Asks for a summary if this is a dashboard that needs a newer one, and says whether it did. */
+  private boolean summarize(long toMs) {
+    if (dashboard.isEmpty() || toMs <= summarizedToMs) {
+      return false;
+    }
+    summarizedToMs = toMs;
+    summary = null;
+    Consumer<DashboardSummary> take =
+        ready -> {
+          if (toMs == summarizedToMs) {
+            summary = ready;
+            advance();
+          }
+        };
+    var unused = dashboard.get().summaries.upTo(dashboard.get().view, toMs).thenAcceptAsync(take, lane);
+    return true;
   }
 
   /** Tells the client why the stream ends. Does nothing in the middle of an event. */
@@ -163,7 +177,6 @@ final class Subscriber {
 
   private void send(Events.Event event) {
     cursor = event.cursor;
-    summarize(event.window.endMs());
     ByteBuffer chunk = event.shared(selection);
     if (chunk == null) {
       chunk = takeChunk(event.render(selection));
@@ -172,7 +185,7 @@ final class Subscriber {
       }
     }
     eventSinceMs = System.currentTimeMillis();
-    write(chunk);
+    write(withSummary(chunk));
   }
 
   private void send(Body event) {

@@ -7,7 +7,9 @@ import dev.weir.gateway.store.RunningTotals;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -45,27 +47,39 @@ final class Summaries {
   }
 
   /** The summary of a view up to at least a window's end. It never fails, but may be a refusal. */
-  CompletableFuture<DashboardSummary> upTo(DashboardView view, long toMs) {
+  synchronized CompletableFuture<DashboardSummary> upTo(DashboardView view, long toMs) {
+    return startOf(view, toMs)
+        .map(start -> start.upTo(toMs, view))
+        .orElseGet(() -> CompletableFuture.completedFuture(tooMany()));
+  }
+
+  /** Empty if there is no room for another. */
+  private Optional<Start> startOf(DashboardView view, long toMs) {
     Range range = view.range(store.job(), store.firstWindowMs(), toMs);
     Query query = view.covered().query();
     Key key = new Key(query.name(), view.otherLimits(), range.fromMs(), range.clipped());
-    synchronized (this) {
-      Start start = byKey.get(key);
-      if (start == null) {
-        forgetUnused(toMs);
-        if (!keys.offer(view.covered().access().caller(), key)) {
-          return CompletableFuture.completedFuture(tooMany());
-        }
-        start = new Start(key, query);
-        byKey.put(key, start);
-      }
-      return start.upTo(toMs);
+    if (!byKey.containsKey(key) && keys.offer(view.covered().access().caller(), key)) {
+      byKey.put(key, new Start(key, query));
     }
+    return Optional.ofNullable(byKey.get(key));
   }
 
-  private void forgetUnused(long toMs) {
-    long sinceMs = toMs - 2 * store.job().windowMs();
-    byKey.values().removeIf(start -> start.wantedToMs < sinceMs && keys.remove(start.key));
+  /** Adds up in advance the periods whose start will move with the next window. */
+  private synchronized void prepareNext(Start start) {
+    long toMs = start.wantedToMs;
+    for (DashboardView view : List.copyOf(start.views.values())) {
+      var unused =
+          startOf(view, toMs + store.job().windowMs())
+              .filter(next -> next.key.fromMs < toMs)
+              .map(next -> next.upTo(toMs, view));
+    }
+    start.views.clear();
+  }
+
+  /** Frees the totals that no tab has wanted for a few windows. */
+  synchronized void forgetUnused() {
+    long sinceMs = System.currentTimeMillis() - 3 * store.job().windowMs();
+    byKey.values().removeIf(start -> start.wantedAtMs < sinceMs && keys.remove(start.key));
   }
 
   private static DashboardSummary tooMany() {
@@ -79,7 +93,9 @@ final class Summaries {
     final Query query;
 
     // Guarded by the outer lock.
+    final Map<Range.Asked, DashboardView> views = new HashMap<>();
     long wantedToMs;
+    long wantedAtMs = System.currentTimeMillis();
     CompletableFuture<DashboardSummary> wanted;
 
     // Guarded by this.
@@ -93,8 +109,10 @@ final class Summaries {
       this.query = query;
     }
 
-    CompletableFuture<DashboardSummary> upTo(long toMs) {
+    CompletableFuture<DashboardSummary> upTo(long toMs, DashboardView view) {
+      views.putIfAbsent(view.period(), view);
       if (toMs > wantedToMs) {
+        wantedAtMs = System.currentTimeMillis();
         var summary = new CompletableFuture<DashboardSummary>();
         wantedToMs = toMs;
         wanted = summary;
@@ -142,6 +160,7 @@ final class Summaries {
 
     private void refresh() {
       try {
+        prepareNext(this);
         long toMs;
         synchronized (this) {
           toMs = runningToMs;
