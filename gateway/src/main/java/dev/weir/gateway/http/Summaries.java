@@ -6,6 +6,7 @@ import dev.weir.gateway.store.Filter;
 import dev.weir.gateway.store.RunningTotals;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
+import dev.weir.gateway.store.WindowCounts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ final class Summaries {
 
   /** Each takes about 600 bytes for each group. */
   private static final int MOST_STARTS = 24;
+
+  /** While recounts keep coming, refreshing one start takes a hundredth of the time. */
+  private static final int REST_FACTOR = 100;
 
   private record Key(String query, Filter limits, long fromMs, boolean clipped) {}
 
@@ -103,6 +107,7 @@ final class Summaries {
     private Audit audit;
     private long runningToMs;
     private boolean refreshing;
+    private long restsUntilNs = System.nanoTime();
 
     Start(Key key, Query query) {
       this.key = key;
@@ -164,15 +169,17 @@ final class Summaries {
         long toMs;
         synchronized (this) {
           toMs = runningToMs;
-          if (running == null || running.counts().equals(store.counts(query, key.fromMs, toMs))) {
+          if (running == null || !isDue(running.counts(), store.counts(query, key.fromMs, toMs))) {
             return;
           }
         }
+        long startNs = System.nanoTime();
         RunningTotals fresh = addUp(toMs);
         Audit freshAudit = store.audit(query, key.fromMs, toMs);
         synchronized (this) {
           running = fresh;
           audit = freshAudit;
+          restsUntilNs = startNs + REST_FACTOR * (System.nanoTime() - startNs);
           runningToMs = toMs;
         }
       } catch (RuntimeException failure) {
@@ -180,6 +187,12 @@ final class Summaries {
       } finally {
         refreshed();
       }
+    }
+
+    /** An open total is of little use, so closing one does not wait. */
+    private boolean isDue(WindowCounts held, WindowCounts now) {
+      return held.open() != now.open()
+          || (!held.equals(now) && System.nanoTime() - restsUntilNs >= 0);
     }
 
     private synchronized void refreshed() {
