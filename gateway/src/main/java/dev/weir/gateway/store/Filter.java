@@ -34,6 +34,10 @@ public final class Filter {
     return Optional.ofNullable(allowed.get(position));
   }
 
+  int restrictedPositions() {
+    return allowed.size();
+  }
+
   /** The same restrictions, for groups that have only some of the positions. */
   Filter project(int[] positions) {
     SortedMap<Integer, NavigableSet<String>> kept = new TreeMap<>();

@@ -189,27 +189,24 @@ final class Table {
 
   /** The rows that pass, in order. A filter on the first group field is a search, not a scan. */
   int[] select(Filter filter) {
-    IntStream.Builder rows = IntStream.builder();
     var leading = filter.allowedAt(0);
     if (leading.isEmpty()) {
-      for (int row = 0; row < groups.length; row++) {
-        collect(row, filter, rows);
-      }
-    } else {
-      for (String value : leading.get()) {
-        int row = search(value);
-        for (; row < groups.length && Objects.equals(groups[row].value(0), value); row++) {
-          collect(row, filter, rows);
+      return IntStream.range(0, groups.length).filter(row -> filter.test(groups[row])).toArray();
+    }
+    // A day's total comes here for each of some 400 tables, and finds a row or two in each.
+    boolean onlyLeading = filter.restrictedPositions() == 1;
+    int[] rows = new int[8];
+    int count = 0;
+    for (String value : leading.get()) {
+      int row = search(value);
+      for (; row < groups.length && Objects.equals(groups[row].value(0), value); row++) {
+        if (onlyLeading || filter.test(groups[row])) {
+          rows = count < rows.length ? rows : Arrays.copyOf(rows, 2 * count);
+          rows[count++] = row;
         }
       }
     }
-    return rows.build().toArray();
-  }
-
-  private void collect(int row, Filter filter, IntStream.Builder rows) {
-    if (filter.test(groups[row])) {
-      rows.add(row);
-    }
+    return Arrays.copyOf(rows, count);
   }
 
   /** The first row whose leading value is at least a value. */
