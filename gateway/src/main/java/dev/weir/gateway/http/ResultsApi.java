@@ -8,7 +8,6 @@ import dev.weir.gateway.auth.Access;
 import dev.weir.gateway.store.Breakdown;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.Series;
-import dev.weir.gateway.store.Span;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Totalling;
@@ -198,8 +197,8 @@ final class ResultsApi {
             store.counts(query, range.fromMs(), range.toMs()));
       }
     }
-    Span span = store.span(query, range.fromMs(), range.toMs());
-    return new Sum(span.totals(selection.filter(), by), span.counts());
+    var sums = store.totals(query, range.fromMs(), range.toMs(), selection.filter(), by);
+    return new Sum(sums.totals(), sums.counts());
   }
 
   private static double size(Total total) {

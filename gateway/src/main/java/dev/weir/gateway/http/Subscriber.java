@@ -144,7 +144,8 @@ final class Subscriber {
             advance();
           }
         };
-    var unused = dashboard.get().summaries.upTo(dashboard.get().view, toMs).thenAcceptAsync(take, lane);
+    var unused =
+        dashboard.get().summaries.upTo(dashboard.get().view, toMs).thenAcceptAsync(take, lane);
     return true;
   }
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Every shard's sums over the windows that start in one quarter of an hour. Immutable. */
@@ -14,6 +15,9 @@ final class Period {
   /** Every time zone's midnight falls on a multiple of this. */
   static final long LENGTH_MS = 15 * 60_000;
 
+  private static final AtomicLong EDITIONS = new AtomicLong();
+
+  private final long edition = EDITIONS.incrementAndGet();
   private final List<ShardSums> shards;
 
   // Worked out when first needed, under the store's lock.
@@ -33,6 +37,11 @@ final class Period {
 
   static long startOf(long timeMs) {
     return Math.floorDiv(timeMs, LENGTH_MS) * LENGTH_MS;
+  }
+
+  /** Greater than that of any period that was made before. */
+  long edition() {
+    return edition;
   }
 
   List<ShardSums> shards() {

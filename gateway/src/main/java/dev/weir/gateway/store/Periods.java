@@ -117,6 +117,7 @@ final class Periods {
       Span span = new Span(totalling);
       List<List<Entry>> edge = new ArrayList<>();
       for (Period period : periods(fromMs, toMs)) {
+        span.drawsOn(period);
         if (period.fits(fromMs, toMs)) {
           span.addAll(period.whole(totalling));
         } else {

@@ -55,6 +55,27 @@ public final class RunningTotals {
     }
   }
 
+  RunningTotals copy() {
+    RunningTotals copy = new RunningTotals(totalling, filter, by);
+    byGroup.forEach(
+        (group, parts) -> {
+          Parts same = copy.partsOf(group);
+          Sums.addAll(same.bounded, parts.bounded);
+          Sums.addAll(same.open, parts.open);
+          Sums.addAll(same.peaks, parts.peaks);
+        });
+    owed.forEach((key, ceilings) -> copy.owed.put(key, ceilings.clone()));
+    Sums.addAll(copy.owedWithoutRows, owedWithoutRows);
+    copy.reasons.addAll(reasons);
+    copy.hasUnseen = hasUnseen;
+    copy.counts = counts;
+    return copy;
+  }
+
+  int groups() {
+    return byGroup.size();
+  }
+
   /** Adds a span of the same query that shares no window with those so far. */
   public void add(Span span) {
     counts = counts.plus(span.counts());

@@ -17,6 +17,8 @@ public final class Span {
 
   private WindowCounts counts = WindowCounts.NONE;
 
+  private long edition;
+
   Span(Totalling totalling) {
     this.totalling = totalling;
   }
@@ -42,6 +44,15 @@ public final class Span {
   void addAll(Span other) {
     doubts.addAll(other.doubts);
     count(other.counts);
+  }
+
+  void drawsOn(Period period) {
+    edition = Math.max(edition, period.edition());
+  }
+
+  /** Two spans of one range and store have the same sums if they have the same edition. */
+  long edition() {
+    return edition;
   }
 
   void count(WindowCounts more) {

@@ -34,6 +34,7 @@ public final class Store {
   private final int shards;
   private final long firstWindowMs;
   private final long budgetBytes;
+  private final EarlyTotals early = new EarlyTotals();
   private final Map<String, History> histories = new HashMap<>();
   private RowCache cache;
 
@@ -322,7 +323,19 @@ public final class Store {
     return spans(query, List.of(fromMs, toMs)).get(0);
   }
 
-  /** The same, cut at the first window boundary from each multiple of a step. */
+  /** The totals of that span. It is quicker for a long range that is asked about again. */
+  public RunningTotals totals(Query query, long fromMs, long toMs, Filter filter, int[] by) {
+    long cutMs = job.windowOf(EarlyTotals.cutMs(fromMs, toMs, filter) + job.windowMs() - 1);
+    if (cutMs == fromMs || cutMs >= toMs) {
+      return span(query, fromMs, toMs).running(filter, by);
+    }
+    List<Span> parts = spans(query, List.of(fromMs, cutMs, toMs));
+    RunningTotals totals = early.running(query.name(), fromMs, cutMs, parts.get(0), filter, by);
+    totals.add(parts.get(1));
+    return totals;
+  }
+
+  /** The same span, cut at the first window boundary from each multiple of a step. */
   public Series series(Query query, long fromMs, long toMs, long stepMs) {
     List<Long> boundsMs = new ArrayList<>(List.of(fromMs));
     long atMs = fromMs;

@@ -102,6 +102,33 @@ class RecountTest {
   }
 
   @Test
+  void aBotsRepeatedTotalIsWhatAFreshOneWouldBeThroughRecountsOfAnyAge() {
+    Store store = gateway(Long.MAX_VALUE);
+    Filter one = Filter.ALL.and(0, List.of("c1"));
+    Random random = new Random(1);
+    for (int nth = 0; nth < 4 * HOUR; nth++) {
+      for (int shard = 0; shard < 2; shard++) {
+        Log.Draft window = log.window(nth, shard).unlisted(nth % 50 == 0 ? 64 : 0);
+        var spend = nth % 10 == 0 ? Log.bound(1024, 1000, 1100) : Log.exact(nth);
+        String campaign = nth % 100 == 0 ? "c2" : "c1";
+        store.add(saved(window.row(campaign, "r" + shard, spend, 10, 1).commit()));
+      }
+      if (nth % 20 == 0) {
+        int old = random.nextInt(nth / 10 + 1) * 10;
+        int shard = random.nextInt(2);
+        recount(store, saved(log.window(old, shard).row("c1", "r" + shard, 1050).recount()));
+      }
+      long toMs = START + (nth + 1) * WINDOW;
+      int[] by = nth % 3 == 0 ? new int[] {1} : new int[0];
+      RunningTotals repeated = patiently(() -> store.totals(PACING, START, toMs, one, by));
+
+      Span fresh = span(store, 0, nth + 1);
+      assertThat(repeated.totals()).containsExactlyInAnyOrderElementsOf(fresh.totals(one, by));
+      assertThat(repeated.counts()).isEqualTo(fresh.counts());
+    }
+  }
+
+  @Test
   void anyRangeIsBoundedWhileRecountsArriveInAnyOrderAndExactOnceTheyAllHave() {
     Store store = gateway(2_000_000);
     List<Result> recounts = publish(store, 0, 3 * HOUR);
