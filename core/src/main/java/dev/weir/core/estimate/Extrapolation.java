@@ -67,12 +67,10 @@ public final class Extrapolation {
   }
 
   void addBlock(double worth, double residual, double standsFor, double partitionExposure) {
-    if (residual < 0) {
-      lowest = Math.max(lowest, -residual);
-      reachBelow = Math.max(reachBelow, -residual * partitionExposure);
-      return;
+    // These tests seldom pass, which keeps this cheap: it runs for every block of every group.
+    if (residual * partitionExposure > reachAbove) {
+      reachAbove = residual * partitionExposure;
     }
-    reachAbove = Math.max(reachAbove, residual * partitionExposure);
     if (residual > highest) {
       secondHighest = highest;
       highest = residual;
@@ -81,6 +79,11 @@ public final class Extrapolation {
     } else if (residual > secondHighest) {
       secondHighest = residual;
     }
+  }
+
+  void addLowest(double shortfall, double partitionExposure) {
+    lowest = Math.max(lowest, shortfall);
+    reachBelow = Math.max(reachBelow, shortfall * partitionExposure);
   }
 
   /**
@@ -112,8 +115,9 @@ public final class Extrapolation {
     reachAbove = Math.max(reachAbove, events * eventWorth / confidence.phantoms());
   }
 
+  /** Noise from decoding can make blocks' estimates negative, but nothing skipped is. */
   public double amount() {
-    return amount;
+    return Math.max(0, amount);
   }
 
   /** The part of the amount that rests on a thin sample. */
@@ -133,7 +137,7 @@ public final class Extrapolation {
     // A sum of a few things is skewed, and needs a little more above than the two parts give.
     double skew = Math.max(0, reachAbove - reachBelow) / 2;
     return new Arms(
-        amount, confidence.arm(raised, reachBelow), confidence.arm(raised, reach) + skew);
+        amount(), confidence.arm(raised, reachBelow), confidence.arm(raised, reach) + skew);
   }
 
   /**

@@ -58,9 +58,11 @@ public final class PartitionSample {
 
   // By block.
   private final double[] standsFor;
-  private final double[] neighbourLength;
-  private final double[] skippedNearby;
+  private final double[] perNeighbourOffset;
   private final double[] localRates;
+
+  /** The offsets that were skipped nearest to a block, less those that it stands for. */
+  private final double[] imbalance;
 
   /** Scales a residual to the block's own deviation, since what it is measured from varies too. */
   private final double[] correction;
@@ -104,8 +106,8 @@ public final class PartitionSample {
             : sum(i -> standsFor[i] * standsFor[i] * lengths[i]) / skipped;
     exposure = Math.max(LEAST_EXPOSURE, 1 / StrictMath.log1p(1 / effectiveOdds));
 
-    neighbourLength = each(i -> isThin() ? 0 : aroundBlock(lengths, 0, i));
-    skippedNearby = each(i -> midway(opened, i + 1) - midway(opened, i));
+    perNeighbourOffset = each(i -> isThin() ? 0 : 1 / aroundBlock(lengths, 0, i));
+    imbalance = each(i -> midway(opened, i + 1) - midway(opened, i) - standsFor[i] * lengths[i]);
     correction = each(this::correction);
     localRates = new double[blocks];
   }
@@ -128,7 +130,7 @@ public final class PartitionSample {
 
   private double correction(int block) {
     if (!isThin()) {
-      return 1 / Math.sqrt(1 + lengths[block] / neighbourLength[block]);
+      return 1 / Math.sqrt(1 + lengths[block] * perNeighbourOffset[block]);
     }
     double leverage = standsFor[block] * lengths[block] / skipped;
     return leverage > 1 - 1e-9 ? 0 : 1 / Math.sqrt(1 - leverage);
@@ -137,11 +139,11 @@ public final class PartitionSample {
   /** The sum of the values of a block's neighbours. */
   private double aroundBlock(double[] values, int first, int block) {
     int from = Math.max(0, Math.min(blocks - 1 - NEIGHBOURS, block - NEIGHBOURS / 2));
-    double sum = 0;
-    for (int i = from; i <= from + NEIGHBOURS; i++) {
-      sum += values[first + i];
+    double sum = -values[first + block];
+    for (int i = 0; i <= NEIGHBOURS; i++) {
+      sum += values[first + from + i];
     }
-    return sum - values[first + block];
+    return sum;
   }
 
   public int firstSlot() {
@@ -191,8 +193,8 @@ public final class PartitionSample {
     }
     double trendError = 0;
     for (int i = 0; i < blocks; i++) {
-      localRates[i] = aroundBlock(slots, firstSlot, i) / neighbourLength[i];
-      trendError += (skippedNearby[i] - standsFor[i] * lengths[i]) * localRates[i];
+      localRates[i] = aroundBlock(slots, firstSlot, i) * perNeighbourOffset[i];
+      trendError += imbalance[i] * localRates[i];
     }
     double variance = takeResiduals(slots, into) + trendError * trendError;
     into.add(amount, variance, effectiveBlocks - 1);
@@ -238,12 +240,18 @@ public final class PartitionSample {
 
   /** Replaces each block's worth by its residual from the local rate, and gives their variance. */
   private double takeResiduals(double[] slots, Extrapolation into) {
+    double lowest = 0;
+    double variance = 0;
     for (int i = 0; i < blocks; i++) {
       double worth = slots[firstSlot + i];
-      slots[firstSlot + i] = correction[i] * (worth - localRates[i] * lengths[i]);
-      into.addBlock(worth, slots[firstSlot + i], standsFor[i], exposure);
+      double residual = correction[i] * (worth - localRates[i] * lengths[i]);
+      slots[firstSlot + i] = residual;
+      variance += standsFor[i] * (standsFor[i] + 1) * residual * residual;
+      lowest = Math.min(lowest, residual);
+      into.addBlock(worth, residual, standsFor[i], exposure);
     }
-    return covariance(slots, slots);
+    into.addLowest(-lowest, exposure);
+    return variance;
   }
 
   /** The covariance of two extrapolations, from the residuals that they left. */

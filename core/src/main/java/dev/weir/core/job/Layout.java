@@ -41,7 +41,17 @@ public final class Layout {
    * A query and its distinct sources. Source 0 counts its events, and so says if a group exists.
    */
   public record Output(
-      Query query, boolean breakdown, List<Source> sources, Map<Aggregate, Integer> sourceOf) {}
+      Query query, boolean breakdown, List<Source> sources, Map<Aggregate, Integer> sourceOf) {
+
+    /** The sources that some measure adds or divides. */
+    public int[] measuredSources() {
+      return query.measures().stream()
+          .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+          .mapToInt(sourceOf::get)
+          .distinct()
+          .toArray();
+    }
+  }
 
   private final Job job;
   private final List<Integer> summedFields;

@@ -37,6 +37,9 @@ final class Extrapolator {
   private final double skippedShare;
   private final int[] termOf;
 
+  /** Source 0 often only says whether a group exists, and then needs no extrapolation. */
+  private final int firstMeasured;
+
   // By source, over all groups.
   private final double[] typicalEvent;
   private final double[] strayShare;
@@ -47,6 +50,7 @@ final class Extrapolator {
   private final double[][] slots;
   private final BitSet[] seenIn;
   private final double[] ratios;
+  private final int[] sourcesFed;
 
   Extrapolator(Layout layout, Layout.Output output, WindowSums sums) {
     this.output = output;
@@ -64,6 +68,8 @@ final class Extrapolator {
     seenIn = new BitSet[termOf.length];
     Arrays.setAll(seenIn, source -> new BitSet());
     ratios = new double[termOf.length];
+    sourcesFed = new int[termOf.length];
+    firstMeasured = Arrays.stream(output.measuredSources()).min().orElseThrow();
   }
 
   void extrapolate(List<Group> groups) {
@@ -126,20 +132,26 @@ final class Extrapolator {
 
   /** Reads what {@link StratumSums} has kept of its blocks. */
   private void fillSlots(Group group, StratumSums stratum) {
+    int fed = 0;
+    for (int source = firstMeasured; source < termOf.length; source++) {
+      if (group.addsTo(stratum, source)) {
+        sourcesFed[fed++] = source;
+      }
+    }
     for (In in = stratum.blocks(); in.remaining() > 0; ) {
       int firstSlot = in.integer();
       int length = in.integer();
-      int partition = samples.ownerOf(firstSlot);
+      for (int i = 0; i < fed; i++) {
+        seenIn[sourcesFed[i]].set(samples.ownerOf(firstSlot));
+      }
       for (int end = in.remaining() - length; in.remaining() > end; ) {
         int slot = firstSlot + in.integer();
         for (BlockWorth worth : worths) {
           worth.read(in);
         }
-        for (int source = 0; source < termOf.length; source++) {
-          if (group.addsTo(stratum, source)) {
-            slots[source][slot] += worths[termOf[source]].at(ratios[source]);
-            seenIn[source].set(partition);
-          }
+        for (int i = 0; i < fed; i++) {
+          int source = sourcesFed[i];
+          slots[source][slot] += worths[termOf[source]].at(ratios[source]);
         }
       }
     }

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The share of its group that each part of a breakdown had in earlier windows.
@@ -35,7 +34,7 @@ final class PastShares {
   BitSet tooSmall(Breakdown breakdown) {
     BitSet flagged = new BitSet();
     double target = output.query().target();
-    int[] sources = measuredSources();
+    int[] sources = output.measuredSources();
     for (int i = 0; i < breakdown.parts().size(); i++) {
       Breakdown.Part part = breakdown.parts().get(i);
       double[] past = shares.get(part.key());
@@ -50,14 +49,6 @@ final class PastShares {
       }
     }
     return flagged;
-  }
-
-  private int[] measuredSources() {
-    return output.query().measures().stream()
-        .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
-        .mapToInt(output.sourceOf()::get)
-        .distinct()
-        .toArray();
   }
 
   void learn(Breakdown breakdown) {

@@ -41,6 +41,12 @@ class SimulationIT {
   }
 
   @Test
+  void learnedBoundsHoldHoweverRangesAreSkipped() {
+    passes(
+        "skipping --traffic reference|heavy-tail.spread-keys --draws 4 --windows 3 --rate 20000");
+  }
+
+  @Test
   void theControllerSettlesWhateverBecomesOfThePlan() {
     passes("controller --readers 40 --phases 5000");
   }

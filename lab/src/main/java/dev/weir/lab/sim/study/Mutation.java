@@ -37,8 +37,8 @@ enum Mutation {
       "coverage --scenario rare-dear --stages decode-no-peek --confidence 95 --windows 6"),
   BLOCK_VARIANCE_UNWEIGHTED(
       "estimate/PartitionSample",
-      "standsFor[i] * (standsFor[i] + 1) * some",
-      "standsFor[i] * some",
+      "standsFor[i] * (standsFor[i] + 1) * residual",
+      "standsFor[i] * residual",
       Mutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
   NO_PHANTOM_BLOCK(
       "estimate/Extrapolation",
