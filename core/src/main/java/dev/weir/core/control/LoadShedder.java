@@ -147,7 +147,7 @@ public final class LoadShedder implements Controller {
         byPartition(later),
         backlogBudget(oldest),
         forecast.debtCpuS() < mostDebtS * forecast.cores(),
-        eventNs < forecast.affordableNs(0, tuning.steadyLagS() / (mode == Mode.OVERLOADED ? 1 : 2)),
+        eventNs < forecast.affordableNs(0, tuning.steadyLagS() * (mode == Mode.OVERLOADED ? 2 : 1)),
         costs.exactNs(),
         costs.sampledNs(Math.min(1, oldest.effort())));
   }

@@ -10,7 +10,8 @@ import dev.weir.core.job.Schedule;
  *     target is as good an answer and comes sooner.
  * @param forFullReservoirs the lag that is borne before the one cut that is nearly free
  * @param forTarget the lag that is borne before the accuracy target is given up
- * @param steadyLagS the lag that is aimed at in an overload (0.25 s)
+ * @param steadyLagS the lag that is aimed at in an overload (0.12 s). It is small, since a node
+ *     that is short of CPU needs most of a second to close and merge a window
  * @param horizonS the least time over which lag is corrected, so that keep probabilities are steady
  *     (3 s)
  * @param lastChanceS however late it is, work that takes no longer than this is not cut (0.1 s)
@@ -64,7 +65,7 @@ public record Tuning(
         /* forExact= */ new Patience(0.2 * lagS, 0.04),
         /* forFullReservoirs= */ new Patience(0.4 * lagS, 0.09),
         /* forTarget= */ new Patience(0.9 * lagS, 0.2),
-        /* steadyLagS= */ 0.3 * lagS,
+        /* steadyLagS= */ 0.15 * lagS,
         /* horizonS= */ Math.max(1, 0.3 * windowS),
         /* lastChanceS= */ lagS / 8,
         /* confirmMs= */ (long) Math.min(300, 375 * lagS),

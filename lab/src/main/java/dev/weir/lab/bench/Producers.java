@@ -26,6 +26,9 @@ final class Producers {
   @Option(names = "--linger-ms", paramLabel = "MS", description = "Theirs. Default: 50.")
   private Integer lingerMs;
 
+  @Option(names = "--compression", paramLabel = "CODEC", description = "Theirs. Default: lz4.")
+  private String compression;
+
   /** Whether taps are only a floor under their cost. */
   boolean least;
 
@@ -58,8 +61,15 @@ final class Producers {
     if (count != null) {
       command.replaceAll(word -> word.startsWith("--threads=") ? "--threads=" + count : word);
     }
+    List<String> settings = new ArrayList<>();
     if (lingerMs != null) {
-      Path file = Files.writeString(folder.resolve("producer.properties"), "linger.ms=" + lingerMs);
+      settings.add("linger.ms=" + lingerMs);
+    }
+    if (compression != null) {
+      settings.add("compression.type=" + compression);
+    }
+    if (!settings.isEmpty()) {
+      Path file = Files.write(folder.resolve("producer.properties"), settings);
       command.add("--kafka-config=" + file);
     }
     return command;

@@ -26,6 +26,7 @@ public final class AdEvent {
   public enum Key {
     WELL_FORMED,
     MALFORMED,
+    USER,
     ABSENT
   }
 

@@ -1,5 +1,7 @@
 package dev.weir.lab.traffic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.random.PseudoRandomGenerator;
 import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
 import java.util.Arrays;
@@ -75,6 +77,7 @@ public final class EventWriter {
     return switch (event.key) {
       case WELL_FORMED -> keys.of(event);
       case MALFORMED -> cutShort(keys.of(event), event.noise);
+      case USER -> ("u" + Long.toHexString(event.noise >>> 32)).getBytes(UTF_8);
       case ABSENT -> null;
     };
   }

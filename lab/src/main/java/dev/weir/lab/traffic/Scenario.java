@@ -46,6 +46,8 @@ public enum Scenario {
   SPREAD_KEYS,
   /** No event has a key. */
   NO_KEYS,
+  /** Events are keyed by user, which says nothing of their group. */
+  USER_KEYS,
   /** Half of the events have a key, and a few of those disagree with their value. */
   MIXED_KEYS,
 

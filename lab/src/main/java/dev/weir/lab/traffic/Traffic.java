@@ -19,6 +19,7 @@ import static dev.weir.lab.traffic.Scenario.RARE_DEAR;
 import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
 import static dev.weir.lab.traffic.Scenario.TRANSACTIONAL;
 import static dev.weir.lab.traffic.Scenario.TWO_PRICES;
+import static dev.weir.lab.traffic.Scenario.USER_KEYS;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -157,6 +158,9 @@ public final class Traffic {
   private AdEvent.Key key(long number) {
     if (has(NO_KEYS) || (has(MIXED_KEYS) && unit(Draw.KEY, number) >= 0.5)) {
       return AdEvent.Key.ABSENT;
+    }
+    if (has(USER_KEYS)) {
+      return AdEvent.Key.USER;
     }
     boolean malformed = has(BROKEN) && unit(Draw.KEY, number) < 0.002;
     return malformed ? AdEvent.Key.MALFORMED : AdEvent.Key.WELL_FORMED;
