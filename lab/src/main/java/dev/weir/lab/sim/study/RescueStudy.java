@@ -53,6 +53,9 @@ public final class RescueStudy extends Study {
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
   private int nodes = 4;
 
+  @Option(names = "--mergers", description = "Nodes of one core that only merge. Default: none, so all nodes do.")
+  private int mergers;
+
   @Option(names = "--shards", description = "Default: ${DEFAULT-VALUE}.")
   private int shards = 1;
 
@@ -121,7 +124,7 @@ public final class RescueStudy extends Study {
             Blueprint.of(
                     Jobs.pacing(95),
                     new Producers(new Traffic(peak, Bursts.NONE, Set.of(scenario), seed)),
-                    Collections.nCopies(nodes, Machine.of(cores / Math.min(nodes, partitions))),
+                    machines(cores / Math.min(nodes, partitions)),
                     shards,
                     Prices.MEASURED,
                     seed)
@@ -140,6 +143,13 @@ public final class RescueStudy extends Study {
     Report report = cluster.witness().report(STRUCK + 1);
     demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
     return new Outcome(report.windows().get(STRUCK - 1), report.windows().get(STRUCK));
+  }
+
+  private List<Machine> machines(double cores) {
+    Machine node = mergers == 0 ? Machine.of(cores) : Machine.reader(cores);
+    List<Machine> all = new ArrayList<>(Collections.nCopies(nodes, node));
+    all.addAll(Collections.nCopies(mergers, Machine.merger(1)));
+    return all;
   }
 
   private static double spendArm(Report.Window window) {
