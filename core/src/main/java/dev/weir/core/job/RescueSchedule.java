@@ -5,9 +5,9 @@ package dev.weir.core.job;
  * from the cutoff, in rounds of 0.1 s, or less if the deadline is under 2 s. With a 2 s deadline:
  *
  * <pre>
- *   -0.3 s  nodes start to report their progress in every round
+ *   -0.4 s  nodes start to report their progress in every round
  *    0 s    from now on, the partitions of a silent node, or of no node, are rescued
- *    0.6 s  a rescuer starts even if it has yet to finish its own partitions
+ *    0.5 s  a rescuer starts even if it has yet to finish its own partitions
  *    0.8 s  every partition that is still unfinished is rescued, or at least counted
  *    1.0 s  rescuers mean to be done
  *    1.3 s  cutoff
@@ -38,7 +38,7 @@ public record RescueSchedule(Schedule schedule) {
   }
 
   public long watchFromMs(long window) {
-    return beforeCutoff(window, 16);
+    return beforeCutoff(window, 17);
   }
 
   public long rescueFromMs(long window) {
@@ -46,7 +46,7 @@ public record RescueSchedule(Schedule schedule) {
   }
 
   public long ownFirstUntilMs(long window) {
-    return beforeCutoff(window, 7);
+    return beforeCutoff(window, 8);
   }
 
   public long slowFromMs(long window) {

@@ -27,6 +27,9 @@ public final class Rescues {
   /** An event's cost on a node that has yet to read any. */
   private static final double UNKNOWN_NS = 2000;
 
+  /** For closing the cursors and saving their partials. Under a small quota that takes long. */
+  private static final double CLOSING_CPU_MS = 25;
+
   private static final long BUDGET_LASTS_MS = 40;
 
   /** A cursor that has got nothing for this long waits for a broker, and holds nothing back. */
@@ -154,7 +157,8 @@ public final class Rescues {
   }
 
   private Budget choose(double left, Ruling ruling, long nowMs) {
-    long leftMs = Math.max(times.roundMs() / 2, times.dueMs(windowMs) - nowMs);
+    long closingMs = Math.min(2 * times.roundMs(), (long) (CLOSING_CPU_MS / cores));
+    long leftMs = Math.max(times.roundMs() / 2, times.dueMs(windowMs) - closingMs - nowMs);
     double priorEvents = PRIOR_MS * 1e6 * cores / known(ruling.sampledNs());
     double affordable = (priorEvents + opened) * leftMs / (PRIOR_MS + (nowMs - firstReadMs));
     if (affordable * known(ruling.sampledNs()) >= left * known(ruling.exactNs())) {

@@ -27,8 +27,8 @@ import java.util.stream.Collectors;
  */
 public final class RescuePlanner {
 
-  /** Under a CPU quota a healthy node often misses one round. */
-  private static final int SILENT_ROUNDS = 2;
+  /** Under a CPU quota a healthy node often misses two rounds, and a needless rescue hurts. */
+  private static final int SILENT_ROUNDS = 3;
 
   /** A partition of a node's own costs it about this much of a rescued one, near a close. */
   private static final double OWN_PARTITION_WEIGHT = 0.25;

@@ -24,7 +24,7 @@ class RescuePlannerTest {
 
   @Test
   void readersThatAreHeardAndFinishInTimeAreLeftAlone() {
-    rounds(-300, 700, node("a", READING, 0), node("b", READING, 1));
+    rounds(-400, 700, node("a", READING, 0), node("b", READING, 1));
     rounds(700, 1300, node("a", FINISHED, 0), node("b", FINISHED, 1));
 
     assertThat(plans).isEmpty();
@@ -33,7 +33,7 @@ class RescuePlannerTest {
   @Test
   void aDeadNodesPartitionsAreSharedOutAtTheCloseFromItsLastCheckpoints() {
     rounds(-3000, -2900, node("dead", READING, 0, 1));
-    rounds(-300, 100, node("a", READING, 2), node("b", READING, 3));
+    rounds(-400, 100, node("a", READING, 2), node("b", READING, 3));
 
     assertThat(plans).extracting(RescuePlan::madeMs).containsExactly(CLOSE_MS);
     assertThat(last().tasksOf("a")).isEqualTo(Map.of(0, READING));
@@ -43,7 +43,7 @@ class RescuePlannerTest {
   @Test
   void aNodeWithoutPartitionsIsAskedFirstAndOneThatOffersNothingNever() {
     rounds(-3000, -2900, node("dead", READING, 0));
-    rounds(-300, 100, node("a", READING, 1), new Progress("cold", 0, Map.of()), node("z", READING));
+    rounds(-400, 100, node("a", READING, 1), new Progress("cold", 0, Map.of()), node("z", READING));
 
     assertThat(last().tasksOf("z")).containsOnlyKeys(0);
   }
@@ -51,7 +51,7 @@ class RescuePlannerTest {
   @Test
   void aPartitionThatASuccessorReadsIsLeftToIt() {
     rounds(-3000, -2900, node("dead", READING, 0));
-    rounds(-300, 700, node("a", READING, 0, 1));
+    rounds(-400, 700, node("a", READING, 0, 1));
 
     assertThat(plans).isEmpty();
   }
@@ -59,14 +59,14 @@ class RescuePlannerTest {
   @Test
   void aPartitionThatNobodyHasIsReadFromTheWindowsStart() {
     planner.inputHas(2);
-    rounds(-300, 100, node("a", READING, 0));
+    rounds(-400, 100, node("a", READING, 0));
 
     assertThat(last().tasksOf("a")).isEqualTo(Map.of(1, Checkpoint.startOf(window(0))));
   }
 
   @Test
   void aSlowReaderIsRescuedByOneThatHasFinishedUntilItFinishesAfterAll() {
-    rounds(-300, 900, node("slow", READING, 0), node("done", FINISHED, 1, 2, 3));
+    rounds(-400, 900, node("slow", READING, 0), node("done", FINISHED, 1, 2, 3));
     assertThat(last().madeMs()).isEqualTo(CLOSE_MS + 800);
     assertThat(last().tasksOf("done")).containsOnlyKeys(0);
 
@@ -77,16 +77,16 @@ class RescuePlannerTest {
   @Test
   void aRescuerThatDiesIsReplaced() {
     rounds(-3000, -2900, node("dead", READING, 0));
-    rounds(-300, 100, node("a", READING, 1), node("spare", READING));
+    rounds(-400, 100, node("a", READING, 1), node("spare", READING));
     assertThat(last().tasksOf("spare")).containsOnlyKeys(0);
 
-    rounds(100, 400, node("a", READING, 1));
+    rounds(100, 500, node("a", READING, 1));
     assertThat(last().tasksOf("a")).containsOnlyKeys(0);
   }
 
   @Test
   void aStalledBrokerMakesNobodyLookDead() {
-    rounds(-300, 0, node("a", READING, 0), node("b", READING, 1));
+    rounds(-400, 0, node("a", READING, 0), node("b", READING, 1));
     rounds(600, 800, node("a", READING, 0), node("b", READING, 1));
 
     assertThat(plans).isEmpty();
@@ -96,8 +96,8 @@ class RescuePlannerTest {
   void whenATenthOfHundredsOfNodesDieEachRescuerGetsOnePartition() {
     Progress[] all =
         IntStream.range(0, 400).mapToObj(p -> node("n" + p, READING, p)).toArray(Progress[]::new);
-    rounds(-300, 0, all);
-    rounds(0, 300, List.of(all).subList(40, 400).toArray(Progress[]::new));
+    rounds(-400, 0, all);
+    rounds(0, 400, List.of(all).subList(40, 400).toArray(Progress[]::new));
 
     assertThat(last().tasks()).hasSize(40);
     assertThat(last().tasks().values()).extracting(RescuePlan.Task::node).doesNotHaveDuplicates();
