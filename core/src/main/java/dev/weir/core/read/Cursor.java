@@ -402,6 +402,11 @@ public final class Cursor {
     return isLocated() && visibleEnd >= 0 && !lossy && windowMs > blindUntilMs;
   }
 
+  /** Whether the span in hand is its window's first. */
+  boolean holdsWindowStart() {
+    return opens;
+  }
+
   /** Whether it has yet to meet a block of its window. */
   boolean isAtStart() {
     return opens && from == position;

@@ -73,7 +73,7 @@ public final class Gaps {
   }
 
   /**
-   * Reports what a cursor has read, and the edges of its window.
+   * Reports the edges of a cursor's window.
    *
    * @param start the window's first offset, if the cursor {@link #lacksStart}
    * @param end the first offset after the window
@@ -85,7 +85,9 @@ public final class Gaps {
     if (from > end || !cursor.trustsLog()) {
       return Optional.empty();
     }
-    cursor.flush();
+    if (isStuck(cursor) || cursor.holdsWindowStart()) {
+      cursor.flush(); // Otherwise its time is better spent on finishing.
+    }
     Cursor scout = newCursor.apply(cursor.partition(), at(cursor, end, false));
     scout.provenEnd(end, cursor.windowEndMs());
     if (start.isPresent()) {

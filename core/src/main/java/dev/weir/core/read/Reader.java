@@ -311,7 +311,7 @@ public final class Reader {
   private Budget budgetFor(Cursor cursor, long windowMs, long nowMs) {
     Ruling ruling = controller.ruling();
     if (rescues.owns(cursor)) {
-      return cursor.inRanges(rescues.budget(ruling, nowMs));
+      return rescues.budget(cursor, ruling, nowMs);
     } else if (live.get(cursor.partition()) != cursor) {
       return cursor.inRanges(ruling.backlogBudget());
     }

@@ -6,9 +6,9 @@ import dev.weir.core.sample.Budget;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.function.BiFunction;
 
 /**
@@ -30,6 +30,12 @@ public final class Rescues {
   /** For closing the cursors and saving their partials. Under a small quota that takes long. */
   private static final double CLOSING_CPU_MS = 25;
 
+  /** The least CPU time for each range that is read, so that most of it goes on events. */
+  private static final double RANGE_CPU_MS = 4;
+
+  private static final int FEWEST_RANGES = 2;
+  private static final int MOST_RANGES = 16;
+
   private static final long BUDGET_LASTS_MS = 40;
 
   /** A cursor that has got nothing for this long waits for a broker, and holds nothing back. */
@@ -38,6 +44,7 @@ public final class Rescues {
   private final RescueSchedule times;
   private final BiFunction<Integer, Checkpoint, Cursor> newCursor;
   private final Map<Integer, Cursor> cursors = new TreeMap<>();
+  private final Map<Cursor, Double> strides = new WeakHashMap<>();
 
   private long windowMs = -1;
   private long settledBeforeMs;
@@ -136,31 +143,45 @@ public final class Rescues {
     progressMs = nowMs;
   }
 
-  /** What the next block may cost. */
-  Budget budget(Ruling ruling, long nowMs) {
-    if (budget != null && nowMs - budgetedMs < BUDGET_LASTS_MS) {
-      return budget;
+  /** What a cursor's next offsets may cost. */
+  Budget budget(Cursor cursor, Ruling ruling, long nowMs) {
+    if (cursor.heardMs() == 0 || cursor.isDone()) {
+      // This decides only whether the log is first asked for events, or for the window's end.
+      return ruling.budget().inRangesEvery(Integer.MAX_VALUE);
     }
-    List<Cursor> unfinished = unfinished();
-    OptionalDouble usualBacklog =
-        unfinished.stream()
-            .filter(c -> c.heardMs() > 0)
-            .mapToLong(Cursor::backlogInWindow)
-            .average();
-    if (usualBacklog.isEmpty()) {
-      return ruling.budget(); // This decides only how the log is first asked.
+    if (budget == null || nowMs - budgetedMs >= BUDGET_LASTS_MS) {
+      firstReadMs = firstReadMs == 0 ? nowMs : firstReadMs;
+      budgetedMs = nowMs;
+      budget = choose(ruling, nowMs);
     }
-    firstReadMs = firstReadMs == 0 ? nowMs : firstReadMs;
-    budgetedMs = nowMs;
-    budget = choose(1 + usualBacklog.getAsDouble() * unfinished.size(), ruling, nowMs);
-    return budget;
+    return budget.inRangesEvery(strides.computeIfAbsent(cursor, c -> stride(c, nowMs)));
   }
 
-  private Budget choose(double left, Ruling ruling, long nowMs) {
+  /**
+   * A range costs a round trip and some whole batches however short it is. So their number is fixed
+   * at the start, and only their length follows the speed.
+   */
+  private double stride(Cursor cursor, long nowMs) {
+    double affordable = cores * (double) leftMs(nowMs) / RANGE_CPU_MS / unfinished().size();
+    return cursor.leftOfWindow() / Math.max(FEWEST_RANGES, Math.min(MOST_RANGES, affordable));
+  }
+
+  private long leftMs(long nowMs) {
     long closingMs = Math.min(2 * times.roundMs(), (long) (CLOSING_CPU_MS / cores));
-    long leftMs = Math.max(times.roundMs() / 2, times.dueMs(windowMs) - closingMs - nowMs);
+    return Math.max(times.roundMs() / 2, times.dueMs(windowMs) - closingMs - nowMs);
+  }
+
+  private Budget choose(Ruling ruling, long nowMs) {
+    List<Cursor> unfinished = unfinished();
+    double usualLeft =
+        unfinished.stream()
+            .filter(c -> c.heardMs() > 0)
+            .mapToDouble(Cursor::leftOfWindow)
+            .average()
+            .orElse(0);
+    double left = 1 + usualLeft * unfinished.size();
     double priorEvents = PRIOR_MS * 1e6 * cores / known(ruling.sampledNs());
-    double affordable = (priorEvents + opened) * leftMs / (PRIOR_MS + (nowMs - firstReadMs));
+    double affordable = (priorEvents + opened) * leftMs(nowMs) / (PRIOR_MS + (nowMs - firstReadMs));
     if (affordable * known(ruling.sampledNs()) >= left * known(ruling.exactNs())) {
       return Budget.EXACT;
     }

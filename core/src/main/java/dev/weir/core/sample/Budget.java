@@ -38,6 +38,14 @@ public record Budget(double blockKeep, double effort, int rangeOffsets) {
     return effort == Double.POSITIVE_INFINITY;
   }
 
+  /** The same budget with ranges of which one is read in every {@code strideOffsets}. */
+  public Budget inRangesEvery(double strideOffsets) {
+    double read = Math.max(blockKeep * strideOffsets, SHORTEST_RANGE);
+    return read >= strideOffsets
+        ? new Budget(1, effort)
+        : new Budget(read / strideOffsets, effort, (int) Math.min(LONGEST_RANGE, read));
+  }
+
   /**
    * The same budget with ranges that suit a stretch of the log, such as one partition's window. The
    * keep probability is raised if too few would be read.

@@ -53,7 +53,9 @@ public final class RescueStudy extends Study {
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
   private int nodes = 4;
 
-  @Option(names = "--mergers", description = "Nodes of one core that only merge. Default: none, so all nodes do.")
+  @Option(
+      names = "--mergers",
+      description = "Nodes of one core that only merge. Default: none, so all nodes do.")
   private int mergers;
 
   @Option(names = "--shards", description = "Default: ${DEFAULT-VALUE}.")
