@@ -18,8 +18,8 @@ The default budget is a quarter of the heap, so at 512 MiB a job that sheds all 
 of its oldest history, and says so with a 410. One campaign's day took 1 to 5 ms to total, and every
 campaign's day 190 ms (best of 30 each).
 
-After a start it reads two minutes, is ready, and then reads backward on a tenth of a core. A
-rebuild of a full day at this size has not been timed; `GatewayIT` rebuilds 500 small windows.
+Those figures are from before sums were [saved in Kafka](saved-sums.md), which is how a new gateway
+now gets its day.
 
 ## Commit times
 

@@ -31,6 +31,44 @@ On the demo, a campaign whose rows were ±0.74% in bursts had a three-minute tot
 
 `GatewayIT` makes the same check against a real log and an overloaded node, over a few windows.
 
+## Extrapolated rows
+
+Rows of a window with skipped ranges were once worst cases, and added linearly. With learned bounds
+that makes an hour as uncertain as one window. But the groups of a window share one draw, and much of
+an arm is an allowance for what was not seen, which need not average out as variance does.
+
+`./weir simulate totals` skips in every window, in four ways, on 29 kinds of traffic. It judges only
+totals that have a row in every window, since `unlisted` would cover any mistake in the others. Cells
+are coverage / median longer arm, in %, of spend.
+
+| Total of | Windows | Totals | Linear | Squares | Squares over time, linear over groups | **The same + 10% linear** |
+|---|---|---|---|---|---|---|
+| A group | 30 | 69,696 | 100 / 47 | 99.5 / 9.5 | 99.5 / 9.5 | 100 / 15 |
+| A campaign | 30 | 8,808 | 100 / 50 | 99.5 / 3.5 | 100 / 9.7 | 100 / 15 |
+| Everything | 30 | 232 | 100 / 25 | 100 / 0.4 | 100 / 5.4 | 100 / 8.2 |
+| Everything, `--hostile` | 30 | 80 | 100 / 27 | **95.0** / 0.4 | 100 / 5.6 | 100 / 8.3 |
+| A campaign, six uneven kinds | 360 | 784 | 100 / 58 | 100 / 1.2 | 100 / 3.2 | 100 / 9.0 |
+
+I expected plain squares to fail for sums over many groups, and they mostly held: the count of skipped
+events is known, so one group's excess is another's shortfall. They have nothing to spare on the
+hostile traffic, though, and the last rule is the one that sampled rows already follow. It is a third
+to a sixth as wide as the linear one. It is still far too wide for a sum over everything, which a
+bound on each window's own total would cure; mergers publish none.
+
+## What to pace on
+
+One open window used to stop the example bot until midnight. Recounts close it in minutes, but a bot
+must act meanwhile, and no useful bound exists: the worst case of a million missing events is a million
+dollars. `low` would let it overspend, and the estimate leaves out what is missing. So `pace` assumes
+that an open window hides as much as each group's busiest window had, and is named and documented as an
+assumption. It is too low if the first seconds of the day's first burst are the ones lost. That rule
+was chosen by argument, and has not been measured against others.
+
+## Past 2^53
+
+Sums are doubles, so a total past 2^53 was rounded and still had `low == high`. Wider integers would
+not help a client that reads JSON numbers as doubles. Such a total is widened by 2^-23, as a row is.
+
 ## What `unlisted` adds
 
 The first version added every shard's `unlisted` to every total. But the engine's `unlisted` is a

@@ -196,6 +196,11 @@ class ApiTest {
         .map(point -> point.at("/measures/spend/high").asInt())
         .containsExactly(100, 190);
     assertThat(List.of(ask("latest"), ask("history?last=1m"))).isEqualTo(before);
+    assertThat(ask("audit").at("/by_basis/exact/alarm").asBoolean())
+        .as("9 impressions, claimed to be exact, were 1,000")
+        .isTrue();
+    assertThat(served.get("/metrics").text())
+        .contains("weir_audit_alarm{basis=\"exact\",query=\"pacing\",range=\"1h\"} 1.0");
   }
 
   @Test

@@ -27,6 +27,9 @@ final class RecountFollower implements Persistent.Work {
 
   private static final long PAUSE_MS = 50;
 
+  /** Recounts are rare and in no hurry, and a small node feels every poll. */
+  private static final long IDLE_MS = 1000;
+
   private final KafkaSettings kafka;
   private final Store store;
   private final Groups groups;
@@ -68,12 +71,14 @@ final class RecountFollower implements Persistent.Work {
     try (Tail tail = new Tail(kafka, topic, positions, loader::take)) {
       while (true) {
         Persistent.stopIfClosed();
+        long[] before = positions.clone();
         tail.poll(shard -> true, Tail.WAIT_MS);
         for (long seenMs = Tail.nowMs(); !waiting.isEmpty(); waiting.remove()) {
           add(waiting.element(), seenMs);
         }
         if (tail.completeAsOfMs() > 0) {
           store.expectRecounts(false);
+          Thread.sleep(Arrays.equals(before, positions) ? IDLE_MS : 0);
         }
       }
     }

@@ -1,5 +1,7 @@
 package dev.weir.gateway.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,8 @@ import java.util.concurrent.TimeUnit;
  * safe.
  */
 final class RowCache {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RowCache.class);
 
   private static final int MOST_READS_WAITING = 16;
 
@@ -94,6 +98,11 @@ final class RowCache {
             "Kafka no longer has the rows at the edge of that range. Begin and end it on a quarter"
                 + " of an hour.");
       }
+    } catch (Unanswerable refusal) {
+      throw refusal;
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot read old windows from Kafka", e);
+      throw e;
     } finally {
       finish(wanted);
     }

@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
     name = "gateway-start",
     description = {
       "Publish a day of results while one gateway follows them, kill it, and time new gateways from"
-          + " launch to their first total of the whole day. It takes about 5 GB of disk.",
+          + " launch to their first total of the whole day. It takes about 6.5 GB of disk.",
       "Exits 1 if any total is wrong."
     },
     showDefaultValues = true)

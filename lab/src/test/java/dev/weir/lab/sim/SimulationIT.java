@@ -47,6 +47,11 @@ class SimulationIT {
   }
 
   @Test
+  void totalsOfExtrapolatedRowsHoldAndTheAuditFiresOnlyForNarrowedBounds() {
+    passes("totals --traffic clumped|spikes --windows 12 --draws 1 --rate 20000");
+  }
+
+  @Test
   void theControllerSettlesWhateverBecomesOfThePlan() {
     passes("controller --readers 40 --phases 5000");
   }
