@@ -98,6 +98,7 @@ class SecurityTest {
         "latest?format=csv",
         "history?region=east",
         "totals?",
+        "cumulative?",
         "totals?by=region&format=csv",
         "breakdown?by=device"
       })

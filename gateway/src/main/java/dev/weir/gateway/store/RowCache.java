@@ -1,7 +1,5 @@
 package dev.weir.gateway.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +10,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The rows of recounts, and of old results that the edge of a total needs. What is absent is read

@@ -12,8 +12,8 @@ import java.util.Set;
  *
  * <p>Nothing says which groups went unlisted, so any total may be owed all that they had. But a
  * row's bound already allows for the events that were not seen: as if they were all its own or, if
- * it is extrapolated, by standing for groups that were skipped as well as for itself. So a
- * window's {@code unlisted} is added only to the totals that have no row in it.
+ * it is extrapolated, by standing for groups that were skipped as well as for itself. So a window's
+ * {@code unlisted} is added only to the totals that have no row in it.
  *
  * <p>Not thread safe, but what it hands out is immutable.
  */
