@@ -9,6 +9,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
+import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,6 +52,7 @@ final class Lane implements Worker.Task {
       BooleanSupplier publishes,
       IntSupplier room,
       BiConsumer<Integer, Checkpoint> checkpoints,
+      AtomicReference<Partial> rehearsed,
       DigestTopic digests,
       long outboxBytes) {}
 
@@ -199,6 +202,7 @@ final class Lane implements Worker.Task {
     reader.room(shared.room().getAsInt());
     reader.sharesCpuWithPublisher(shared.publishes().getAsBoolean());
     reader.tick(nowMs, meter.coreShare());
+    reader.takeRehearsedPartial().ifPresent(shared.rehearsed()::set);
     stats = reader.stats();
     demand = reader.liveCursors().stream().collect(toMap(Cursor::partition, Lane::demandOf));
     LOG.debug("{} {}", reader.load(), stats);
