@@ -98,11 +98,16 @@ public final class RowTally {
       between -= 2 * (1 - own.keep) * own.worth * expected;
       largestResidual = Math.max(largestResidual, (own.worth - expected) * (1 - own.keep / 2));
     }
-    double arm = scale * confidence.arm(Math.max(variance, varianceWithinBlocks + between), 0);
+    // The share is too high if the group's other rows were unlucky, even when its own are exact.
+    double sampling = variance + share * share * (all.variance - variance);
+    double within =
+        varianceWithinBlocks + share * share * (all.varianceWithinBlocks - varianceWithinBlocks);
+    double arm = scale * confidence.arm(Math.max(sampling, within + between), 0);
     double phantoms = confidence.arm(0, Math.max(reach, scale * largestResidual));
     Arms arms =
         new Arms(share * group.estimate(), share * group.below(), share * group.above())
             .plus(new Arms(0, arm, arm));
-    return new Arms(arms.estimate(), arms.below(), arms.above() + phantoms);
+    double unseenOthers = share * confidence.arm(0, reach);
+    return new Arms(arms.estimate(), arms.below() + unseenOthers, arms.above() + phantoms);
   }
 }

@@ -21,6 +21,11 @@ class SimulationIT {
   }
 
   @Test
+  void aBreakdownsLargestLabelIsCoveredThoughTheOthersAreSampledThinly() {
+    passes("faults --runs 1 --seed 439");
+  }
+
+  @Test
   void aBacklogIsWorkedOffThoughBurstsLeaveNothingSpare() {
     passes("faults --runs 1 --seed 6");
   }
