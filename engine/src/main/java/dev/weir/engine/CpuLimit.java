@@ -98,7 +98,8 @@ public final class CpuLimit {
   }
 
   public Pool.Allowance forLanes() {
-    return new Pool.Allowance(cpus() - overhead, isEnforced());
+    return new Pool.Allowance(
+        cpus() - overhead, isEnforced(), Math.max(0, used - usedInForeground));
   }
 
   private boolean isEnforced() {

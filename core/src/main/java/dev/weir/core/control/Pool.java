@@ -19,8 +19,13 @@ public final class Pool {
    * The CPU that the readers may use between them.
    *
    * @param enforced whether the system holds them to it. If not, what they use beyond it is a debt.
+   * @param backgroundCores in use by work that stops as soon as the readers want it
    */
-  public record Allowance(double cores, boolean enforced) {}
+  public record Allowance(double cores, boolean enforced, double backgroundCores) {
+    public Allowance(double cores, boolean enforced) {
+      this(cores, enforced, 0);
+    }
+  }
 
   /** Seconds of the allowance. Any more is forgiven. */
   static final double MOST_DEBT_S = 8;
@@ -82,14 +87,20 @@ public final class Pool {
 
     // The node is done when its slowest reader is, however much CPU the others leave.
     // One that gets less than they do is being crowded by them, and the system will even that out.
-    double canGet = fresh.stream().mapToDouble(each -> each.cpu().cores()).sum();
+    double yielded = allowed.backgroundCores() / fresh.size();
+    double canGet = fresh.stream().mapToDouble(each -> canGet(each, yielded)).sum();
     double cores = Math.min(allowed.cores(), canGet);
     for (Load each : fresh) {
-      double core = Math.max(each.cpu().cores(), canGet / fresh.size());
+      double core = Math.max(canGet(each, yielded), canGet / fresh.size());
       cores = Math.min(cores, core * demand(live) / demand(each.live()));
     }
     controller.tick(
         new Load(nowMs, new Cpu(cores, used, debtCpuS), live, late, load.keysAreHashed()), usage);
+  }
+
+  /** What a thread lost to background work is there for it, and so is no reason to shed. */
+  private static double canGet(Load load, double yieldedCores) {
+    return Math.max(load.cpu().cores(), Math.min(1, load.cpu().cores() + yieldedCores));
   }
 
   private static double demand(Live live) {

@@ -57,6 +57,23 @@ class PoolTest {
   }
 
   @Test
+  void cpuThatAReaderLostToBackgroundWorkIsNoReasonToShed() {
+    for (double backgroundCores : new double[] {0.5, 0}) {
+      var withBackground = new Pool.Allowance(1, true, backgroundCores);
+      Controller reader =
+          new Pool(new LoadShedder(Plant.SCHEDULE, false), () -> withBackground).join();
+      double rate = 0.7e9 / reader.ruling().exactNs();
+      var live = new Live(rate, 0, CLOSE_MS, rate * 5, List.of(rate));
+      for (long nowMs = 15_000; nowMs < 16_000; nowMs += 100) {
+        var halfACore = new Cpu(0.5, 0.5, 0);
+        reader.tick(new Load(nowMs, halfACore, live, Late.NONE, false), new Usage());
+      }
+
+      assertThat(reader.ruling().budget().decodesAll()).isEqualTo(backgroundCores > 0);
+    }
+  }
+
+  @Test
   void readersFarOverALimitThatNothingEnforcesRestUntilTheDebtIsPaid() {
     allowance = new Pool.Allowance(0.1, false);
     report(hot, 1_000, 1, 0, 0);
