@@ -47,7 +47,13 @@ results and one more recount were published that no snapshot had.
 | A total that then begins 10 s past a quarter of an hour, 24 hours back (89 windows read again) | 5.1, 3.9, 4.9, 4.4, 4.3 |
 
 Loading the sums took 2.4 and 3.6 s in the first two. The topic held 165 MB beside 6 GB of results,
-though that day was written in minutes and so saved less often than a real one. ALLSAMPLED
+though that day was written in minutes and so saved less often than a real one.
+
+A harder run **missed the 15 s target once**: every window sampled (and written with zstd, to fit the
+disk), and the gateway on one shared core. Its three starts took 16.8, 12.5 and 14.4 s. About 4 s was
+starting the process and 2.2 s loading the sums. The rest was catching up, in which the one new
+recount needs its whole quarter of an hour read again. Calling the gateway ready before that would
+save several seconds, but a rollout could then reopen a total that another gateway had closed.
 
 The odd start is slow, and it is all parsing JSON. A second, binary copy of every window would cure
 it, at the price of one more thing to write and to trust. Nobody has needed that yet.
