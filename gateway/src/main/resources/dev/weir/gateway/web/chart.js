@@ -98,6 +98,8 @@ export class Chart {
     const axis = { stroke: style('soft'), font: '11px Inter, system-ui, sans-serif', ticks: { show: false } };
     const time = (plot, ticks, index, space, step) => ticks.map(tick =>
       new Date(1000 * tick).toLocaleTimeString([], { timeStyle: step < 60 ? 'medium' : 'short', hourCycle: 'h23' }));
+    // A phone has no room for seconds.
+    const spacing = this.#size().width < 450 ? { space: 42, incrs: [1, 2, 5, 15, 30, 60, 120, 240, 360].map(minutes => 60 * minutes) } : { space: 80 };
     const range = (plot, least) => {
       const bottom = this.fromZero ? 0 : Math.max(0, least - 0.1 * (this.#top - least || least));
       return [bottom, this.#top + 0.08 * (this.#top - bottom)];
@@ -109,7 +111,7 @@ export class Chart {
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false } },
       legend: { markers: { width: 0, fill: (plot, index) => plot.series[index].stroke() } },
       axes: [
-        { ...axis, size: 26, space: (plot, index, min, max) => (max - min < 300 ? 64 : 48) + plot.width / 40, grid: { show: false }, values: time },
+        { ...axis, size: 26, ...spacing, grid: { show: false }, values: time },
         { ...axis, size: 54, grid: { stroke: style('line'), width: 1 }, values: (plot, ticks) => ticks.map(this.axis) },
       ],
     };
