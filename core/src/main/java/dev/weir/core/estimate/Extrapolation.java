@@ -104,10 +104,10 @@ public final class Extrapolation {
     reachBelow = Math.max(reachBelow, lowest * partitionExposure);
   }
 
-  /** Allows for single events, in partitions with such an exposure. */
-  public void allowForEvents(double partitionExposure) {
+  /** Allows for runs of some length, in partitions with such an exposure. */
+  public void allowForRuns(double events, double partitionExposure) {
     exposure = Math.max(exposure, partitionExposure);
-    reachAbove = Math.max(reachAbove, eventWorth * partitionExposure);
+    reachAbove = Math.max(reachAbove, events * eventWorth * partitionExposure);
   }
 
   /** Allows for a number of events, wherever they may be. */
@@ -118,6 +118,11 @@ public final class Extrapolation {
   /** Noise from decoding can make blocks' estimates negative, but nothing skipped is. */
   public double amount() {
     return Math.max(0, amount);
+  }
+
+  /** The variance over what independent events would cause, which runs of n raise about n times. */
+  public double dispersion() {
+    return variance / (eventWorth * linear);
   }
 
   /** The part of the amount that rests on a thin sample. */

@@ -19,9 +19,6 @@ public final class Peers {
   /** The share of the stated miss rate that unseen outliers may take. */
   private static final double SHARE_OF_MISSES = 0.3;
 
-  /** Outliers are taken to be this much more common, since some groups have more than others. */
-  private static final double UNEVENNESS = 2;
-
   /** Sizes are classed by powers of 4, and a pool is a class with its two neighbours. */
   private static final int CLASS_BITS = 2;
 
@@ -44,12 +41,20 @@ public final class Peers {
 
   private final Confidence confidence;
   private final double allowedShare;
+
+  /**
+   * Outliers are taken to be this much more common than they seem, since some groups have more than
+   * others. It is 2 at 95%, and about 4 at 99%.
+   */
+  private final double unevenness;
+
   private final Map<SizeClass, Members> classes = new HashMap<>();
   private final Map<SizeClass, Floor> floors = new HashMap<>();
 
   public Peers(double statedConfidence) {
     confidence = Confidence.stated(statedConfidence);
     allowedShare = SHARE_OF_MISSES * (1 - statedConfidence);
+    unevenness = confidence.phantoms() * confidence.phantoms() / 6;
   }
 
   /**
@@ -128,8 +133,8 @@ public final class Peers {
         larger += perGroup;
         single = single == 0 && larger > allowedShare ? outlier.residual() : single;
         double size = single == 0 ? Math.min(outlier.residual(), floor) : outlier.residual();
-        mean += UNEVENNESS * perGroup * size;
-        variance += UNEVENNESS * perGroup * size * size;
+        mean += unevenness * perGroup * size;
+        variance += unevenness * perGroup * size * size;
       }
     }
     return mean + Math.sqrt(confidence.z() * confidence.z() * variance + single * single);

@@ -30,6 +30,9 @@ final class Extrapolator {
   /** A spread group may be this much more common in the skipped offsets than in all. */
   private static final double UNEVENNESS = 2;
 
+  /** Unequal prices can raise the dispersion this far without any runs. */
+  private static final double DISPERSION_OF_PRICES = 4;
+
   private final Layout.Output output;
   private final Confidence confidence;
   private final BlockSamples samples;
@@ -85,6 +88,26 @@ final class Extrapolator {
       strayShare[source] = strayShare(groups, source);
     }
     groups.forEach(this::extrapolate);
+    for (int source = 0; source < termOf.length; source++) {
+      double run = runLength(groups, source);
+      for (Group group : groups) {
+        allowForTheUnseen(group, source, run);
+      }
+    }
+  }
+
+  /** A cautious guess at how many events come together, from the median group. */
+  private static double runLength(List<Group> groups, int source) {
+    double[] dispersions =
+        groups.stream()
+            .map(group -> group.extrapolation(source))
+            .filter(sum -> sum.amount() > 0)
+            .mapToDouble(Extrapolation::dispersion)
+            .sorted()
+            .toArray();
+    return dispersions.length == 0
+        ? 1
+        : Math.max(1, dispersions[dispersions.length / 2] / DISPERSION_OF_PRICES);
   }
 
   /**
@@ -116,7 +139,6 @@ final class Extrapolator {
       }
       double value = group.tally(source).scannedEstimate();
       sum.describeEvents(value, group.events(source), typicalEvent[source]);
-      allowForTheUnseen(group, source, sum);
       extrapolations[source] = sum;
     }
     double[] covariances =
@@ -157,7 +179,9 @@ final class Extrapolator {
     }
   }
 
-  /** Of a ratio's two sums. A thin sample's is left out, as its variances have another source. */
+  /**
+   * Of a ratio's two sums. A thin sample's is uncertain, so it counts only if it widens the bound.
+   */
   private double covariance(Measure measure) {
     if (measure.denominator().isEmpty()) {
       return 0;
@@ -173,7 +197,8 @@ final class Extrapolator {
     return sum;
   }
 
-  private void allowForTheUnseen(Group group, int source, Extrapolation sum) {
+  private void allowForTheUnseen(Group group, int source, double run) {
+    Extrapolation sum = group.extrapolation(source);
     double events = 0;
     double strays = 0;
     double home = 0;
@@ -188,15 +213,15 @@ final class Extrapolator {
     if (strayShare[source] > MOST_STRAYS || strays > MOST_STRAYS * events) {
       // Where little was skipped, the group's rate elsewhere limits what single events can add.
       double unseen = confidence.phantoms() / (1 - skippedShare);
-      double limit = poissonLimit(UNEVENNESS * skippedShare * (events + unseen));
+      double limit = poissonLimit(UNEVENNESS * skippedShare * (events / run + unseen));
       sum.allowForBlocks(windowExposure);
       sum.allowForUpTo(
-          Math.min(confidence.phantoms() * windowExposure, Math.max(1, limit)), confidence);
+          run * Math.min(confidence.phantoms() * windowExposure, Math.max(1, limit)), confidence);
     } else if (group.strataIn(source) < Math.max(1, mostStrata[source])) {
-      sum.allowForEvents(Math.max(home, windowExposure));
+      sum.allowForRuns(run, Math.max(home, windowExposure));
     } else {
       double limit = poissonLimit(strayShare[source] * skippedShare * events);
-      sum.allowForEvents(home);
+      sum.allowForRuns(1, home);
       sum.allowForUpTo(Math.max(UNSEEN_STRAYS * events, limit), confidence);
     }
   }

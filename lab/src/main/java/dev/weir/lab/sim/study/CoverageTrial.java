@@ -105,8 +105,12 @@ final class CoverageTrial {
       drifts
           .get(way.shedding())
           .add(
-              answer.rows().stream().mapToDouble(row -> row.measures().get(0).estimate()).sum(),
-              unlisted.values().stream().mapToDouble(totals -> totals.value(query, 0)).sum());
+              answer.rows().stream()
+                  .mapToDouble(row -> orZero(row.measures().get(0).estimate()))
+                  .sum(),
+              unlisted.values().stream()
+                  .mapToDouble(totals -> orZero(totals.value(query, 0)))
+                  .sum());
     }
     double effort =
         subject.mild()
@@ -140,7 +144,7 @@ final class CoverageTrial {
       if (most != null && !unlisted.isEmpty()) {
         var values =
             unlisted.values().stream()
-                .mapToDouble(t -> t.value(query, measure))
+                .mapToDouble(t -> orZero(t.value(query, measure)))
                 .summaryStatistics();
         boolean held = values.getSum() <= most.together() && values.getMax() <= most.each();
         count(way, Cut.UNLISTED, way.shedding().toString(), Flag.ALL, held);
@@ -165,6 +169,11 @@ final class CoverageTrial {
         }
       }
     }
+  }
+
+  /** A sum of no values is null, and adds nothing to a total. */
+  private static double orZero(double sum) {
+    return Double.isNaN(sum) ? 0 : sum;
   }
 
   private void count(Way way, Cut cut, String slice, Flag flag, boolean held) {
