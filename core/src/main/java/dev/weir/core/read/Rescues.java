@@ -27,9 +27,6 @@ public final class Rescues {
   /** An event's cost on a node that has yet to read any. */
   private static final double UNKNOWN_NS = 2000;
 
-  /** For closing the cursors and saving their partials. Under a small quota that takes long. */
-  private static final double CLOSING_CPU_MS = 25;
-
   /** The least CPU time for each range that is read, so that most of it goes on events. */
   private static final double RANGE_CPU_MS = 4;
 
@@ -49,6 +46,7 @@ public final class Rescues {
   private long windowMs = -1;
   private long settledBeforeMs;
   private double cores;
+  private long saveMs;
   private long progressMs;
   private long firstReadMs;
   private long opened;
@@ -66,10 +64,16 @@ public final class Rescues {
    * @param tasks where to start in each; all are in one window
    * @param unfinished the partitions that any node is to rescue. It drops the others.
    * @param coresGiven the CPU that this reader may use for them
+   * @param usualSaveMs how long its partials have taken to be saved at recent closes
    */
   public void take(
-      Map<Integer, Checkpoint> tasks, Set<Integer> unfinished, double coresGiven, long nowMs) {
+      Map<Integer, Checkpoint> tasks,
+      Set<Integer> unfinished,
+      double coresGiven,
+      long usualSaveMs,
+      long nowMs) {
     cores = coresGiven;
+    saveMs = Math.min(2 * times.roundMs(), usualSaveMs);
     cursors.keySet().retainAll(unfinished);
     tasks.forEach(
         (partition, from) -> {
@@ -108,11 +112,12 @@ public final class Rescues {
 
   /**
    * The cursors to read for now. A reader first finishes its own part of the window, as its
-   * controller has planned, unless that takes too long.
+   * controller has planned, unless that takes too long. One whose round trips are slow, as under a
+   * small CPU quota, has no time for that.
    */
   List<Cursor> toRead(Collection<Cursor> own, long nowMs) {
     if (isUnderWay()
-        && nowMs < times.ownFirstUntilMs(windowMs)
+        && nowMs < times.ownFirstUntilMs(windowMs) - 2 * saveMs
         && own.stream().anyMatch(c -> c.windowMs() == windowMs && c.backlog() > 0)) {
       progressMs = nowMs;
       return List.of();
@@ -167,8 +172,7 @@ public final class Rescues {
   }
 
   private long leftMs(long nowMs) {
-    long closingMs = Math.min(2 * times.roundMs(), (long) (CLOSING_CPU_MS / cores));
-    return Math.max(times.roundMs() / 2, times.dueMs(windowMs) - closingMs - nowMs);
+    return Math.max(times.roundMs() / 2, times.dueMs(windowMs) - saveMs - nowMs);
   }
 
   private Budget choose(Ruling ruling, long nowMs) {

@@ -83,7 +83,7 @@ class RescueTest {
   @Test
   void aRescueIsDroppedOnceNoPlanHasItOrItsCutoffHasCome() {
     Cursor withdrawn = rescue(Checkpoint.startOf(window(0)));
-    rescuer.rescues().take(Map.of(), Set.of(), 1, CLOSE_MS);
+    rescuer.rescues().take(Map.of(), Set.of(), 1, 0, CLOSE_MS);
     assertThat(rescuer.owns(withdrawn)).isFalse();
 
     Cursor overdue = rescue(Checkpoint.startOf(window(0)));
@@ -150,7 +150,7 @@ class RescueTest {
   }
 
   private Cursor rescue(Checkpoint from) {
-    rescuer.rescues().take(Map.of(0, from), Set.of(0), 1, CLOSE_MS);
+    rescuer.rescues().take(Map.of(0, from), Set.of(0), 1, 0, CLOSE_MS);
     return rescuer.rescues().unfinished().get(0);
   }
 

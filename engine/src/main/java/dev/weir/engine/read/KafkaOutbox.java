@@ -28,6 +28,7 @@ final class KafkaOutbox implements Reader.Outbox {
     final Scanner.Output output;
     final Optional<Checkpoint> checkpoint;
     final long bytes;
+    final long madeNs = System.nanoTime();
     final AtomicInteger unacknowledged = new AtomicInteger();
     volatile boolean refused;
     final List<Runnable> then = new ArrayList<>();
@@ -46,6 +47,7 @@ final class KafkaOutbox implements Reader.Outbox {
   private final ArrayDeque<Parcel> savingTrail = new ArrayDeque<>();
   private final ArrayDeque<Parcel> savingPartials = new ArrayDeque<>();
   private long bytes;
+  private double saveNs;
 
   KafkaOutbox(
       Context context,
@@ -88,6 +90,9 @@ final class KafkaOutbox implements Reader.Outbox {
     while (!savingPartials.isEmpty() && savingPartials.peek().unacknowledged.get() == 0) {
       Parcel parcel = savingPartials.remove();
       bytes -= parcel.bytes;
+      if (parcel.output.trail().span().closes()) {
+        saveNs += (System.nanoTime() - parcel.madeNs - saveNs) / 8;
+      }
       int partition = parcel.output.trail().span().partition();
       parcel.checkpoint.ifPresent(reached -> checkpoints.accept(partition, reached));
       parcel.then.forEach(Runnable::run);
@@ -119,6 +124,11 @@ final class KafkaOutbox implements Reader.Outbox {
                 wakeLane.run();
               }
             });
+  }
+
+  /** How long the partials that close windows have lately taken to be saved. */
+  long usualSaveMs() {
+    return (long) (saveNs / 1e6);
   }
 
   /** While it is, the lane reads no more. */

@@ -118,7 +118,7 @@ final class Lane implements Worker.Task {
     inbox.add(
         () -> {
           reader.room(shared.room().getAsInt());
-          reader.rescues().take(tasks, unfinished, cores, clock.nowMs());
+          reader.rescues().take(tasks, unfinished, cores, outbox.usualSaveMs(), clock.nowMs());
         });
     wakeUp();
   }

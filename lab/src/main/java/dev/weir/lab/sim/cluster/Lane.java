@@ -25,7 +25,7 @@ final class Lane {
   private static final int MOST_ROUND_TRIPS = 10;
 
   /** A trail and then its partials, each replicated. */
-  private static final long SAVE_MS = 20;
+  static final long SAVE_MS = 20;
 
   /** As under a cgroup's quota, unused CPU can be saved up only for a moment. */
   private static final long SAVED_UP_MS = 20;

@@ -58,7 +58,8 @@ final class Rescuer {
       node.lane()
           .reader()
           .rescues()
-          .take(plan.tasksOf(node.name()), plan.tasks().keySet(), node.cores(), nowMs);
+          .take(
+              plan.tasksOf(node.name()), plan.tasks().keySet(), node.cores(), Lane.SAVE_MS, nowMs);
     }
   }
 
