@@ -164,7 +164,7 @@ public final class Node implements AutoCloseable {
             options.roles().contains(Role.READER),
             options.roles().contains(Role.MERGER),
             sessionTimeoutMs);
-    WarmUp warmUp = new WarmUp(context, cpu, plans, lanes, offer.merges());
+    WarmUp warmUp = new WarmUp(context, cpu, plans);
     closers.push(context.start("warm-up", warmUp)::close);
     available = warmUp.available();
     Membership membership = new Membership(context, offer, lanes, replicas, plans, warmUp);

@@ -11,7 +11,6 @@ import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
-import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Slice;
 import java.util.ArrayList;
@@ -494,11 +493,6 @@ public final class Reader {
   /** What the controller was told at the last tick. */
   public Controller.Load load() {
     return load;
-  }
-
-  /** A made-up partial of the kind that overload produces, on which a merger can warm up. */
-  public Optional<Partial> takeRehearsedPartial() {
-    return rehearsal.takePartial();
   }
 
   public Stats stats() {

@@ -3,16 +3,14 @@ package dev.weir.core.read;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
-import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
-import java.util.Optional;
 
 /**
  * Samples a few blocks a second time while the reader is exact, and throws the result away.
  *
- * <p>Without it the code that samples events and skips ranges would first run when a burst arrives,
- * uncompiled and at an unknown cost, which is the worst moment for either.
+ * <p>Without it the sampling code would first run when a burst arrives, uncompiled and at an
+ * unknown cost, which is the worst moment for either.
  */
 final class Rehearsal {
 
@@ -30,7 +28,6 @@ final class Rehearsal {
   private long rehearsed;
   private long credit;
   private int runs;
-  private Partial latest;
 
   Rehearsal(Scanner.Setup real, Allocation allocation) {
     this.allocation = allocation;
@@ -52,8 +49,7 @@ final class Rehearsal {
   /** Gives the number of events that it scanned. */
   int run(Block block) {
     if (scanner.events() > EVENTS_PER_PARTIAL) {
-      Span whole = new Span(0, 0, 0, 0, scanner.events(), true, true, false);
-      latest = scanner.finish(whole).partials().get(0);
+      scanner.finish(new Span(0, 0, 0, 0, 0, false, false, false));
       scanner.begin(0, 0, ROOM, allocation);
     }
     rehearsed += block.events();
@@ -61,12 +57,5 @@ final class Rehearsal {
     long openedSoFar = scanner.eventsEverOpened();
     scanner.offer(block, BUDGETS[++runs % 8 == 0 ? 1 : 0]);
     return (int) (scanner.eventsEverOpened() - openedSoFar);
-  }
-
-  /** Gives once each partial that it has finished, which is sampled and has ranges shed. */
-  Optional<Partial> takePartial() {
-    Optional<Partial> taken = Optional.ofNullable(latest);
-    latest = null;
-    return taken;
   }
 }

@@ -9,7 +9,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
-import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
@@ -23,7 +22,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,7 +50,6 @@ final class Lane implements Worker.Task {
       BooleanSupplier publishes,
       IntSupplier room,
       BiConsumer<Integer, Checkpoint> checkpoints,
-      AtomicReference<Partial> rehearsed,
       DigestTopic digests,
       long outboxBytes) {}
 
@@ -202,7 +199,6 @@ final class Lane implements Worker.Task {
     reader.room(shared.room().getAsInt());
     reader.sharesCpuWithPublisher(shared.publishes().getAsBoolean());
     reader.tick(nowMs, meter.coreShare());
-    reader.takeRehearsedPartial().ifPresent(shared.rehearsed()::set);
     stats = reader.stats();
     demand = reader.liveCursors().stream().collect(toMap(Cursor::partition, Lane::demandOf));
     LOG.debug("{} {}", reader.load(), stats);

@@ -10,7 +10,6 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.rescue.Progress;
 import dev.weir.core.rescue.RescuePlan;
-import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.Worker;
@@ -20,10 +19,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +74,6 @@ public final class Lanes implements AutoCloseable {
             () -> publishes,
             () -> room,
             this::reached,
-            new AtomicReference<>(),
             new DigestTopic(context),
             outboxBytes);
   }
@@ -192,11 +188,6 @@ public final class Lanes implements AutoCloseable {
 
   public boolean haveSpare() {
     return shared.pool().hasSpare();
-  }
-
-  /** See {@link Reader#takeRehearsedPartial}. */
-  public Optional<Partial> takeRehearsedPartial() {
-    return Optional.ofNullable(shared.rehearsed().getAndSet(null));
   }
 
   public synchronized List<Reader.Stats> stats() {

@@ -1,10 +1,14 @@
 package dev.weir.engine.warm;
 
 import dev.weir.core.control.Plans;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.Merger;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
+import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.read.Lanes;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +25,7 @@ final class DryRun implements AutoCloseable {
 
   private static final int MOST_PARTIALS = 64;
   private static final int MOST_PARTIAL_BYTES = 256 << 10;
+  private static final int ROOM = 20_000;
 
   private final Context context;
   private final Lanes lanes;
@@ -45,7 +50,22 @@ final class DryRun implements AutoCloseable {
   void merge() {
     List<byte[]> latest = new ArrayList<>();
     partials.drainTo(latest);
-    DryMerge.run(context, latest.stream().flatMap(bytes -> Partial.parse(bytes).stream()).toList());
+    long nowMs = context.clock().nowMs();
+    var settings = new Merger.Settings(0, false, ROOM, (long) MOST_PARTIALS * MOST_PARTIAL_BYTES);
+    Merger merger = new Merger(context.layout(), settings, Ledger.startingAt(0), 0, nowMs);
+    long windowMs = -1;
+    for (byte[] bytes : latest) {
+      Partial partial = Partial.parse(bytes).orElseThrow();
+      merger.accept(partial, 0, nowMs);
+      windowMs = partial.span().windowMs();
+    }
+    if (windowMs >= 0) {
+      Merger.Draft draft = merger.draft(windowMs);
+      Decision decision = merger.decide(draft, nowMs);
+      var unused =
+          ResultJson.records(
+              context.layout().job(), context.charter().shards(), draft.result(), decision.late());
+    }
   }
 
   @Override

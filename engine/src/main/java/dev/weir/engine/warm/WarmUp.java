@@ -2,11 +2,9 @@ package dev.weir.engine.warm;
 
 import dev.weir.core.control.Plans;
 import dev.weir.core.job.Schedule;
-import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.Worker;
-import dev.weir.engine.read.Lanes;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +19,6 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node is warm once the JIT compiler has been nearly idle for a while. It turns warm in the
  * first half of a window, so that it has time to take its partitions over before they close.
- *
- * <p>A node that has work and reads it exactly also merges a few of its reader's rehearsed
- * partials, so that its first overloaded window is not the first time that the estimators run.
  */
 public final class WarmUp implements Worker.Task {
 
@@ -41,13 +36,9 @@ public final class WarmUp implements Worker.Task {
   /** A close that is further off than this is not waited for. */
   private static final long LONGEST_WAIT_FOR_CLOSE_MS = 10_000;
 
-  /** Enough to load and compile the estimators, which an exact window never calls. */
-  private static final int DRY_MERGES = 4;
-
   private final Context context;
   private final CpuLimit cpu;
   private final Supplier<Plans> plans;
-  private final Lanes lanes;
   private final Schedule schedule;
   private final long startedMs;
   private final CompletableFuture<Void> available = new CompletableFuture<>();
@@ -55,14 +46,11 @@ public final class WarmUp implements Worker.Task {
   private volatile List<Integer> dryRunPartitions = List.of();
   private volatile boolean warm;
   private DryRun dryRun;
-  private int dryMergesLeft;
   private long measuredMs;
   private long compiledMs = compiledMs();
   private boolean compilerIsIdle;
 
-  public WarmUp(Context context, CpuLimit cpu, Supplier<Plans> plans, Lanes lanes, boolean merges) {
-    this.lanes = lanes;
-    dryMergesLeft = merges && !context.exact() ? DRY_MERGES : 0;
+  public WarmUp(Context context, CpuLimit cpu, Supplier<Plans> plans) {
     this.context = context;
     this.cpu = cpu;
     this.plans = plans;
@@ -97,18 +85,10 @@ public final class WarmUp implements Worker.Task {
       LOG.info("Warming up on partitions {}, which other nodes still read", dryRunPartitions);
       dryRun = new DryRun(context, cpu, plans, dryRunPartitions);
     }
-    Worker.rest(!warm ? STEP_MS : dryMergesLeft > 0 ? MEASURED_MS : Long.MAX_VALUE);
-    if (dryMergesLeft > 0 && isGoodMoment(context.clock().nowMs())) {
-      lanes.takeRehearsedPartial().ifPresent(this::mergeDry);
-    }
+    Worker.rest(warm ? Long.MAX_VALUE : STEP_MS);
     if (!warm) {
       judge(context.clock().nowMs());
     }
-  }
-
-  private void mergeDry(Partial partial) {
-    dryMergesLeft--;
-    DryMerge.run(context, List.of(partial));
   }
 
   private void judge(long nowMs) {
