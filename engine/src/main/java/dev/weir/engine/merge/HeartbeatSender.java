@@ -15,10 +15,13 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  */
 final class HeartbeatSender implements Worker.Task {
 
+  private static final long OVERDUE_MS = 900;
+
   private final Context context;
   private final MergerReplica replica;
   private final KafkaShardLog log;
   private final int shard;
+  private long overdueAtMs;
   private Future<?> last = CompletableFuture.completedFuture(null);
 
   HeartbeatSender(Context context, MergerReplica replica, KafkaShardLog log, int shard) {
@@ -32,7 +35,14 @@ final class HeartbeatSender implements Worker.Task {
   public void step() {
     Worker.rest(replica.untilHeartbeatMs(log.nowMs()));
     if (last.isDone()) {
+      overdueAtMs = log.nowMs() + OVERDUE_MS;
       send(replica.heartbeat(log.nowMs()));
+    } else if (log.nowMs() >= overdueAtMs && replica.state().leads()) {
+      // Kafka drops a silent follower only from partitions with a write waiting. The next plan
+      // would
+      // otherwise stall in its turn, and hold up the partials behind it on the same connection.
+      overdueAtMs = Long.MAX_VALUE;
+      log.sendLastPlan();
     }
   }
 

@@ -33,6 +33,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private boolean holdsClaim;
   private int staleEpochs;
   private Rendered rendered;
+  private volatile byte[] lastPlan;
 
   /** The offset of its claim, until it is sure to know all that was published before that. */
   private long unvouchedClaim = NONE;
@@ -206,11 +207,21 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
   public void announce(Plan plan) {
+    lastPlan = plan.toBytes();
+    sendLastPlan();
+  }
+
+  /** For any thread. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
+  void sendLastPlan() {
+    byte[] plan = lastPlan;
+    if (plan == null) {
+      return;
+    }
     context
         .producer()
-        .send(new ProducerRecord<>(context.topics().plan(), shard, new byte[1], plan.toBytes()));
+        .send(new ProducerRecord<>(context.topics().plan(), shard, new byte[1], plan));
   }
 
   @Override
