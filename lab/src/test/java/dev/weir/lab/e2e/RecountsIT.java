@@ -1,8 +1,10 @@
 package dev.weir.lab.e2e;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
 import dev.weir.cli.watch.Result;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -76,7 +79,7 @@ class RecountsIT {
       awaitOpenWindow(site);
       producer.commitTransaction();
 
-      await().atMost(Site.PATIENCE).until(() -> recounted(site, "spend") == events.spend());
+      await().atMost(Site.PATIENCE).until(() -> recountedSpend(site) == events.spend());
       String csv = site.run("recount", "--from", fromMs, "--to", System.currentTimeMillis());
       assertThat(csv).startsWith("from,to,campaign_id,region,spend,impressions,clicks,ctr\n");
       assertThat(
@@ -113,7 +116,14 @@ class RecountsIT {
                   site.results(site.topics().recounts()).stream()
                       .anyMatch(r -> r.text().contains("\"unrecountable\":\"input_deleted\"")));
       assertThat(node.output()).contains("cannot be recounted");
-      assertThat(recounted(site, "impressions")).isEqualTo(500);
+      List<Result> recounts = site.results(site.topics().recounts());
+      Set<JsonNode> givenUp =
+          recounts.stream()
+              .filter(record -> record.json().has("unrecountable"))
+              .map(record -> record.json().path("window_start"))
+              .collect(toSet());
+      assertThat(recounts)
+          .noneMatch(r -> r.isRow() && givenUp.contains(r.json().path("window_start")));
       Object[] all = {
         "--namespace",
         site.topics().namespace(),
@@ -132,8 +142,7 @@ class RecountsIT {
         .anyMatch(w -> w.windowEnd() > sentMs && w.reasons().contains("missing_input"));
   }
 
-  private static long recounted(Site site, String measure) {
-    List<Result> recounts = site.results(site.topics().recounts());
-    return Impressions.total(recounts, measure);
+  private static long recountedSpend(Site site) {
+    return Impressions.total(site.results(site.topics().recounts()), "spend");
   }
 }
