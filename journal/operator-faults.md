@@ -72,4 +72,14 @@ the input and, in further runs, during each of the four actions on the clock top
 
 ## Runs
 
-RUNS
+Each run does the 19 actions once, on a machine of four cores with three brokers and three nodes. The
+seeds were 6, 7, 8, 24, 25 and 26, with `--duration 0 --nodes 3 --partitions 6`.
+
+| Commit | Runs | Outcome |
+|---|---|---|
+| `80b86ff` | 1, and 2 abandoned | No wrong answer, but the two defects above |
+| `b1152c7` | 6; two with two shards, two at `--cpus 0.04 --scale 0.001` | No wrong answer in 114 actions. All six failed on the replay of a short log. Three also failed on a fault in the check of totals, which took a null `SUM` for a number, and one action could not prove that it fired |
+| `19d72bd` | 6; two with `--shards 2 --cpus 0.3`, two at `--cpus 0.15 --scale 0.0015` | 114 actions fired, and the four promises held. Five runs passed. In one with two shards, before any action, two gateways' totals for one range differed, though neither was wrong. By reading, a gateway takes in a recount one shard at a time |
+
+In the last six, 44,818 of 44,883 bounds held, and 376 of 466 windows replayed byte for byte; replay
+refused the other 90, whose input was gone. Two results were delayed inside their commit with no mark.
