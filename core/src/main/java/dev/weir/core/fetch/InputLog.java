@@ -40,9 +40,6 @@ public interface InputLog {
    */
   record Place(long offset, long stampMs, long logStart, long visibleEnd) {}
 
-  /** A {@link Place} without the log's start, which takes one more request. */
-  record Reach(long offset, long stampMs, long visibleEnd) {}
-
   /**
    * Where to read a partition from.
    *
@@ -144,7 +141,7 @@ public interface InputLog {
       Connection connection, List<Question> questions, Consumer<Map<Integer, Place>> handler);
 
   /** Searches by time, among committed records. */
-  void reach(int broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler);
+  void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler);
 
   /**
    * Asks a replica where the log ends. The leader gives the offset after every record that it has

@@ -1,8 +1,8 @@
 package dev.weir.core.fetch;
 
 import dev.weir.core.fetch.InputLog.Leader;
+import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
-import dev.weir.core.fetch.InputLog.Reach;
 import dev.weir.core.read.Cursor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,18 +20,18 @@ public final class WindowEnds {
   private record Asked(Cursor cursor, Leader leader, long windowMs, long position) {}
 
   private final InputLog log;
-  private final Consumer<Cursor> onBeyondEnd;
+  private final Consumer<Cursor> onOutOfRange;
   private final Map<Integer, Long> busySinceMs = new HashMap<>();
   private final Map<Integer, Long> trustedMs = new HashMap<>();
 
   /**
    * Has asked nothing yet.
    *
-   * @param onBeyondEnd hears of a cursor that has read further than its log now goes
+   * @param onOutOfRange hears of a cursor whose position the log no longer holds
    */
-  public WindowEnds(InputLog log, Consumer<Cursor> onBeyondEnd) {
+  public WindowEnds(InputLog log, Consumer<Cursor> onOutOfRange) {
     this.log = log;
-    this.onBeyondEnd = onBeyondEnd;
+    this.onOutOfRange = onOutOfRange;
   }
 
   /** Tells each cursor its answer when it comes. */
@@ -56,7 +56,7 @@ public final class WindowEnds {
 
   private void ask(int broker, List<Asked> asked, long nowMs) {
     busySinceMs.put(broker, nowMs);
-    log.reach(
+    log.search(
         broker,
         asked.stream()
             .map(
@@ -64,9 +64,9 @@ public final class WindowEnds {
                     new Question(
                         a.cursor().partition(), a.leader().epoch(), a.cursor().windowEndMs()))
             .toList(),
-        reaches -> {
+        places -> {
           busySinceMs.remove(broker);
-          asked.forEach(each -> hear(each, reaches.get(each.cursor().partition()), nowMs));
+          asked.forEach(each -> hear(each, places.get(each.cursor().partition()), nowMs));
           if (asked.stream().anyMatch(each -> each.cursor().backlog() > 0)) {
             trustedMs.put(broker, nowMs);
           } else if (nowMs - trustedMs.getOrDefault(broker, 0L)
@@ -77,21 +77,23 @@ public final class WindowEnds {
         });
   }
 
-  private void hear(Asked asked, Reach reach, long askedMs) {
+  private void hear(Asked asked, Place place, long askedMs) {
     Cursor cursor = asked.cursor();
     boolean current =
         log.leaderOf(cursor.partition())
             .filter(now -> now.epoch() == asked.leader().epoch())
             .filter(now -> now.topicId().equals(asked.leader().topicId()))
             .isPresent();
-    if (reach == null || !current) {
+    if (place == null || !current) {
       return;
     }
-    if (reach.visibleEnd() < asked.position()) {
-      onBeyondEnd.accept(cursor);
+    // If the search stopped at the log's start, the window may have ended in what was deleted.
+    boolean endIsGone = place.offset() <= place.logStart() && asked.position() < place.logStart();
+    if (endIsGone || place.visibleEnd() < asked.position()) {
+      onOutOfRange.accept(cursor);
     } else {
-      cursor.sawEnd(reach.visibleEnd(), askedMs);
-      cursor.vouch(asked.windowMs(), reach.offset(), reach.visibleEnd());
+      cursor.sawEnd(place.visibleEnd(), askedMs);
+      cursor.vouch(asked.windowMs(), place.offset(), place.visibleEnd());
     }
   }
 }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
-import dev.weir.core.fetch.InputLog.Reach;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +31,9 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
 /** Questions to a broker about where things are in the log. Unanswered partitions are left out. */
 public final class Offsets {
+
+  /** As much of a {@link Place} as two questions give. */
+  private record Reach(long offset, long stampMs, long visibleEnd) {}
 
   private final Brokers brokers;
   private final String topicName;
@@ -67,7 +69,7 @@ public final class Offsets {
   }
 
   /** The order matters: the end is taken before the search. */
-  public void reach(Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
+  private void reach(Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
     Map<Integer, Long> ends = new HashMap<>();
     ends(broker, questions, ends::putAll);
     list(

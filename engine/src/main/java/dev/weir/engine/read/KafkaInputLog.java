@@ -112,8 +112,8 @@ final class KafkaInputLog implements InputLog {
   }
 
   @Override
-  public void reach(int broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
-    offsets.reach(addresses.get(broker), questions, handler);
+  public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    offsets.locate(addresses.get(broker), questions, handler);
   }
 
   @Override

@@ -26,6 +26,11 @@ class SimulationIT {
   }
 
   @Test
+  void skippedRangesStayInTheirWindowThoughRetentionHasDeletedItsEnd() {
+    passes("faults --runs 1 --seed 1134");
+  }
+
+  @Test
   void aBacklogIsWorkedOffThoughBurstsLeaveNothingSpare() {
     passes("faults --runs 1 --seed 6");
   }

@@ -91,8 +91,10 @@ final class Invariants {
       require(span.from() >= reached, "no offset is counted twice");
       reached = span.to();
       unreported -= span.to() - span.from();
-      if (!used.lossy()) {
+      if (!span.lossy()) {
         require(span.from() >= first && span.to() <= end, "an offset is in its own window");
+      }
+      if (!used.lossy()) {
         require(
             !span.closes()
                 || (span.to() == end && (end < log.end() || log.leader().clockMs() >= endMs)),

@@ -72,7 +72,8 @@ final class Partition {
     Broker next =
         inSync(nowMs).stream().filter(each -> !each.isDeposed(nowMs)).findFirst().orElse(leader);
     if (next != leader) {
-      deposed = new Deposed(leader, epoch++, new Ends(visibleEnd, end));
+      // In the worst case its log looks complete: what was on its way went to its successor.
+      deposed = new Deposed(leader, epoch++, new Ends(visibleEnd, visibleEnd));
       leader = next;
     }
   }

@@ -220,13 +220,8 @@ final class SimulatedInputLog implements InputLog {
   }
 
   @Override
-  public void reach(int broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
-    ask(
-        new Connection(broker, 0),
-        questions,
-        handler,
-        (at, question) ->
-            place(at, question).map(p -> new Reach(p.offset(), p.stampMs(), p.visibleEnd())));
+  public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    locate(new Connection(broker, 0), questions, handler);
   }
 
   private Optional<Place> place(int broker, Question question) {
