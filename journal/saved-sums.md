@@ -63,6 +63,8 @@ it, at the price of one more thing to write and to trust. Nobody has needed that
 - The first version read the topics' ids once, and took "unknown topic" for an answer. A gateway that
   started with its job, a moment before a broker heard of the topic, would have saved snapshots that
   nobody could use.
+- Recounts were first applied shard by shard. A fault run with two shards caught two gateways giving
+  different totals with the same counts of windows; both held the truth. All shards now change at once.
 - A running gateway trusted its offsets after a topic was made again. Windows with equally many rows
   land on the same offsets, so one window's recount could have passed for another's. It now watches
   the ids, and a location names its window.

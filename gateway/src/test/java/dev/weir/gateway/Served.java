@@ -78,9 +78,7 @@ final class Served implements AutoCloseable {
   }
 
   void recount(Result... recounts) {
-    for (Result recount : recounts) {
-      store.addRecount(recount);
-    }
+    store.addRecount(recounts);
   }
 
   record Answer(int status, String text, HttpResponse<String> response) {

@@ -7,10 +7,15 @@ import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -30,12 +35,16 @@ final class RecountFollower implements Persistent.Work {
   /** Recounts are rare and in no hurry, and a small node feels every poll. */
   private static final long IDLE_MS = 1000;
 
+  private record Seen(Result recount, long atMs) {}
+
   private final KafkaSettings kafka;
   private final Store store;
   private final Groups groups;
   private final LongSupplier resultsCompleteAsOfMs;
   private final String topic;
-  private final Queue<Result> waiting = new ArrayDeque<>();
+
+  /** For each shard, the recounts that have been read and not yet added. */
+  private final List<Queue<Seen>> waiting = new ArrayList<>();
 
   // Kept from one attempt to the next.
   private long[] positions;
@@ -48,6 +57,7 @@ final class RecountFollower implements Persistent.Work {
     this.groups = groups;
     this.resultsCompleteAsOfMs = resultsCompleteAsOfMs;
     this.topic = new Topics(store.job().namespace()).recounts();
+    IntStream.range(0, store.shards()).forEach(shard -> waiting.add(new ArrayDeque<>()));
   }
 
   @Override
@@ -66,15 +76,16 @@ final class RecountFollower implements Persistent.Work {
   private void follow() throws InterruptedException {
     if (loader == null) {
       positions = start();
-      loader = new Loader(store.job(), true, groups, positions, waiting::addAll);
+      loader = new Loader(store.job(), true, groups, positions, all -> all.forEach(this::queue));
     }
     try (Tail tail = new Tail(kafka, topic, positions, loader::take)) {
       while (true) {
         Persistent.stopIfClosed();
         long[] before = positions.clone();
-        tail.poll(shard -> true, Tail.WAIT_MS);
-        for (long seenMs = Tail.nowMs(); !waiting.isEmpty(); waiting.remove()) {
-          add(waiting.element(), seenMs);
+        tail.poll(shard -> waiting.get(shard).isEmpty(), Tail.WAIT_MS);
+        for (List<Seen> window = next(tail); !window.isEmpty(); window = next(tail)) {
+          add(window.stream().map(Seen::recount).toArray(Result[]::new), window.get(0).atMs);
+          window.forEach(seen -> waiting.get(seen.recount.shard()).remove());
         }
         if (tail.completeAsOfMs() > 0) {
           store.expectRecounts(false);
@@ -82,6 +93,37 @@ final class RecountFollower implements Persistent.Work {
         }
       }
     }
+  }
+
+  private void queue(Result recount) {
+    waiting.get(recount.shard()).add(new Seen(recount, Tail.nowMs()));
+  }
+
+  /**
+   * Every shard's part of the oldest recount, or nothing while one may be still to come. All are
+   * written before any is committed, so a shard that has since been read to its end has no other.
+   */
+  private List<Seen> next(Tail tail) {
+    List<Seen> heads =
+        waiting.stream()
+            .map(Queue::peek)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingLong(seen -> seen.recount.committedMs()))
+            .toList();
+    for (int shard = 0; shard < waiting.size() && !heads.isEmpty(); shard++) {
+      boolean hasNone = tail.completeAsOfMs(shard) > heads.get(0).atMs && loader.isIdle(shard);
+      if (waiting.get(shard).isEmpty() && !hasNone) {
+        return List.of();
+      }
+    }
+    return heads.stream()
+        .filter(seen -> isOfSameWindow(seen.recount, heads.get(0).recount))
+        .toList();
+  }
+
+  private static boolean isOfSameWindow(Result one, Result other) {
+    return one.startMs() == other.startMs()
+        && one.summary().query().equals(other.summary().query());
   }
 
   /** A recount is written after its window, so those before the horizon are of no use. */
@@ -95,9 +137,10 @@ final class RecountFollower implements Persistent.Work {
     }
   }
 
-  private void add(Result recount, long seenMs) throws InterruptedException {
+  private void add(Result[] recount, long seenMs) throws InterruptedException {
     // Its result was committed first, but may not have been read yet.
-    while (!store.hasResultOf(recount) && resultsCompleteAsOfMs.getAsLong() <= seenMs) {
+    while (!Arrays.stream(recount).allMatch(store::hasResultOf)
+        && resultsCompleteAsOfMs.getAsLong() <= seenMs) {
       Thread.sleep(PAUSE_MS);
     }
     while (true) {
@@ -110,7 +153,7 @@ final class RecountFollower implements Persistent.Work {
         if (failure.isPresent() && failure.get().why() == Unanswerable.Why.FORGOTTEN) {
           LOG.warn(
               "Totals cannot use the recount of {}: {}",
-              recount.startMs(),
+              recount[0].startMs(),
               failure.get().getMessage());
           return;
         }

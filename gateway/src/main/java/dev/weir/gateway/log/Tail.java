@@ -150,6 +150,11 @@ final class Tail implements AutoCloseable {
     return Arrays.stream(atEndMs).min().orElseThrow();
   }
 
+  /** The same for one partition. */
+  long completeAsOfMs(int partition) {
+    return atEndMs[partition];
+  }
+
   @Override
   public void close() {
     brokers.close();

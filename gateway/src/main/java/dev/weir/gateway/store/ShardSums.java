@@ -2,7 +2,6 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -112,29 +110,40 @@ public final class ShardSums {
     return new ShardSums(totalling, key, more, sums);
   }
 
-  /**
-   * Checks a window's result against its recount, and puts the recount in its place.
-   *
-   * @param rows gives the rows of other windows of this period, or throws {@link Unanswerable}
-   */
-  ShardSums recounted(Result recount, Function<List<Location>, List<Result>> rows) {
+  boolean canUse(Result recount) {
+    return entry(recount.startMs()).filter(entry -> !entry.isRecounted()).isPresent()
+        && !recount.summary().hasUnseen();
+  }
+
+  /** The rows that {@link #recounted} needs: the result, and those in the same rollup. */
+  List<Location> neededFor(Result recount) {
+    Entry old = entry(recount.startMs()).orElseThrow();
+    return entries.stream()
+        .filter(each -> hasSums() ? each.certainty() == old.certainty() : each.equals(old))
+        .map(Entry::best)
+        .toList();
+  }
+
+  /** Whether these are what one recount makes of some others. */
+  boolean follows(ShardSums earlier) {
+    return entries.size() == earlier.entries.size()
+        && edition().recounts == earlier.edition().recounts + 1;
+  }
+
+  /** Checks a window's result against its recount, and puts the recount in its place. */
+  ShardSums recounted(Result recount, Map<Location, Result> rows) {
     int index = indexOf(recount.startMs());
     Entry old = entries.get(index);
     Certainty certainty = totalling.certainty(recount);
-    Result result = rows.apply(List.of(old.result())).get(0);
-    Checks checks = Checks.of(totalling.query(), result, recount);
+    Checks checks = Checks.of(totalling.query(), rows.get(old.result()), recount);
     List<Entry> changed = new ArrayList<>(entries);
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
-    boolean confirmed =
-        old.certainty() == Certainty.EXACT
-            && certainty == Certainty.EXACT
-            && checks.missed(Basis.EXACT) == 0;
-    if (hasSums() && !confirmed) {
-      // The result is asked for again, so that making room for the others does not push it out.
-      List<Location> peers =
-          entries.stream().filter(e -> e.certainty() == old.certainty()).map(Entry::best).toList();
+    if (hasSums()) {
       List<Result> others =
-          rows.apply(peers).stream().filter(peer -> peer.startMs() != old.startMs()).toList();
+          neededFor(recount).stream()
+              .filter(at -> !at.equals(old.result()))
+              .map(rows::get)
+              .toList();
       sums.put(old.certainty(), new Rollup(totalling, old.certainty()).plus(others));
       sums.put(certainty, sums.get(certainty).plus(List.of(recount)));
     }

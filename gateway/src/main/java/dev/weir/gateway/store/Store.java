@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The recent part of the results topic, in bounded memory. It knows which part that is, and refuses
@@ -118,42 +119,46 @@ public final class Store {
   }
 
   /**
-   * Audits a result by its recount, which totals use from then on. Nothing else changes. A recount
-   * is passed over if it is the window's second, has no result, or itself lacks input.
+   * Audits one query's results for a window by their recounts, which totals use from then on: all
+   * shards at once, so that no total has half of a recount. One is passed over if it is the
+   * window's second, has no result, or itself lacks input.
    *
    * @throws Unanswerable if old rows must be read first
    */
-  public void addRecount(Result recount) {
-    String query = recount.summary().query();
-    ShardSums before;
-    ShardSums after;
+  public void addRecount(Result... shardsOfWindow) {
+    String query = shardsOfWindow[0].summary().query();
+    Map<Result, ShardSums> changes = new HashMap<>();
     do {
-      before = sumsOf(recount);
-      boolean usable =
-          before.entry(recount.startMs()).filter(entry -> !entry.isRecounted()).isPresent()
-              && !recount.summary().hasUnseen();
-      after = usable ? before.recounted(recount, wanted -> rows(query, wanted)) : null;
-    } while (!finishRecount(recount, before, after));
+      changes.clear();
+      Map<Result, ShardSums> before = new HashMap<>();
+      Stream.of(shardsOfWindow).forEach(recount -> before.put(recount, sumsOf(recount)));
+      before.entrySet().removeIf(each -> !each.getValue().canUse(each.getKey()));
+      List<Location> needed = new ArrayList<>();
+      before.forEach((recount, sums) -> needed.addAll(sums.neededFor(recount)));
+      Map<Location, Result> rows = new HashMap<>();
+      rows(query, needed).forEach(result -> rows.put(result.location(), result));
+      before.forEach((recount, sums) -> changes.put(recount, sums.recounted(recount, rows)));
+    } while (!finishRecount(shardsOfWindow, changes));
   }
 
   private synchronized ShardSums sumsOf(Result recount) {
     return periods(recount.summary().query()).sums(recount);
   }
 
-  /** False if the sums changed while the new ones, if there are any, were being worked out. */
-  private synchronized boolean finishRecount(Result recount, ShardSums before, ShardSums after) {
-    if (after != null) {
-      if (!sumsOf(recount).edition().equals(before.edition())) {
-        return false;
-      }
-      periods(recount.summary().query()).put(after);
-      cache.put(recount);
-      version++;
-      recounts++;
-      fitBudget();
+  /** False if results were added to the sums while the new ones were being worked out. */
+  private synchronized boolean finishRecount(Result[] all, Map<Result, ShardSums> changes) {
+    if (!changes.keySet().stream().allMatch(each -> changes.get(each).follows(sumsOf(each)))) {
+      return false;
     }
-    int shard = recount.shard();
-    recounted = recounted.with(shard, Math.max(recounted.offset(shard), recount.offset()));
+    changes.values().forEach(sums -> periods(sums.key().query()).put(sums));
+    changes.keySet().forEach(cache::put);
+    version += changes.size();
+    recounts += changes.size();
+    for (Result each : all) {
+      recounted =
+          recounted.with(each.shard(), Math.max(recounted.offset(each.shard()), each.offset()));
+    }
+    fitBudget();
     return true;
   }
 

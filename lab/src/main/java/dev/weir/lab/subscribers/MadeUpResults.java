@@ -92,6 +92,15 @@ public final class MadeUpResults implements AutoCloseable {
     inTransaction = false;
   }
 
+  /** Commits one shard after another, as the markers of one transaction may reach their brokers. */
+  public void commitInTurn(Runnable afterEach) {
+    for (var shard : shards) {
+      shard.commitTransaction();
+      afterEach.run();
+    }
+    inTransaction = false;
+  }
+
   public void abort() {
     shards.forEach(KafkaProducer::abortTransaction);
     inTransaction = false;

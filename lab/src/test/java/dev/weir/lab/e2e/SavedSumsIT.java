@@ -51,11 +51,15 @@ class SavedSumsIT {
         publish(results, WINDOWS - 20, WINDOWS - 2);
         recount(recounts, 0, 300);
         await().atMost(Site.PATIENCE).until(() -> read(manifests).size() > early);
-        assertThat(awaitRecounted(one, 30)).isEqualTo(awaitRecounted(other, 30));
+        JsonNode totals = awaitRecounted(one, 30);
+        assertThat(awaitRecounted(other, 30)).isEqualTo(totals);
+
+        recounts.write(startMs(300), true);
+        recounts.commitInTurn(() -> assertHasAllOrNoneOfARecount(one, totals));
       }
       // With no gateway running, so that no snapshot has these.
       publish(results, WINDOWS - 2, WINDOWS);
-      recount(recounts, 300, WINDOWS);
+      recount(recounts, 301, WINDOWS);
       recount(recounts, 0, 1);
     }
 
@@ -77,6 +81,14 @@ class SavedSumsIT {
       admin.deleteRecords(Map.of(new TopicPartition(topics.results(), 0), old)).all().get();
     }
     assertANewGatewayIsExactFrom(0);
+  }
+
+  private void assertHasAllOrNoneOfARecount(Gateway gateway, JsonNode before) {
+    await()
+        .during(Duration.ofSeconds(2))
+        .until(
+            () -> GatewayIT.ask(gateway.port(), "totals?from=0"),
+            now -> now.equals(before) || now.get("recounted_windows").asInt() == 31);
   }
 
   private void assertANewGatewayIsExactFrom(int... windows) throws Exception {
