@@ -109,10 +109,21 @@ class AbuseTest {
   }
 
   @Test
-  void aConnectionCannotPipelineHealthChecksForEver() throws Exception {
+  void aConnectionThatPipelinesHealthChecksGetsOneAnswer() throws Exception {
     String answers = ask("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(100));
 
-    assertThat(answers.split("alive", -1)).hasSize(64 + 1);
+    assertThat(answers).containsOnlyOnce("alive");
+  }
+
+  @Test
+  void aConnectionIsKeptForSomeHealthChecksButNotForEver() throws Exception {
+    int kept = 0;
+    while (kept < 100
+        && served.get("/healthz").response().headers().firstValue("Connection").isEmpty()) {
+      kept++;
+    }
+
+    assertThat(kept).isEqualTo(63);
   }
 
   @Test

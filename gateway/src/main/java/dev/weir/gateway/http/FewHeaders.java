@@ -28,6 +28,11 @@ final class FewHeaders extends HttpConnectionFactory {
         new CountingConnection(getHttpConfiguration(), connector, endPoint), connector, endPoint);
   }
 
+  /** Whether a client has sent more before the answer to its request. No browser does. */
+  static boolean isPipelining(Connection connection) {
+    return connection instanceof HttpConnection http && !http.isRequestBufferEmpty();
+  }
+
   private static final class CountingConnection extends HttpConnection {
 
     CountingConnection(HttpConfiguration configuration, Connector connector, EndPoint endPoint) {

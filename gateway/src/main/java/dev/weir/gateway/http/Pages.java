@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,9 +23,16 @@ final class Pages {
           "svg", "image/svg+xml",
           "json", Body.JSON);
 
+  /** Holds only files that exist, so it stays small. */
+  private static final Map<String, Reply> FOUND = new ConcurrentHashMap<>();
+
   private Pages() {}
 
   static Optional<Reply> find(String path) {
+    return Optional.ofNullable(FOUND.computeIfAbsent(path, any -> read(path).orElse(null)));
+  }
+
+  private static Optional<Reply> read(String path) {
     Matcher file = FILE.matcher(path.equals("/") ? "/index.html" : path);
     if (!file.matches() || !TYPES.containsKey(file.group(2))) {
       return Optional.empty();

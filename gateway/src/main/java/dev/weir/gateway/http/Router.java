@@ -26,7 +26,7 @@ import org.eclipse.jetty.util.Callback;
  */
 public final class Router extends Handler.Abstract {
 
-  /** A client that pipelines without end would otherwise keep one of the server's threads. */
+  /** A client that asks without a pause would otherwise keep one of the server's threads. */
   private static final int MOST_PLAIN_REQUESTS_PER_CONNECTION = 64;
 
   /** A range may move on while its rows are read, and a breakdown needs those of two queries. */
@@ -110,7 +110,8 @@ public final class Router extends Handler.Abstract {
       inTurn(exchange, () -> admit(path, request));
       return true;
     }
-    if (exchange.connection().getMessagesIn() >= MOST_PLAIN_REQUESTS_PER_CONNECTION) {
+    if (exchange.connection().getMessagesIn() >= MOST_PLAIN_REQUESTS_PER_CONNECTION
+        || FewHeaders.isPipelining(exchange.connection())) {
       exchange.hangUpAfterwards();
     }
     try {
