@@ -61,6 +61,10 @@ final class Vitals implements Worker.Task {
         "weir.events.stragglers",
         "Events stamped inside a window that was proven closed: a broker's clock went back",
         v -> sum(Reader.Stats::stragglers));
+    counter(
+        "weir.rescues",
+        "Partitions sampled for a silent or slow reader at a close",
+        v -> (double) lanes.rescues());
     counter("weir.rebalances", "Assignments received", v -> (double) membership.assignments());
     gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
     gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());

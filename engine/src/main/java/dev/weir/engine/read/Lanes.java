@@ -55,6 +55,9 @@ public final class Lanes implements AutoCloseable {
   /** For each partition being rescued, its turn in the deal among lanes. */
   private final Map<Integer, Integer> rescuerOf = new HashMap<>();
 
+  private Map<Integer, Checkpoint> rescuing = Map.of();
+  private long rescues;
+
   private final Balance balance = new Balance();
   private final Map<Integer, Object> moving = new HashMap<>();
   private volatile int room;
@@ -111,6 +114,11 @@ public final class Lanes implements AutoCloseable {
     return new Progress(context.node(), rescueCpus(), Map.copyOf(saved));
   }
 
+  /** How many times it has been given a partition to rescue. */
+  public synchronized long rescues() {
+    return rescues;
+  }
+
   private double rescueCpus() {
     return Math.min(lanes.size(), shared.cpu().cpus());
   }
@@ -119,7 +127,11 @@ public final class Lanes implements AutoCloseable {
   public synchronized void rescue(RescuePlan plan) {
     Map<Integer, Checkpoint> own = plan.tasksOf(context.node());
     rescuerOf.keySet().retainAll(plan.tasks().keySet());
-    if (!rescuerOf.keySet().containsAll(own.keySet())) {
+    long fresh =
+        own.entrySet().stream().filter(task -> !rescuing.entrySet().contains(task)).count();
+    rescuing = own;
+    rescues += fresh;
+    if (fresh > 0) {
       LOG.info("Rescuing partitions {}, whose readers are silent or slow", own.keySet());
       room = roomFor(context.layout(), laneOf.size() + own.size());
     }

@@ -34,6 +34,9 @@ public final class RescuePlanning implements Worker.Task {
 
   private static final long IDLE_MS = 1000;
 
+  /** With a long deadline no window may need watching for hours, and reports must not pile up. */
+  private static final long MOST_UNREAD_MS = 15_000;
+
   private final Context context;
   private final MergerReplicas replicas;
   private final Supplier<Plans> plans;
@@ -41,6 +44,7 @@ public final class RescuePlanning implements Worker.Task {
   private final InputWidth width;
   private KafkaConsumer<byte[], byte[]> consumer;
   private RescuePlanner planner;
+  private long readToMs;
 
   public RescuePlanning(Context context, MergerReplicas replicas, Supplier<Plans> plans) {
     this.context = context;
@@ -63,7 +67,7 @@ public final class RescuePlanning implements Worker.Task {
       }
       long nowMs = context.clock().nowMs();
       long window = Math.max(times.window(nowMs), plans.get().settledBeforeMs());
-      if (nowMs < times.watchFromMs(window)) {
+      if (nowMs < times.watchFromMs(window) && nowMs - readToMs < MOST_UNREAD_MS) {
         Worker.rest(Math.min(IDLE_MS, times.watchFromMs(window) - nowMs));
       } else {
         watch(window, nowMs);
@@ -93,6 +97,7 @@ public final class RescuePlanning implements Worker.Task {
     }
     RescuePlan latest = null;
     for (var record : consumer.poll(Duration.ofMillis(times.roundMs()))) {
+      readToMs = record.timestamp();
       planner.inputHas(width.partitions());
       latest =
           Progress.parse(record.value())
