@@ -52,6 +52,9 @@ public final class MergerReplica {
   private static final long WATCH_MS = 20;
   private static final long IDLE_MS = 500;
 
+  /** From this long before a close, records are taken as soon as they come. */
+  private static final long ALERT_MS = 1000;
+
   /**
    * What a replica is given.
    *
@@ -234,6 +237,9 @@ public final class MergerReplica {
     // its code and strata are new. So it drafts an open window for nothing, once most of it is in.
     if (!hasRendered && merger.bytesHeld() > 0 && (tenthsLeft == 1 || tenthsLeft == 2)) {
       render(merger.draft(openWindowMs));
+    }
+    if (nowMs < owedSinceMs && untilEndMs > IDLE_MS + ALERT_MS) {
+      log.letGather(IDLE_MS);
     }
     log.poll(Math.min(IDLE_MS, untilEndMs), records);
   }

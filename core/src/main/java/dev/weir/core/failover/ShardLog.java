@@ -57,6 +57,12 @@ public interface ShardLog {
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);
 
+  /**
+   * Says that nothing is urgent for this long. A log for which a poll is dear may wait meanwhile,
+   * so that the next poll takes many records at once.
+   */
+  default void letGather(long waitMs) {}
+
   /** Asks for the ledger's end offset. */
   Reply ledgerEnd();
 

@@ -41,6 +41,11 @@ public final class FetchScheduler {
   private static final long PAUSE_FOR_EACH_LINE_MS = 6;
   private static final long LONGEST_PAUSE_MS = 180;
 
+  /** With little input a fetch waits for this many events, unless a close is near. */
+  private static final double EVENTS_WORTH_A_FETCH = 10_000;
+
+  private static final long CLOSE_IS_NEAR_MS = 1000;
+
   private static final long PAUSE_AT_CLOSE_MS = 10;
   private static final long CLOSE_LASTS_MS = 300;
 
@@ -117,9 +122,7 @@ public final class FetchScheduler {
       }
     }
     Map<Connection, List<Asked>> byConnection = byConnection(byLeader);
-    long pauseMs =
-        Math.max(
-            PAUSE_MS, Math.min(LONGEST_PAUSE_MS, PAUSE_FOR_EACH_LINE_MS * byConnection.size()));
+    long pauseMs = pauseMs(cursors, byConnection.size(), nowMs);
     long nextMs = askWindowEnds(skipping, 2 * pauseMs, nowMs);
     byConnection.values().forEach(asked -> asked.removeIf(each -> each.offsets() == 0));
     byConnection.values().removeIf(List::isEmpty);
@@ -139,6 +142,18 @@ public final class FetchScheduler {
       }
     }
     return nextMs;
+  }
+
+  private long pauseMs(List<Cursor> cursors, int connections, long nowMs) {
+    double eventsPerSecond = 0;
+    boolean isCalm = reader.decodesAll();
+    for (Cursor cursor : cursors) {
+      eventsPerSecond += cursor.eventsPerSecond();
+      isCalm &= cursor.isLocated() && cursor.windowEndMs() - nowMs > CLOSE_IS_NEAR_MS;
+    }
+    double gatherMs = 1e3 * EVENTS_WORTH_A_FETCH * connections / Math.max(1, eventsPerSecond);
+    long pauseMs = Math.max(PAUSE_FOR_EACH_LINE_MS * connections, isCalm ? (long) gatherMs : 0);
+    return Math.max(PAUSE_MS, Math.min(LONGEST_PAUSE_MS, pauseMs));
   }
 
   private boolean skips(Cursor cursor, long nowMs) {

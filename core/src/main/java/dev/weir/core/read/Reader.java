@@ -118,7 +118,7 @@ public final class Reader {
     allocation = new Plans(layout, setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
     digests = new Digests(Rounds.of(layout.job()));
-    flushes = new Flushes(schedule.windowMs());
+    flushes = new Flushes(schedule.windowMs(), setup.scanning().shards());
     work = new Work(setup.cpuNs());
     RescueSchedule times = new RescueSchedule(schedule);
     rescues = new Rescues(times, this::cursor);
@@ -288,6 +288,11 @@ public final class Reader {
           budgetFor(cursor, lastWindowMs, nowMs),
           nowMs);
     }
+  }
+
+  /** Whether it can afford to shed nothing at present. */
+  public boolean decodesAll() {
+    return controller.ruling().budget().decodesAll();
   }
 
   /** Whether a cursor sheds enough ranges to be served through {@link #skip}. */

@@ -114,10 +114,10 @@ public final class Membership implements Worker.Task {
                     Math.max(10_000, offer.sessionTimeoutMs()),
                     "metadata.max.age.ms",
                     5000,
-                    // Also how often the heartbeat thread wakes, at 3% of a core for the usual 10
-                    // ms.
-                    "retry.backoff.ms",
-                    100,
+                    // This is how often both of its threads wake when idle. Retries are
+// still held to retry.backoff.max.ms.
+"retry.backoff.ms",
+(int) POLL_MS,
                     Assignor.MEMBERSHIP_CONFIG,
                     this));
     consumer.subscribe(List.of(topic()), new FetchNothing());

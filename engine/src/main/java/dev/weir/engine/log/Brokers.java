@@ -91,18 +91,7 @@ public final class Brokers implements AutoCloseable {
         ClientUtils.parseAndValidateAddresses(
             config.getList("bootstrap.servers"), config.getString("client.dns.lookup")));
     selector =
-        new Selector(
-            NetworkReceive.UNLIMITED,
-            config.getLong("connections.max.idle.ms"),
-            metrics,
-            time,
-            "weir-fetch",
-            Map.of(),
-            false,
-            false,
-            ClientUtils.createChannelBuilder(config, time, log),
-            buffers,
-            log);
+        new WholeResponseSelector(config.getLong("connections.max.idle.ms"), metrics, time, ClientUtils.createChannelBuilder(config, time, log), buffers, log);
     client =
         new NetworkClient(
             selector,

@@ -6,6 +6,7 @@ import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.Context;
+import dev.weir.engine.Worker;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -68,6 +69,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public long inputReplacedMs() {
     return width.replacedMs();
+  }
+
+  @Override
+  public void letGather(long waitMs) {
+    if (!consumer.mayBeBehind()) {
+      Worker.rest(waitMs);
+    }
   }
 
   @Override

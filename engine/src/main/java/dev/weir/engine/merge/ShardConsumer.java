@@ -41,6 +41,9 @@ final class ShardConsumer implements AutoCloseable {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  /** A poll that brings less than this has most likely left nothing at the broker. */
+  private static final int LARGE_POLL_BYTES = 64 << 10;
+
   private static final Map<String, Object> SETTINGS =
       Map.ofEntries(
           entry("fetch.max.wait.ms", 900),
@@ -61,6 +64,7 @@ final class ShardConsumer implements AutoCloseable {
   private Node restartedFrom;
   private Optional<Ledger> lastLedger = Optional.empty();
   private boolean inDoubt = true;
+  private long polledBytes;
 
   /** {@code consumerFrom} makes a consumer that first asks the brokers at some addresses. */
   ShardConsumer(
@@ -150,7 +154,9 @@ final class ShardConsumer implements AutoCloseable {
   }
 
   void poll(long timeoutMs, ShardLog.Listener listener) {
+    polledBytes = 0;
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(timeoutMs))) {
+      polledBytes += record.serializedValueSize();
       if (record.topic().equals(ledger.topic())) {
         hearLedger(record, listener);
       } else {
@@ -162,6 +168,10 @@ final class ShardConsumer implements AutoCloseable {
         }
       }
     }
+  }
+
+  boolean mayBeBehind() {
+    return polledBytes >= LARGE_POLL_BYTES;
   }
 
   private void hearLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
