@@ -110,7 +110,7 @@ public final class CpuLimit {
     return Math.min(asked, granted);
   }
 
-  double used() {
+  public double used() {
     return used;
   }
 

@@ -12,6 +12,7 @@ import dev.weir.engine.recount.Recounts;
 import dev.weir.engine.rescue.ProgressSender;
 import dev.weir.engine.rescue.RescuePlanFollower;
 import dev.weir.engine.rescue.RescuePlanning;
+import dev.weir.engine.warm.VectorPractice;
 import dev.weir.engine.warm.WarmUp;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -177,6 +178,7 @@ public final class Node implements AutoCloseable {
       closers.push(
           context.start("rescue-planner", new RescuePlanning(context, replicas, plans))::close);
       if (offer.reads()) {
+        closers.push(context.start("vectors", new VectorPractice(cpu, warmUp::isQuietMoment))::close);
         closers.push(context.start("rescue", new RescuePlanFollower(context, lanes))::close);
         closers.push(
             context.start("progress", new ProgressSender(context, lanes, plans, available::isDone))

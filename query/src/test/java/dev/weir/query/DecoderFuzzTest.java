@@ -1,14 +1,19 @@
 package dev.weir.query;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.query.json.NameSearch;
+import dev.weir.query.json.Vectors;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -111,6 +116,36 @@ class DecoderFuzzTest {
           .as(() -> new String(bytes, ISO_8859_1))
           .isEqualTo(peeks(job, replay, Slice.among(bytes, random)));
     }
+  }
+
+  @Property
+  void vectorsFindWhatProbesFindEvenInInvalidEvents(@ForAll("jobs") Job job, @ForAll long seed) {
+    assumeTrue(Vectors.areAvailable());
+    Random random = new Random(seed);
+    Mischief mischief = new Mischief(job, random);
+    String name = job.fields().get(random.nextInt(job.fields().size())).name();
+    NameSearch search = new NameSearch(List.of(name));
+    for (int i = 0; i < EVENTS_PER_TRY; i++) {
+      byte[] bytes = i % 4 == 0 ? mischief.event() : withPlainLetters(mischief.event());
+      Slice slice = Slice.among(bytes, random.nextInt(200), random.nextInt(600), random);
+      int end = slice.start() + slice.length();
+      search.searchByProbes(slice.buffer(), slice.start(), end);
+      int byProbes = search.valueStart(0);
+      boolean answered = search.searchByVectors(slice.buffer(), slice.start(), end);
+      Statistics.collect(answered && byProbes != NameSearch.ABSENT);
+      if (answered) {
+        assertThat(search.valueStart(0)).as(() -> new String(bytes, ISO_8859_1)).isEqualTo(byProbes);
+      }
+    }
+    Statistics.coverage(found -> found.check(true).percentage(percent -> percent > 20));
+  }
+
+  /** Vectors leave an event with escaped letters to the probes, and nearly every one has some. */
+  private static byte[] withPlainLetters(byte[] event) {
+    return Pattern.compile("\\\\u00([3-7]\\p{XDigit})")
+        .matcher(new String(event, ISO_8859_1))
+        .replaceAll(escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))))
+        .getBytes(ISO_8859_1);
   }
 
   @Property

@@ -17,8 +17,11 @@ record Slice(byte[] buffer, int start, int length) {
 
   /** The neighbours are pieces of the bytes themselves, which most resemble a continuation. */
   static Slice among(byte[] bytes, Random random) {
-    int start = random.nextInt(3) * random.nextInt(20);
-    byte[] buffer = new byte[start + bytes.length + Decoder.PADDING];
+    return among(bytes, random.nextInt(3) * random.nextInt(20), 0, random);
+  }
+
+  static Slice among(byte[] bytes, int start, int morePadding, Random random) {
+    byte[] buffer = new byte[start + bytes.length + Decoder.PADDING + morePadding];
     int shift = random.nextInt(1000);
     for (int i = 0; i < buffer.length; i++) {
       buffer[i] = bytes.length == 0 ? (byte) '{' : bytes[(i + shift) % bytes.length];

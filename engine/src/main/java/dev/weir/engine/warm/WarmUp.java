@@ -64,6 +64,11 @@ public final class WarmUp implements Worker.Task {
     return warm;
   }
 
+  /** Whether the node is warm, and no close is near. For any thread. */
+  public boolean isQuietMoment() {
+    return warm && isGoodMoment(context.clock().nowMs());
+  }
+
   /** Completes once the node is warm, or has been given work for want of a warm one. */
   public CompletableFuture<Void> available() {
     return available;

@@ -8,6 +8,7 @@ import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
 import dev.weir.query.json.FieldReader;
+import dev.weir.query.json.Vectors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -37,6 +38,9 @@ public final class PeekBench implements Runnable {
   @Option(names = "--rounds", description = "Timed passes, after as many to warm up. Default: 100.")
   int rounds = 100;
 
+  @Option(names = "--vectors", description = "Let the name search use vector instructions.")
+  boolean vectors;
+
   /** Reads one event, and returns its cost. */
   interface Design {
     long cost(byte[] buffer, int start, int end);
@@ -45,6 +49,9 @@ public final class PeekBench implements Runnable {
   @Override
   public void run() {
     PeekEvents events = PeekEvents.generate(shape, EVENTS, 1);
+    while (vectors && Vectors.areAvailable() && !Vectors.areFast()) {
+      Vectors.practise();
+    }
     Map<String, Design> designs = new Designs().all();
     Map<String, double[]> timesNs = new LinkedHashMap<>();
     designs.keySet().forEach(name -> timesNs.put(name, new double[rounds]));

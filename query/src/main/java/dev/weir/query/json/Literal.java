@@ -35,6 +35,15 @@ final class Literal {
     return bytes[index];
   }
 
+  boolean contains(int character) {
+    for (byte each : bytes) {
+      if (each == character) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether the text is at a position, and stops by {@code end}. */
   boolean isAt(byte[] buffer, int at, int end) {
     long differences =

@@ -16,6 +16,10 @@ import java.util.List;
  * first one's object. If so the first stays, and otherwise it gives way. So a top-level member
  * displaces every earlier one, and only another top-level member can displace it.
  *
+ * <p><b>With vectors.</b> If one name is wanted and {@link Vectors} are fast, they find its usual
+ * spelling instead. Any sign of another spelling leaves the event to the probes, so the answer is
+ * the same for all bytes, valid or not.
+ *
  * <p>For valid JSON, then, the answer is the last top-level member of that name if there is one,
  * and otherwise perhaps a nested one. For other bytes it is arbitrary, but takes linear time. One
  * thread owns an instance. {@code journal/peek.md} has the measurements.
@@ -42,6 +46,8 @@ public final class NameSearch {
 
   /** For each slot, one of the names that its grams come from. */
   private final byte[] likelyNames = new byte[1 << SLOT_BITS];
+
+  private final Vectors.Watch vectors = new Vectors.Watch();
 
   private final int[] valueStarts;
 
@@ -74,6 +80,44 @@ public final class NameSearch {
   }
 
   public void search(byte[] buffer, int start, int end) {
+    if (valueStarts.length != 1 || !Vectors.areFast() || !searchByVectors(buffer, start, end)) {
+      searchByProbes(buffer, start, end);
+    }
+  }
+
+  /**
+   * Looks for the first name alone. Vectors must be available.
+   *
+   * @return false if the answer must be left to the probes
+   */
+  public boolean searchByVectors(byte[] buffer, int start, int end) {
+    Literal usual = usualSpellings[0];
+    int length = usual.length() - "\"\":".length();
+    if (start < length || end + 2 * VectorScan.LANES > buffer.length) {
+      return false;
+    }
+    valueStarts[0] = ABSENT;
+    byte lastLetter = usual.byteAt(length);
+    for (int at = start; (at = vectors.next(buffer, at, end, length, lastLetter)) < end; at++) {
+      int quote = at - length;
+      if (buffer[at] == '\\') {
+        if (usual.contains(Escapes.unit(buffer, at, end))) {
+          return false;
+        }
+      } else if (quote > start && usual.isAt(buffer, quote, end) && mayPrecede(buffer[quote - 1])) {
+        offer(0, buffer, Tokens.skipSpace(buffer, quote + usual.length(), end));
+      } else if (quote > start && names.find(buffer, quote, end) != FieldNames.NONE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean mayPrecede(byte b) {
+    return b == ',' || b == '{' || Tokens.isSpace(b);
+  }
+
+  public void searchByProbes(byte[] buffer, int start, int end) {
     Arrays.fill(valueStarts, ABSENT);
     for (int first = start + stride - 1; first < end; first += Long.SIZE * stride) {
       for (long hits = probe(buffer, first, end); hits != 0; hits &= hits - 1) {
