@@ -34,18 +34,6 @@ import java.util.WeakHashMap;
  */
 public final class FetchScheduler {
 
-  private static final long PAUSE_MS = 60;
-
-  // A fetch costs as much as some hundreds of events, so with many brokers each is asked less
-  // often.
-  private static final long PAUSE_FOR_EACH_LINE_MS = 6;
-  private static final long LONGEST_PAUSE_MS = 180;
-
-  /** With little input a fetch waits for this many events, unless a close is near. */
-  private static final double EVENTS_WORTH_A_FETCH = 10_000;
-
-  private static final long CLOSE_IS_NEAR_MS = 1000;
-
   private static final long PAUSE_AT_CLOSE_MS = 10;
   private static final long CLOSE_LASTS_MS = 300;
 
@@ -84,6 +72,7 @@ public final class FetchScheduler {
   private final InputFeed.LossListener losses;
   private final WindowEnds windowEnds;
   private final FetchSizes sizes = new FetchSizes();
+  private final FetchPace pace = new FetchPace();
   private final Routes routes = new Routes();
   private final Map<Connection, Line> lines = new HashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
@@ -122,7 +111,7 @@ public final class FetchScheduler {
       }
     }
     Map<Connection, List<Asked>> byConnection = byConnection(byLeader);
-    long pauseMs = pauseMs(cursors, byConnection.size(), nowMs);
+    long pauseMs = pace.pauseMs(cursors, byConnection.size(), reader.decodesAll(), nowMs);
     long nextMs = askWindowEnds(skipping, 2 * pauseMs, nowMs);
     byConnection.values().forEach(asked -> asked.removeIf(each -> each.offsets() == 0));
     byConnection.values().removeIf(List::isEmpty);
@@ -142,18 +131,6 @@ public final class FetchScheduler {
       }
     }
     return nextMs;
-  }
-
-  private long pauseMs(List<Cursor> cursors, int connections, long nowMs) {
-    double eventsPerSecond = 0;
-    boolean isCalm = reader.decodesAll();
-    for (Cursor cursor : cursors) {
-      eventsPerSecond += cursor.eventsPerSecond();
-      isCalm &= cursor.isLocated() && cursor.windowEndMs() - nowMs > CLOSE_IS_NEAR_MS;
-    }
-    double gatherMs = 1e3 * EVENTS_WORTH_A_FETCH * connections / Math.max(1, eventsPerSecond);
-    long pauseMs = Math.max(PAUSE_FOR_EACH_LINE_MS * connections, isCalm ? (long) gatherMs : 0);
-    return Math.max(PAUSE_MS, Math.min(LONGEST_PAUSE_MS, pauseMs));
   }
 
   private boolean skips(Cursor cursor, long nowMs) {
@@ -284,6 +261,10 @@ public final class FetchScheduler {
     if (!fetched.batches().isEmpty()) {
       fetchedTo.put(asked.cursor(), fetched.batches().get(fetched.batches().size() - 1));
     }
+  }
+
+  boolean isUnhurried() {
+    return pace.isUnhurried();
   }
 
   public boolean hasArrivals() {

@@ -38,6 +38,7 @@ public final class InputFeed {
   private final FetchScheduler live;
   private final FetchScheduler rescue;
   private final FetchScheduler late;
+  private boolean unhurried;
 
   public InputFeed(Reader reader, InputLog log, Supply liveSupply, LossListener losses) {
     this.reader = reader;
@@ -53,8 +54,11 @@ public final class InputFeed {
   public long ask(long nowMs) {
     edges.attempt(nowMs);
     long liveMs = serve(reader.liveToRead(nowMs), liveSupply, live, nowMs);
-    long rescueMs = serve(reader.rescuesToRead(nowMs), Supply.BY_FETCHING, rescue, nowMs);
-    long lateMs = serve(reader.lateToRead(nowMs), Supply.BY_FETCHING, late, nowMs);
+    List<Cursor> rescuing = reader.rescuesToRead(nowMs);
+    long rescueMs = serve(rescuing, Supply.BY_FETCHING, rescue, nowMs);
+    List<Cursor> behind = reader.lateToRead(nowMs);
+    long lateMs = serve(behind, Supply.BY_FETCHING, late, nowMs);
+    unhurried = reader.decodesAll() && live.isUnhurried() && rescuing.isEmpty() && behind.isEmpty();
     return Math.min(liveMs, Math.min(rescueMs, lateMs));
   }
 
@@ -64,6 +68,11 @@ public final class InputFeed {
     }
     proofs.attempt(cursors, nowMs);
     return supply.serve(cursors, scheduler, nowMs);
+  }
+
+  /** Whether there is so little to read, and so long until a close, that no fetch is urgent. */
+  public boolean isUnhurried() {
+    return unhurried;
   }
 
   /** Whether anything has been fetched and not yet scanned. */

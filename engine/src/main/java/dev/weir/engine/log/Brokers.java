@@ -70,7 +70,7 @@ public final class Brokers implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final FetchBuffers buffers = new FetchBuffers();
   private final Metadata metadata;
-  private final Selector selector;
+  private final WholeResponseSelector selector;
   private final NetworkClient client;
   private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
   private final Map<Integer, Call> inFlight = new HashMap<>();
@@ -299,6 +299,11 @@ public final class Brokers implements AutoCloseable {
     }
     selector.completedReceives().forEach(receive -> received.add(receive.payload()));
     selector.clearCompletedReceives();
+  }
+
+  /** Says whether responses may take a little longer, if that saves CPU. */
+  public void beUnhurried(boolean unhurried) {
+    selector.gather(unhurried);
   }
 
   /** Reuses the memory of every response so far. */

@@ -18,7 +18,10 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 final class WholeResponseSelector extends Selector {
 
+  private static final long GATHER_MS = 5;
+
   private final Time time;
+  private boolean gathers;
   private volatile boolean woken;
 
   WholeResponseSelector(
@@ -43,6 +46,14 @@ final class WholeResponseSelector extends Selector {
     this.time = time;
   }
 
+  /**
+   * Whether to let a response's pieces gather for a moment between reads. That saves being woken
+   * for each, but may hold the broker up.
+   */
+  void gather(boolean gathers) {
+    this.gathers = gathers;
+  }
+
   @Override
   public void poll(long timeoutMs) throws IOException {
     long untilMs = time.hiResClockMs() + timeoutMs;
@@ -54,6 +65,9 @@ final class WholeResponseSelector extends Selector {
       long bytesBefore = bytes;
       bytes = unfinishedBytes();
       readOnlyAPart = bytes > bytesBefore && !hasNews();
+      if (readOnlyAPart && gathers && leftMs > GATHER_MS) {
+        time.sleep(GATHER_MS);
+      }
       leftMs = untilMs - time.hiResClockMs();
     } while (readOnlyAPart && leftMs > 0 && !woken);
     woken = false;

@@ -151,6 +151,7 @@ final class Lane implements Worker.Task {
       brokers.exchange(0);
       feed.scan(this::attend);
     } else {
+      brokers.beUnhurried(feed.isUnhurried());
       meter.waitIn(() -> brokers.exchange(Math.max(0, nextMs - nowMs)));
     }
     if (!feed.hasArrivals()) {
