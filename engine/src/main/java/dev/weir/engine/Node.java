@@ -178,7 +178,8 @@ public final class Node implements AutoCloseable {
       closers.push(
           context.start("rescue-planner", new RescuePlanning(context, replicas, plans))::close);
       if (offer.reads()) {
-        closers.push(context.start("vectors", new VectorPractice(cpu, warmUp::isQuietMoment))::close);
+        closers.push(
+            context.start("vectors", new VectorPractice(cpu, warmUp::isQuietMoment))::close);
         closers.push(context.start("rescue", new RescuePlanFollower(context, lanes))::close);
         closers.push(
             context.start("progress", new ProgressSender(context, lanes, plans, available::isDone))

@@ -1,8 +1,8 @@
 package dev.weir.query;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
@@ -134,7 +134,9 @@ class DecoderFuzzTest {
       boolean answered = search.searchByVectors(slice.buffer(), slice.start(), end);
       Statistics.collect(answered && byProbes != NameSearch.ABSENT);
       if (answered) {
-        assertThat(search.valueStart(0)).as(() -> new String(bytes, ISO_8859_1)).isEqualTo(byProbes);
+        assertThat(search.valueStart(0))
+            .as(() -> new String(bytes, ISO_8859_1))
+            .isEqualTo(byProbes);
       }
     }
     Statistics.coverage(found -> found.check(true).percentage(percent -> percent > 20));
@@ -144,7 +146,9 @@ class DecoderFuzzTest {
   private static byte[] withPlainLetters(byte[] event) {
     return Pattern.compile("\\\\u00([3-7]\\p{XDigit})")
         .matcher(new String(event, ISO_8859_1))
-        .replaceAll(escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))))
+        .replaceAll(
+            escape ->
+                Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))))
         .getBytes(ISO_8859_1);
   }
 

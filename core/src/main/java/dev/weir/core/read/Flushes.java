@@ -5,7 +5,8 @@ import dev.weir.core.sample.Scanner;
 /**
  * When a cursor sends a partial before its window is over. A partial is a checkpoint too, so more
  * of them mean less to read again after a crash. But each costs about as much as a few events for
- * every stratum in it, and as some hundreds for every shard that must be sent one, so a cursor waits for enough.
+ * every stratum in it, and as some hundreds for every shard that must be sent one, so a cursor
+ * waits for enough.
  */
 final class Flushes {
 
@@ -38,8 +39,8 @@ final class Flushes {
   }
 
   /**
-   * Whether a cursor has missed its tick. One that sheds ranges is in the middle of a range at nearly
-   * every tick, and would leave a whole window to be rescued.
+   * Whether a cursor has missed its tick. One that sheds ranges is in the middle of a range at
+   * nearly every tick, and would leave a whole window to be rescued.
    */
   boolean isOverdue(Cursor cursor, long nowMs) {
     Scanner scanner = cursor.scanner();
@@ -48,7 +49,8 @@ final class Flushes {
 
   private boolean isOlder(Cursor cursor, long extraMs, long nowMs) {
     Scanner scanner = cursor.scanner();
-    long worthwhile = eventsForShards + (long) EVENTS_PER_STRATUM * scanner.strata() + scanner.rowBytes();
+    long worthwhile =
+        eventsForShards + (long) EVENTS_PER_STRATUM * scanner.strata() + scanner.rowBytes();
     long dueAgeMs =
         scanner.eventsOpened() >= worthwhile ? periodMs / 2 : ANYWAY_AFTER_PERIODS * periodMs;
     return cursor.spanAgeMs(nowMs) >= dueAgeMs + extraMs && !scanner.isReadingRange();

@@ -115,9 +115,9 @@ public final class Membership implements Worker.Task {
                     "metadata.max.age.ms",
                     5000,
                     // This is how often both of its threads wake when idle. Retries are
-// still held to retry.backoff.max.ms.
-"retry.backoff.ms",
-(int) POLL_MS,
+                    // still held to retry.backoff.max.ms.
+                    "retry.backoff.ms",
+                    (int) POLL_MS,
                     Assignor.MEMBERSHIP_CONFIG,
                     this));
     consumer.subscribe(List.of(topic()), new FetchNothing());

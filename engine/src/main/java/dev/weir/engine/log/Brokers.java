@@ -28,8 +28,6 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.NetworkReceive;
-import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -91,7 +89,13 @@ public final class Brokers implements AutoCloseable {
         ClientUtils.parseAndValidateAddresses(
             config.getList("bootstrap.servers"), config.getString("client.dns.lookup")));
     selector =
-        new WholeResponseSelector(config.getLong("connections.max.idle.ms"), metrics, time, ClientUtils.createChannelBuilder(config, time, log), buffers, log);
+        new WholeResponseSelector(
+            config.getLong("connections.max.idle.ms"),
+            metrics,
+            time,
+            ClientUtils.createChannelBuilder(config, time, log),
+            buffers,
+            log);
     client =
         new NetworkClient(
             selector,

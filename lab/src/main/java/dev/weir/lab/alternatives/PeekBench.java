@@ -8,6 +8,7 @@ import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
 import dev.weir.query.json.FieldReader;
+import dev.weir.query.json.NameSearch;
 import dev.weir.query.json.Vectors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,9 +39,6 @@ public final class PeekBench implements Runnable {
   @Option(names = "--rounds", description = "Timed passes, after as many to warm up. Default: 100.")
   int rounds = 100;
 
-  @Option(names = "--vectors", description = "Let the name search use vector instructions.")
-  boolean vectors;
-
   /** Reads one event, and returns its cost. */
   interface Design {
     long cost(byte[] buffer, int start, int end);
@@ -49,9 +47,6 @@ public final class PeekBench implements Runnable {
   @Override
   public void run() {
     PeekEvents events = PeekEvents.generate(shape, EVENTS, 1);
-    while (vectors && Vectors.areAvailable() && !Vectors.areFast()) {
-      Vectors.practise();
-    }
     Map<String, Design> designs = new Designs().all();
     Map<String, double[]> timesNs = new LinkedHashMap<>();
     designs.keySet().forEach(name -> timesNs.put(name, new double[rounds]));
@@ -106,6 +101,7 @@ public final class PeekBench implements Runnable {
     private final JsonDecoder decoder = new JsonDecoder(job);
     private final Event event = new Event(names.size());
     private final FieldReader[] readers = new FieldReader[names.size()];
+    private final NameSearch costSearch = new NameSearch(List.of(names.get(COST)));
     private final WordScan wordScan = new WordScan(names.get(COST));
     private final Skim costSkim = new Skim(List.of(names.get(COST)));
     private final Skim skim = new Skim(names);
@@ -117,6 +113,9 @@ public final class PeekBench implements Runnable {
 
     Map<String, Design> all() {
       Map<String, Design> designs = new LinkedHashMap<>();
+      if (Vectors.areAvailable()) {
+        designs.put("sizes: vectors", this::sizesByVectors);
+      }
       designs.put("sizes: name search", this::sizesByNameSearch);
       designs.put("sizes: word scan", this::sizesByWordScan);
       designs.put("sizes: skim", this::sizesBySkim);
@@ -128,8 +127,14 @@ public final class PeekBench implements Runnable {
     }
 
     private long sizesByNameSearch(byte[] buffer, int start, int end) {
-      decoder.peekSizes(buffer, start, end - start, event);
-      return event.number(COST);
+      costSearch.searchByProbes(buffer, start, end);
+      return cost(buffer, costSearch.valueStart(0), end);
+    }
+
+    private long sizesByVectors(byte[] buffer, int start, int end) {
+      return costSearch.searchByVectors(buffer, start, end)
+          ? cost(buffer, costSearch.valueStart(0), end)
+          : sizesByNameSearch(buffer, start, end);
     }
 
     private long sizesByWordScan(byte[] buffer, int start, int end) {
