@@ -1,5 +1,6 @@
 package dev.weir.core.fetch;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -9,14 +10,15 @@ import java.util.function.IntPredicate;
  *
  * <p>A connection carries one socket buffer for each round trip, and a stock broker's is 100 KB:
  * two million events a second on loopback, and a tenth of that at 3 ms. So a connection that is
- * busy, or has fallen behind, passes a partition to a lighter one. Nothing moves back, since an
- * extra connection costs little and the next burst will want it.
+ * busy, or has fallen behind, passes a partition to a lighter one. Each connection is a fetch of
+ * its own, so they all move back once the broker is quiet.
  */
 final class Routes {
 
   static final int MOST_WAYS = 4;
 
   private static final double BUSY_EVENTS = 250_000;
+  private static final double QUIET_EVENTS = BUSY_EVENTS / 3;
   private static final double WORTH_A_MOVE = 0.8;
 
   private final Map<Integer, Integer> ways = new HashMap<>();
@@ -26,7 +28,7 @@ final class Routes {
   }
 
   /**
-   * Moves at most one of a broker's partitions.
+   * Moves at most one of a broker's partitions away, or all of them back.
    *
    * @param demands by partition: its events a second, and its backlog
    * @param isIdle whether a way has no fetch under way, which a move would repeat
@@ -34,6 +36,11 @@ final class Routes {
   void spread(Map<Integer, Double> demands, IntPredicate isIdle) {
     double[] loads = new double[MOST_WAYS];
     demands.forEach((partition, events) -> loads[wayOf(partition)] += events);
+    if (Arrays.stream(loads).sum() < QUIET_EVENTS) {
+      ways.entrySet()
+          .removeIf(way -> demands.containsKey(way.getKey()) && isIdle.test(way.getValue()));
+      return;
+    }
     int heaviest = 0;
     int lightest = 0;
     for (int way = 1; way < MOST_WAYS; way++) {

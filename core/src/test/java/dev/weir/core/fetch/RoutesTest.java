@@ -23,7 +23,16 @@ class RoutesTest {
 
     assertThat(ways.subList(0, 3)).doesNotHaveDuplicates();
     assertThat(settle(320_000, 140_000, 290_000, 1000)).isEqualTo(ways);
-    assertThat(settle(1, 1, 1, 1)).isEqualTo(ways);
+    assertThat(settle(60_000, 30_000, 60_000, 200)).isEqualTo(ways);
+  }
+
+  @Test
+  void partitionsReturnToOneConnectionOnceTheirBrokerIsQuiet() {
+    List<Integer> ways = settle(300_000, 300_000);
+    routes.spread(Map.of(0, 1.0, 1, 1.0), way -> false);
+
+    assertThat(List.of(routes.wayOf(0), routes.wayOf(1))).isEqualTo(ways).doesNotHaveDuplicates();
+    assertThat(settle(1, 1)).containsOnly(0);
   }
 
   @Test

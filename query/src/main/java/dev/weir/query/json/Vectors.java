@@ -26,7 +26,7 @@ public final class Vectors {
   private static final int SCANS_BETWEEN_TIMINGS = 128;
 
   private static final byte[] SAMPLE =
-      ("%100s\"name\"%100s\\u%300s").formatted("", "", "").getBytes(US_ASCII);
+      "%100s\"name\"%100s\\u%300s".formatted("", "", "").getBytes(US_ASCII);
 
   private static volatile boolean fast;
 
