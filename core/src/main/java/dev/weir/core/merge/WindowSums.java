@@ -79,8 +79,7 @@ public final class WindowSums {
     List<Partial> partials = tiling.partials();
     Counts all = partials.stream().map(Partial::counts).reduce(Counts.NONE, Counts::plus);
     long skipped = all.unopened().events();
-    boolean readAny =
-        all.events() > skipped || partials.stream().anyMatch(each -> !each.opened().isEmpty());
+    boolean readAny = partials.stream().anyMatch(Partial::readAny);
     // With nothing to extrapolate from, skipped offsets are as good as missing.
     counts = counts.plus(readAny ? all : new Counts(all.events(), 0, 0, Unopened.NONE));
     unread += readAny ? 0 : skipped;

@@ -91,6 +91,11 @@ public final class Partial {
     return opened;
   }
 
+  /** Whether it has anything from which to extrapolate. */
+  public boolean readAny() {
+    return counts.events() > counts.unopened().events() || !opened.isEmpty();
+  }
+
   /** The invalid events that are this shard's to count. */
   public long invalidHere() {
     return invalidHere;

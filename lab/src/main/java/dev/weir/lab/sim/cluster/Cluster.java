@@ -147,7 +147,7 @@ public final class Cluster {
   }
 
   void save(Scanner.Output output, boolean byZombie) {
-    invariants.saved(output.trail());
+    invariants.saved(output.trail(), output.partials().get(0));
     for (int shard = 0; shard < shards.size(); shard++) {
       byte[] bytes = output.partials().get(shard).toBytes();
       witness.sent(output.partials().get(shard), bytes.length);

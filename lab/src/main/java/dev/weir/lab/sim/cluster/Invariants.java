@@ -25,6 +25,10 @@ final class Invariants {
 
   private final Cluster cluster;
   private final Map<Long, Span> spans = new HashMap<>();
+
+  /** The events of each span that read none. */
+  private final Map<Long, Long> whollySkipped = new HashMap<>();
+
   private final Map<Long, byte[]> trails = new HashMap<>();
   private final Map<List<Long>, Long> reportedTo = new HashMap<>();
   private final Set<List<Long>> published = new HashSet<>();
@@ -33,8 +37,11 @@ final class Invariants {
     this.cluster = cluster;
   }
 
-  void saved(Trail trail) {
+  void saved(Trail trail, Partial partial) {
     Span span = trail.span();
+    if (!partial.readAny()) {
+      whollySkipped.put(span.id(), partial.counts().events());
+    }
     if (spans.put(span.id(), span) != null) {
       cluster.mark(Mark.PARTIAL_REPEATED);
       return;
@@ -64,14 +71,30 @@ final class Invariants {
     long unreported = 0;
     for (Decision.Used used : decision.used()) {
       unreported += checkTiling(result.windowMs(), used);
+      if (used.spans().stream().allMatch(whollySkipped::containsKey)) {
+        unreported += used.spans().stream().mapToLong(whollySkipped::get).sum();
+      }
     }
     require(
         result.eventsMissing().orElse(unreported) == unreported,
         "every offset is read, shed or counted as missing");
+    require(allowsForMissing(result), "missing input widens a sum by its worst case");
     if (cluster.blueprint().keepsLog()) {
       require(replay(decision).equals(result), "the recorded decisions reproduce the result");
       cluster.mark(Mark.RESULT_REPLAYED);
     }
+  }
+
+  /** The first measure of every simulated query is a sum of costs. */
+  private boolean allowsForMissing(Result result) {
+    double missing =
+        result.eventsMissing().stream().asDoubleStream().findAny().orElse(Double.POSITIVE_INFINITY);
+    double worstCase = missing * cluster.layout().cap(1);
+    return missing == 0
+        || result.answers().stream()
+            .flatMap(answer -> answer.rows().stream())
+            .map(row -> row.measures().get(0))
+            .allMatch(sum -> sum.high() >= sum.low() + worstCase);
   }
 
   void held(long mergerBytes) {

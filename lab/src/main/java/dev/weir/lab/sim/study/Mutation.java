@@ -54,7 +54,7 @@ enum Mutation {
       "estimate/PartitionSample",
       "blocks > 0 ? ofBlocks : total * skipped / lengthRead",
       "ofBlocks",
-      Mutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
+      "skipping --traffic reference --overload last-moment --rate 60000 --windows 3 --draws 3"),
   PEERS_IGNORED(
       "merge/SkippedBounds",
       "Math.max(ofPast, ofPeers)",
