@@ -77,6 +77,12 @@ final class BenchOptions {
   int nodes = 1;
 
   @Option(
+      names = "--slow-node",
+      paramLabel = "SHARE",
+      description = "The first node gets only so much of the CPU that each other gets. Default: 1.")
+  private double slowNode = 1;
+
+  @Option(
       names = "--checkout",
       paramLabel = "DIR",
       description = "The other Weir that the engine 'checkout' runs.")
@@ -92,7 +98,7 @@ final class BenchOptions {
   @Option(
       names = "--cold",
       description =
-          "Hold each contender to its CPU from its start, and not only after the warm-up.")
+          "Hold each contender to its CPU from its start, and not only after the warm-up. Nodes are then not told their CPU, and must find it out.")
   boolean cold;
 
   @Option(
@@ -114,6 +120,11 @@ final class BenchOptions {
       throw new SetupException("--burst, its factor and --nodes must be at least 1.");
     }
     return new Workload(load.at(scale), scenarios, burstFactor, seed + 2L * run);
+  }
+
+  /** The share of a contender's CPU that one of its processes gets. */
+  double shareOf(int process, int processes) {
+    return (process == 0 && processes > 1 ? slowNode : 1) / processes;
   }
 
   int loadCores(Workload workload) {

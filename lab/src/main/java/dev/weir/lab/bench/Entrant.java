@@ -48,11 +48,12 @@ final class Entrant implements AutoCloseable {
   }
 
   /** Pins it to its own cores, under a quota if its budget is a fraction, and starts metering. */
-  void confine() throws IOException, InterruptedException {
+  void confine(BenchOptions options) throws IOException, InterruptedException {
     for (Child process : processes) {
       cores.confine(process.pid());
       if (needsQuota()) {
-        CpuQuota.impose(process.pid(), contender.cpus() / processes.size()).ifPresent(quotas::add);
+        double share = options.shareOf(processes.indexOf(process), processes.size());
+        CpuQuota.impose(process.pid(), contender.cpus() * share).ifPresent(quotas::add);
       }
       meters.add(new CpuTime.Meter(process.pid()));
     }
@@ -84,6 +85,6 @@ final class Entrant implements AutoCloseable {
   }
 
   private boolean needsQuota() {
-    return contender.cpus() < contender.cores();
+    return contender.cpus() < contender.cores() || processes.size() > 1;
   }
 }

@@ -55,7 +55,7 @@ final class Launcher {
     List<Child> children = new ArrayList<>();
     for (int i = 0; i < processes; i++) {
       Path data = folder.resolve("data-" + i);
-      String cpus = "--cpus=" + contender.cpus() / processes;
+      double cpus = contender.cpus() * options.shareOf(i, processes);
       List<String> command = new ArrayList<>(List.of(program(engine)));
       command.addAll(
           switch (engine) {
@@ -90,11 +90,14 @@ final class Launcher {
     return options.checkout.toAbsolutePath().resolve("weir").toString();
   }
 
-  private static List<String> node(Path job, Path data, String... more) {
+  private List<String> node(Path job, Path data, double cpus, String... more) {
     List<String> arguments =
         new ArrayList<>(
             List.of("run", "--job=" + job, "--data-dir=" + data, "--http-port=" + Ports.free()));
     arguments.addAll(List.of(more));
+    if (!options.cold) {
+      arguments.add("--cpus=" + cpus);
+    }
     return arguments;
   }
 

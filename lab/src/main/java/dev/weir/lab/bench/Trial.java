@@ -115,7 +115,7 @@ final class Trial {
     // now.
     watch(options.cold ? 0 : schedule.warmMs(), () -> false);
     for (Entrant entrant : entrants) {
-      entrant.confine();
+      entrant.confine(options);
     }
     Broker broker = kafka.broker(0);
     watch(schedule.burstStartMs(), () -> false);
