@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,6 +104,8 @@ final class Coordinator implements Worker.Task {
     } else {
       try {
         pacer.run(log == null ? this::claim : this::serve);
+      } catch (InterruptException stopping) {
+        LOG.debug("The node is stopping");
       } catch (KafkaException e) {
         LOG.info("Recounts are interrupted, and will go on from their ledger: {}", e.toString());
         finish();
