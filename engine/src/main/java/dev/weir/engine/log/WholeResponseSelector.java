@@ -18,7 +18,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 final class WholeResponseSelector extends Selector {
 
-  private static final long GATHER_MS = 5;
+  private static final long GATHER_MS = 15;
 
   private final Time time;
   private boolean gathers;
