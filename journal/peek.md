@@ -49,6 +49,7 @@ to the cap. The skim and the word scan stay in `lab/`.
 a decode on the reference load, a third on shuffled events, and three quarters when every event has
 three decoys. Its stride is set by the shortest name, so `type` makes it probe 90 times instead of 37.
 Going much lower seems to need vector instructions, which Java 17 offers only as an incubator module.
+[They were added later](#vector-instructions), and saved less than that suggests.
 
 ## Wrong guesses
 
@@ -75,3 +76,40 @@ refuses half a surrogate pair in a name, which the grammar of RFC 8259 allows. S
 (a stride one too long, no upper-case hex digits, an escaped quote taken for a real one, braces counted
 inside strings, surrogates let through in UTF-8, a comparison past the event's end) each failed the
 default run of 20,000.
+
+## Vector instructions
+
+A trial with the anchors fixed for `cost_micros` had taken 26 ns against 71, and a tenth off a node.
+The real one has to serve any name and any event, and replay has to get the same size for invalid
+bytes too. So vectors only find candidates: a string of the name's length and last letter, or `\u`.
+The name search's own code takes the usual spelling, and any other leaves the event to the probes.
+
+In ns an event, taking turns in one JVM on a busy machine with JDK 17. The first four are the loop alone.
+
+| | AVX-512 | AVX2 |
+|---|---|---|
+| Three anchors, stopping at each candidate (chosen) | 56 | 69 |
+| The same, with arithmetic in place of four of the comparisons | 52 | 70 |
+| The same, with no branch before the event's end | 55 | 84 |
+| Two anchors that suit `cost_micros`, with no branch | 37 | 54 |
+| The whole search, with vectors | 71 | 82 |
+| The whole search, with probes | 97 | 99 |
+
+`./weir bench peek`, which also reads the number, gave 88 against 132 for reference events, 88 against
+131 shuffled, and **302 against 247 with decoys**, where every event pays for both. Two anchors are
+cheaper, but need a letter that is rare in the traffic, which a job file does not say. Vectors serve
+only keyed events of jobs that sum one field.
+
+**Cold, the Vector API takes 80,000 ns an event**, and it takes 0.25 to 0.35 s of CPU to get it compiled.
+So events never warm it. A node that is warm and has CPU to spare practises on made-up bytes, away from
+closes, and uses the loop once it has timed it as fast. It goes on timing one call in 128, in case the
+compiled code is thrown away. Nodes on a quota of 0.15 CPU never had the spare CPU, and kept to the probes.
+A JVM that stops at the quick compiler, as the demo's do, is not given the module.
+
+The API is called through method handles, because `javac` warns of an incubator module and cannot be
+told not to. A million fuzzed events showed no difference from the probes.
+
+**Wrong guess.** I took the mispredicted exit from the loop to be the cost. Removing it gained nothing;
+only removing a load did. On whole nodes, side by side, good capacity rose by 7% in one run and 1% in
+another, with [the other savings](fixed-costs.md) included. LZ4 is now 38% of a sampling node, the peek
+18%, and reading the socket 7%.

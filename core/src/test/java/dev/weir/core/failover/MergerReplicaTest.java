@@ -52,6 +52,12 @@ class MergerReplicaTest {
   }
 
   @Test
+  void recordsAreLeftToGatherOnlyWhileNoResultIsOwedOrSoonDue() {
+    runUntil(4000);
+    assertThat(log.gatheredUntilMs).isNotEmpty().allMatch(untilMs -> untilMs <= -1000);
+  }
+
+  @Test
   void aPauseBeforeTheCommitAbortsTheResultAndItIsPublishedAgainMarkedLate() {
     writingMs = 3000;
     assertThat(publishAt(300)).containsExactly("late");
@@ -192,6 +198,7 @@ class MergerReplicaTest {
     final List<String> visible = new ArrayList<>();
     final Deque<Consumer<Listener>> unread = new ArrayDeque<>();
     Listener listener;
+    final List<Long> gatheredUntilMs = new ArrayList<>();
     boolean losesCommitReply;
     boolean holdsClaim;
     private long claims;
@@ -222,6 +229,11 @@ class MergerReplicaTest {
         unread.remove().accept(to);
       }
       claimsRead = claims;
+    }
+
+    @Override
+    public void letGather(long waitMs) {
+      gatheredUntilMs.add(clockMs + waitMs);
     }
 
     @Override
