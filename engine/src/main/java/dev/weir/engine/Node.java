@@ -37,8 +37,8 @@ public final class Node implements AutoCloseable {
 
   private static final long CLOCK_PATIENCE_MS = 3000;
 
-  /** How long other nodes need to take a stopped one's partitions over and catch up. */
-  private static final long HANDOVER_MS = 2500;
+  /** The longest that a stopping node waits for a result once its window has ended. */
+  private static final long RESULT_PATIENCE_MS = 1500;
 
   /** What a node can do. The gateway is not run by this class, which only reports it. */
   public enum Role {
@@ -195,12 +195,10 @@ public final class Node implements AutoCloseable {
     closers.push(() -> seeCloseOut(context.clock(), plans));
   }
 
-  /** Near a close, a node that is told to stop first waits for the result, or for the cutoff. */
+  /** Near a close, a node that is told to stop first waits for that window's result. */
   private void seeCloseOut(LogClock clock, PlanFollower plans) {
-    long startMs = clock.nowMs();
-    long endMs = job.windowOf(startMs + HANDOVER_MS);
-    long untilMs =
-        Math.min(new Schedule(job).cutoffMs(endMs - job.windowMs()), startMs + 2 * HANDOVER_MS);
+    long endMs = job.windowOf(clock.nowMs() + new Schedule(job).settlingInMs());
+    long untilMs = endMs + Math.min(RESULT_PATIENCE_MS, job.deadlineMs());
     while (clock.nowMs() < untilMs && plans.get().settledBeforeMs() < endMs && !failure.isDone()) {
       Worker.rest(10);
     }

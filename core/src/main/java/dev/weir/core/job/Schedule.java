@@ -56,6 +56,11 @@ public record Schedule(long windowMs, long deadlineMs) {
     return endMs(window) - nowMs < SETTLING_IN_MS ? abandonMs(window) : nowMs;
   }
 
+  /** How long before a close a successor should have its partitions, to catch up with them. */
+  public long settlingInMs() {
+    return Math.min(SETTLING_IN_MS, windowMs * 2 / 5);
+  }
+
   /** The oldest window that could still be published on time. */
   public long liveWindow(long nowMs) {
     return Math.floorDiv(nowMs - (abandonMs(0) - windowMs), windowMs) * windowMs;
