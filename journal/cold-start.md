@@ -21,6 +21,8 @@ What the compiler flags saved in compiling was spent interpreting, so they were 
 help the first start, and one made at start would cost more than it saves. A tree that was built by
 Maven alone runs without one.
 
+(A node that joins others now [warms up on their input](warm-up.md).)
+
 **A synthetic warm-up was not built.** The scan was at full speed about a second after its first real
 event, so there was little to gain, and made-up events would have taught the compiler branches that
 real ones do not take. What cost the first window was [the governor](governor.md) believing the cost

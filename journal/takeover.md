@@ -19,6 +19,7 @@ there, so the rescue was slower than the patient.
 | Draft the result 0.25 s before the cutoff | Built and removed. Once partitions were added as they closed it saved little, and a window that then completed had to be added up again |
 | An earlier cutoff | Not built. On a starved machine whole windows came due at 1.1 to 1.3 s, and would be flagged |
 
+(Seats are now `MergerReplica`s and pulses `Heartbeat`s: see [the state machines](state-machines.md).)
 While a result is owed, each seat writes a pulse among the shard's partials every 100 ms, from a
 thread of its own. A standby that reads five of its own in a row, with none from a publisher, claims.
 That is 0.5 s after the close or the death, whichever is later, so the claim overlaps the wait for

@@ -96,6 +96,7 @@ final class ShardChecks {
     boolean lowerBound = closings.stream().anyMatch(closing -> closing.eventsMissing().isEmpty());
     long decoded = 0;
     long invalid = 0;
+    boolean missesInput = false;
     for (Closing closing : closings) {
       if (closing.heading().shard() == 0) {
         long least = lowerBound ? 0 : truth.events();
@@ -107,8 +108,13 @@ final class ShardChecks {
       checkCount("events_decoded", closing.eventsDecoded(), 0, truth.mostOffsets());
       checkCount("events_invalid", closing.eventsInvalid(), 0, truth.invalid());
       invalid += closing.eventsInvalid();
+      missesInput |= closing.heading().reasons().contains(Reasons.MISSING_INPUT);
     }
-    if (answer.isComplete() && decoded == truth.mostOffsets() && invalid < truth.invalid()) {
+    // One shard may have gone without input that the others, a moment later, had.
+    if (answer.isComplete()
+        && !missesInput
+        && decoded == truth.mostOffsets()
+        && invalid < truth.invalid()) {
       findings.add(
           Breach.EVENT_COUNT,
           answer.at(
