@@ -44,6 +44,7 @@ public final class WarmUp implements Worker.Task {
   private final CompletableFuture<Void> available = new CompletableFuture<>();
 
   private volatile List<Integer> dryRunPartitions = List.of();
+  private volatile long joinedMs = Long.MAX_VALUE;
   private volatile boolean warm;
   private DryRun dryRun;
   private long measuredMs;
@@ -77,6 +78,7 @@ public final class WarmUp implements Worker.Task {
   /** Tells it what the group has said to practise on, if anything. For any thread. */
   public void practiseOn(List<Integer> partitions) {
     dryRunPartitions = partitions;
+    joinedMs = Math.min(joinedMs, context.clock().nowMs());
     if (partitions.isEmpty()) {
       available.complete(null);
     }
@@ -100,7 +102,9 @@ public final class WarmUp implements Worker.Task {
     if (Math.abs(nowMs - measuredMs) >= MEASURED_MS) {
       long totalMs = compiledMs();
       LOG.debug("The compiler was busy for {} of {} ms", totalMs - compiledMs, nowMs - measuredMs);
-      compilerIsIdle |= totalMs - compiledMs < MOST_COMPILING * (nowMs - measuredMs);
+      // The compiler is idle too while the node waits for its group.
+      compilerIsIdle |=
+          joinedMs <= measuredMs && totalMs - compiledMs < MOST_COMPILING * (nowMs - measuredMs);
       compiledMs = totalMs;
       measuredMs = nowMs;
       if (dryRun != null) {
