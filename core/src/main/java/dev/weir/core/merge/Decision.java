@@ -29,7 +29,7 @@ public record Decision(
    * The version of the way from partials to a result. Raise it with any change that could move a
    * digit, so that replay declines older windows instead of giving other rows for them.
    */
-  public static final int METHOD = 6;
+  public static final int METHOD = 7;
 
   /** The ids of a partition's spans, in log order, and the offsets that they reach over. */
   public record Used(int partition, List<Long> spans, boolean lossy, Extent extent) {

@@ -96,12 +96,12 @@ final class Extrapolator {
     }
   }
 
-  /** A cautious guess at how many events come together, from the median group. */
+  /** A cautious guess at how many events come together, from the median group. Thin samples are left out, since their variance is not in proportion to their amount. */
   private static double runLength(List<Group> groups, int source) {
     double[] dispersions =
         groups.stream()
             .map(group -> group.extrapolation(source))
-            .filter(sum -> sum.amount() > 0)
+            .filter(sum -> sum.amount() > 0 && sum.thinAmount() == 0)
             .mapToDouble(Extrapolation::dispersion)
             .sorted()
             .toArray();
