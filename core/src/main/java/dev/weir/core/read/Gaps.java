@@ -1,5 +1,6 @@
 package dev.weir.core.read;
 
+import java.util.Collection;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
@@ -46,14 +47,18 @@ public final class Gaps {
     this.budgets = budgets;
   }
 
-  /** Those of some cursors whose windows' edges should be looked up now. */
-  List<Cursor> toCount(Stream<Cursor> cursors, long nowMs) {
-    return cursors.filter(cursor -> isDue(cursor, nowMs)).toList();
+  /**
+   * The cursors whose windows' edges should be looked up now. A rescue is counted as soon as it
+   * starts, since a node that is too slow to finish one would also be too slow to count it then.
+   */
+  List<Cursor> toCount(Collection<Cursor> own, List<Cursor> rescuing, long nowMs) {
+    Stream<Cursor> slow = own.stream().filter(c -> nowMs >= times.slowFromMs(c.windowMs()));
+    return Stream.concat(slow, rescuing.stream()).filter(c -> isDue(c, nowMs)).toList();
   }
 
   private boolean isDue(Cursor cursor, long nowMs) {
     long windowMs = cursor.windowMs();
-    if (nowMs < times.slowFromMs(windowMs) || !cursor.trustsLog()) {
+    if (!cursor.trustsLog()) {
       return false;
     }
     Counted last = counted.get(cursor);

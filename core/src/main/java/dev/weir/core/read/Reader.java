@@ -211,8 +211,7 @@ public final class Reader {
 
   /** The cursors that may not finish in time, and whose windows' edges {@link #gaps} needs. */
   public List<Cursor> toCount(long nowMs) {
-    return gaps.toCount(
-        Stream.concat(live.values().stream(), rescues.unfinished().stream()), nowMs);
+    return gaps.toCount(live.values(), rescues.unfinished(), nowMs);
   }
 
   public Gaps gaps() {

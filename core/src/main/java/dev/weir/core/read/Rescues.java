@@ -33,6 +33,9 @@ public final class Rescues {
   private static final int FEWEST_RANGES = 2;
   private static final int MOST_RANGES = 16;
 
+  /** Decoding everything gains little over a sample that meets the target, so it must be safe. */
+  private static final double EXACT_MARGIN = 2;
+
   private static final long BUDGET_LASTS_MS = 40;
 
   /** A cursor that has got nothing for this long waits for a broker, and holds nothing back. */
@@ -186,7 +189,7 @@ public final class Rescues {
     double left = 1 + usualLeft * unfinished.size();
     double priorEvents = PRIOR_MS * 1e6 * cores / known(ruling.sampledNs());
     double affordable = (priorEvents + opened) * leftMs(nowMs) / (PRIOR_MS + (nowMs - firstReadMs));
-    if (affordable * known(ruling.sampledNs()) >= left * known(ruling.exactNs())) {
+    if (affordable * known(ruling.sampledNs()) >= EXACT_MARGIN * left * known(ruling.exactNs())) {
       return Budget.EXACT;
     }
     return new Budget(Math.min(1, affordable / left), Math.min(1, ruling.budget().effort()));

@@ -107,6 +107,15 @@ class RescueTest {
   }
 
   @Test
+  void aRescueIsCountedAsSoonAsTheLogHasAnsweredIt() {
+    report(FIRST);
+    Cursor rescue = rescue(checkpoints.get(0));
+    rescue.sawEnd(40, CLOSE_MS);
+
+    assertThat(rescuer.toCount(CLOSE_MS)).containsExactly(rescue);
+  }
+
+  @Test
   void behindAnOpenTransactionOnlyItsOwnEventsAreMissing() {
     own.sawEnd(0, CLOSE_MS);
     assertThat(owner.gaps().count(own, Optional.of(0L), 30, CLOSE_MS + 1000)).hasValue(0L);
