@@ -1,9 +1,9 @@
 package dev.weir.core.read;
 
-import java.util.Collection;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

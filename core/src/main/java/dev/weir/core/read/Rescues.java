@@ -174,8 +174,9 @@ public final class Rescues {
     return cursor.leftOfWindow() / Math.max(FEWEST_RANGES, Math.min(MOST_RANGES, affordable));
   }
 
+  /** Closing a cursor takes about as many round trips as saving its partial. */
   private long leftMs(long nowMs) {
-    return Math.max(times.roundMs() / 2, times.dueMs(windowMs) - saveMs - nowMs);
+    return Math.max(times.roundMs() / 2, times.dueMs(windowMs) - 2 * saveMs - nowMs);
   }
 
   private Budget choose(Ruling ruling, long nowMs) {
