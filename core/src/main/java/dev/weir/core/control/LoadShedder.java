@@ -91,8 +91,7 @@ public final class LoadShedder implements Controller {
 
   private boolean exactFits() {
     if (!samplingPays()) {
-      return !isOverloadLasting()
-          && costs.exactNs() <= forecast.onTimeNs(tuning.forTarget().atCloseS());
+      return costs.exactNs() <= forecast.affordableNs(schedule.windowMs() / 1e3, tuning.forTarget().atCloseS());
     }
     return forecast.utilisation(costs.exactNs()) <= tuning.exactShare()
         && costs.exactNs() <= forecast.affordableNs(tuning.horizonS() / 3, 0);
@@ -109,9 +108,11 @@ public final class LoadShedder implements Controller {
         || forecast.debtCpuS() > 0;
   }
 
+  /**
+   * If it is, the next window is shed from its start, which is cheaper than a deep cut at its end.
+   */
   private boolean isOverloadLasting() {
-    return forecast.utilisation(Math.min(costs.sampledNs(1), costs.exactNs()))
-        > tuning.lastingOverload();
+    return forecast.utilisation(Math.min(costs.sampledNs(1), costs.exactNs())) > 1;
   }
 
   @Override

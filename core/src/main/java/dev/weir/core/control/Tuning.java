@@ -20,7 +20,6 @@ import dev.weir.core.job.Schedule;
  * @param costHalfLifeMs how fast measured costs are forgotten (2 s)
  * @param busyShare using less of its CPU than this, a reader is not short of it
  * @param exactShare exact reading is tried again if it would take no more of the CPU than this
- * @param lastingOverload with so many times the load that fits, a window is shed from its start
  * @param decodeCpuShare in an overload, decodes are cut until they take only this much of the CPU.
  *     From there on, shedding ranges saves more for each unit of a bound's width.
  * @param leastKeep no range has a lower keep probability
@@ -42,7 +41,6 @@ public record Tuning(
     double costHalfLifeMs,
     double busyShare,
     double exactShare,
-    double lastingOverload,
     double decodeCpuShare,
     double leastKeep,
     double heavyKeepShare,
@@ -73,7 +71,7 @@ public record Tuning(
         /* costHalfLifeMs= */ 2000,
         /* busyShare= */ 0.6,
         /* exactShare= */ 0.93,
-        /* lastingOverload= */ 1.1,
+
         /* decodeCpuShare= */ 0.15,
         /* leastKeep= */ 0.002,
         /* heavyKeepShare= */ 0.5,

@@ -21,6 +21,11 @@ public record Schedule(long windowMs, long deadlineMs) {
     this(job.windowMs(), job.deadlineMs());
   }
 
+  /** The start of the window that a time is in. */
+  public long windowOf(long timeMs) {
+    return timeMs - Math.floorMod(timeMs, windowMs);
+  }
+
   public long endMs(long window) {
     return window + windowMs;
   }

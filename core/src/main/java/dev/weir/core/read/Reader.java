@@ -71,10 +71,6 @@ public final class Reader {
 
   public static final long TICK_MS = 100;
 
-  /** A cursor that has heard nothing for this long has a broker in trouble, not work to do. */
-  private static final long SILENT_MS = 500;
-
-  private static final long STALE_MS = 3000;
   private static final long LATE_TRICKLE_MS = 500;
 
   /** Late cursors stay this close to the oldest unpublished window, to spare mergers' memory. */
@@ -88,6 +84,7 @@ public final class Reader {
   private final Schedule schedule;
 
   private final Flushes flushes;
+  private final LoadMeter meter;
   private final Work work;
   private final Rehearsal rehearsal;
   private final Digests digests;
@@ -106,7 +103,7 @@ public final class Reader {
   private long tickedMs;
   private long tickedCpuNs;
   private long lateReadMs;
-  private long leastBehindMs;
+
   private long stragglers;
 
   public Reader(Setup setup) {
@@ -119,6 +116,7 @@ public final class Reader {
     rehearsal = new Rehearsal(setup.scanning(), allocation);
     digests = new Digests(Rounds.of(layout.job()));
     flushes = new Flushes(schedule.windowMs(), setup.scanning().shards());
+    meter = new LoadMeter(schedule);
     work = new Work(setup.cpuNs());
     RescueSchedule times = new RescueSchedule(schedule);
     rescues = new Rescues(times, this::cursor);
@@ -247,7 +245,7 @@ public final class Reader {
     cursors.filter(cursor -> !cursor.isParked(nowMs)).forEach(ready::add);
     long oldestMs = Long.MAX_VALUE;
     for (Cursor cursor : ready) {
-      if (cursor.backlog() > 0 && nowMs - cursor.heardMs() < SILENT_MS) {
+      if (cursor.backlog() > 0 && nowMs - cursor.heardMs() < LoadMeter.SILENT_MS) {
         oldestMs = Math.min(oldestMs, cursor.windowMs());
       }
     }
@@ -273,14 +271,15 @@ public final class Reader {
       deliver(cursor, blocks, budgetFor(cursor, cursor.windowMs(), nowMs), nowMs);
       return;
     }
-    long windowMs = windowOf(blocks.get(0).timestampMs());
+    long windowMs = schedule.windowOf(blocks.get(0).timestampMs());
     int split = 1;
-    while (split < blocks.size() && windowOf(blocks.get(split).timestampMs()) == windowMs) {
+    while (split < blocks.size()
+        && schedule.windowOf(blocks.get(split).timestampMs()) == windowMs) {
       split++;
     }
     deliver(cursor, blocks.subList(0, split), budgetFor(cursor, windowMs, nowMs), nowMs);
     if (split < blocks.size() && cursor.position() == blocks.get(split - 1).nextOffset()) {
-      long lastWindowMs = windowOf(blocks.get(blocks.size() - 1).timestampMs());
+      long lastWindowMs = schedule.windowOf(blocks.get(blocks.size() - 1).timestampMs());
       deliver(
           cursor,
           blocks.subList(split, blocks.size()),
@@ -322,10 +321,6 @@ public final class Reader {
     Budget budget = ruling.budgetFor(windowMs, cursor.usualEventsPerSecond());
     // What digests leave out is drawn block by block, so that they can take over again at any.
     return digests.areComing(cursor.partition()) ? budget : cursor.inRanges(budget);
-  }
-
-  private long windowOf(long timeMs) {
-    return timeMs - Math.floorMod(timeMs, schedule.windowMs());
   }
 
   private void deliver(Cursor cursor, List<? extends Block> blocks, Budget budget, long nowMs) {
@@ -429,48 +424,12 @@ public final class Reader {
         new Controller.Load(
             nowMs,
             new Controller.Cpu(cores, usedCores, 0),
-            measureLive(nowMs),
-            measureLate(nowMs),
+            meter.live(live.values(), nowMs),
+            meter.late(late.values(), nowMs),
             allocation.areKeysHashed());
     controller.tick(load, work.lap(cpuNs - tickedCpuNs));
     tickedMs = nowMs;
     tickedCpuNs = cpuNs;
-  }
-
-  private Controller.Live measureLive(long nowMs) {
-    List<Cursor> heard =
-        live.values().stream()
-            .filter(c -> nowMs - c.heardMs() < STALE_MS && !c.isParked(nowMs))
-            .toList();
-    double rate = 0;
-    long backlog = 0;
-    long closeMs = schedule.endMs(windowOf(nowMs));
-    for (Cursor cursor : heard) {
-      rate += cursor.eventsPerSecond();
-      long unseenMs = Math.max(0, Math.min(SILENT_MS, nowMs - cursor.heardMs()));
-      backlog += cursor.backlog() + (long) (cursor.eventsPerSecond() * unseenMs / 1e3);
-      closeMs = cursor.backlog() > 0 ? Math.min(closeMs, cursor.windowEndMs()) : closeMs;
-    }
-    double closing = 0;
-    for (Cursor cursor : heard) {
-      closing += cursor.windowEndMs() <= closeMs ? cursor.leftOfWindow() : 0;
-    }
-    return new Controller.Live(
-        rate, backlog, closeMs, closing, heard.stream().map(Cursor::usualEventsPerSecond).toList());
-  }
-
-  /** Starts afresh when no late cursor is being read, since that wait is not for want of CPU. */
-  private Controller.Late measureLate(long nowMs) {
-    long backlog = 0;
-    long behindMs = 0;
-    for (Cursor cursor : late.values()) {
-      backlog += cursor.backlog();
-      if (nowMs - cursor.heardMs() < STALE_MS) {
-        behindMs = Math.max(behindMs, nowMs - Math.max(cursor.windowMs(), cursor.readToMs()));
-      }
-    }
-    leastBehindMs = leastBehindMs == 0 ? behindMs : Math.min(leastBehindMs, behindMs);
-    return new Controller.Late(backlog, behindMs - leastBehindMs);
   }
 
   /** Leaves a hopeless window to the late cursor, and skips windows that are published already. */
