@@ -2,6 +2,8 @@ package dev.weir.core.control;
 
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Budget;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Weir's {@link Controller}. From the arrival rate, the backlog, the CPU and the {@link CostModel}
@@ -16,13 +18,15 @@ import dev.weir.core.sample.Budget;
 public final class LoadShedder implements Controller {
 
   /** What a node is doing about its load. */
-  public enum Mode {
+  private enum Mode {
     /** Decodes every event. */
     EXACT,
     /** Reads every event, and decodes what the accuracy target needs. */
     ON_TARGET,
-    /** Meets the deadline with whatever accuracy the CPU buys: fewer decodes, then fewer ranges. */
-    OVERLOADED
+    /** Reads every event, and decodes as many as the CPU allows. */
+    FEWER_DECODES,
+    /** Reads only as many ranges of offsets as the CPU allows. */
+    SKIPPING
   }
 
   /** Efforts are powers of this, since each change makes a reader work out its thresholds anew. */
@@ -68,30 +72,52 @@ public final class LoadShedder implements Controller {
 
   private Mode nextMode(boolean newWindow) {
     if (shortMs >= tuning.confirmMs()) {
-      return bears(Mode.ON_TARGET) ? Mode.ON_TARGET : Mode.OVERLOADED;
+      return Stream.of(Mode.values())
+          .filter(next -> next.compareTo(mode) > 0 && bears(next))
+          .findFirst()
+          .orElseThrow();
     } else if (exactFitsMs >= tuning.returnMs()) {
       return Mode.EXACT;
-    } else if (mode == Mode.OVERLOADED && newWindow && !isOverloadLasting()) {
-      return Mode.ON_TARGET;
     }
-    return mode;
+    return newWindow ? laterMode() : mode;
+  }
+
+  /**
+   * The mode in which a new window starts. A backlog of the last is no reason to give anything up,
+   * but a lasting overload is: a level sample says more than one that is cut deeply at its end.
+   */
+  private Mode laterMode() {
+    Mode later = mode;
+    for (Mode better : List.of(Mode.FEWER_DECODES, Mode.ON_TARGET)) {
+      if (better.compareTo(later) < 0 && forecast.utilisation(leastNs(better)) <= 1) {
+        later = better;
+      }
+    }
+    return later;
   }
 
   private boolean bears(Mode tried) {
+    if (tried == Mode.EXACT && samplingPays()) {
+      return forecast.utilisation(costs.exactNs()) <= 1
+          && costs.exactNs() <= forecast.bearableNs(tuning.forExact());
+    }
+    return tried == Mode.SKIPPING || leastNs(tried) <= forecast.bearableNs(tuning.forTarget());
+  }
+
+  /** The least that a mode can make an event of the input cost. */
+  private double leastNs(Mode tried) {
     return switch (tried) {
-      case EXACT ->
-          samplingPays()
-              ? forecast.utilisation(costs.exactNs()) <= 1
-                  && costs.exactNs() <= forecast.bearableNs(tuning.forExact())
-              : costs.exactNs() <= forecast.bearableNs(tuning.forTarget());
-      case ON_TARGET -> costs.sampledNs(1) <= forecast.bearableNs(tuning.forTarget());
-      case OVERLOADED -> true;
+      case EXACT -> costs.exactNs();
+      case ON_TARGET -> costs.sampledNs(1);
+      case FEWER_DECODES -> costs.sampledNs(inSteps(costs.effortSpending(tuning.decodeCpuShare())));
+      case SKIPPING -> 0;
     };
   }
 
   private boolean exactFits() {
     if (!samplingPays()) {
-      return costs.exactNs() <= forecast.affordableNs(schedule.windowMs() / 1e3, tuning.forTarget().atCloseS());
+      return costs.exactNs()
+          <= forecast.affordableNs(schedule.windowMs() / 1e3, tuning.forTarget().atCloseS());
     }
     return forecast.utilisation(costs.exactNs()) <= tuning.exactShare()
         && costs.exactNs() <= forecast.affordableNs(tuning.horizonS() / 3, 0);
@@ -108,20 +134,9 @@ public final class LoadShedder implements Controller {
         || forecast.debtCpuS() > 0;
   }
 
-  /**
-   * If it is, the next window is shed from its start, which is cheaper than a deep cut at its end.
-   */
-  private boolean isOverloadLasting() {
-    return forecast.utilisation(Math.min(costs.sampledNs(1), costs.exactNs())) > 1;
-  }
-
   @Override
   public Ruling ruling() {
     return ruling;
-  }
-
-  public Mode mode() {
-    return mode;
   }
 
   private Ruling rule() {
@@ -130,16 +145,8 @@ public final class LoadShedder implements Controller {
     double nowNs = Math.min(steadyNs, forecast.onTimeNs(2 * tuning.steadyLagS()));
     double debouncedNs = affordable.of(nowNs);
     double oldestNs = forecast.untilCloseS() > 0 ? debouncedNs : nowNs;
-    Budget oldest =
-        switch (mode) {
-          case EXACT -> Budget.EXACT;
-          case ON_TARGET -> onTarget();
-          case OVERLOADED -> costing(oldestNs);
-        };
-    Budget later =
-        mode != Mode.OVERLOADED
-            ? oldest
-            : isOverloadLasting() ? costing(steadyNs) : Budget.ON_TARGET;
+    Budget oldest = budget(mode, oldestNs);
+    Budget later = budget(laterMode(), steadyNs);
     double eventNs = oldest.blockKeep() * costs.sampledNs(Math.min(1, oldest.effort()));
     double mostDebtS = (neverSheds ? schedule.readerLagMs() / 1e3 : Pool.MOST_DEBT_S) / 2;
     return new Ruling(
@@ -148,9 +155,19 @@ public final class LoadShedder implements Controller {
         byPartition(later),
         backlogBudget(oldest),
         forecast.debtCpuS() < mostDebtS * forecast.cores(),
-        eventNs < forecast.affordableNs(0, tuning.steadyLagS() * (mode == Mode.OVERLOADED ? 2 : 1)),
+        eventNs < forecast.affordableNs(0, tuning.steadyLagS() * (mode == Mode.SKIPPING ? 2 : 1)),
         costs.exactNs(),
         costs.sampledNs(Math.min(1, oldest.effort())));
+  }
+
+  /** The most accurate budget of a mode under which an event of the input costs so much. */
+  private Budget budget(Mode of, double eventNs) {
+    return switch (of) {
+      case EXACT -> Budget.EXACT;
+      case ON_TARGET -> onTarget();
+      case FEWER_DECODES -> new Budget(1, effortFor(eventNs));
+      case SKIPPING -> new Budget(keepFor(eventNs), effortFor(eventNs));
+    };
   }
 
   /**
@@ -163,15 +180,13 @@ public final class LoadShedder implements Controller {
     return new Budget(1, inSteps(Math.max(passed, effort)));
   }
 
-  /** The most accurate budget under which an event of the input costs so much on average. */
-  private Budget costing(double eventNs) {
-    double leastEffort = costs.effortSpending(tuning.decodeCpuShare());
-    if (costs.effortCosting(eventNs) >= leastEffort) {
-      return new Budget(1, inSteps(costs.effortCosting(eventNs)));
-    }
-    double effort = inSteps(leastEffort);
-    double keep = eventNs / costs.sampledNs(effort);
-    return new Budget(Math.max(tuning.leastKeep(), Math.min(1, keep)), effort);
+  private double effortFor(double eventNs) {
+    return inSteps(
+        Math.max(costs.effortCosting(eventNs), costs.effortSpending(tuning.decodeCpuShare())));
+  }
+
+  private double keepFor(double eventNs) {
+    return Math.max(tuning.leastKeep(), Math.min(1, eventNs / leastNs(Mode.FEWER_DECODES)));
   }
 
   /** Rounds up, to at most 1. */

@@ -61,7 +61,7 @@ public record Tuning(
     double windowS = schedule.windowMs() / 1e3;
     return new Tuning(
         /* forExact= */ new Patience(0.2 * lagS, 0.04),
-        /* forFullReservoirs= */ new Patience(0.4 * lagS, 0.09),
+        /* forFullReservoirs= */ new Patience(0.5 * lagS, 0.09),
         /* forTarget= */ new Patience(0.9 * lagS, 0.2),
         /* steadyLagS= */ 0.15 * lagS,
         /* horizonS= */ Math.max(1, 0.3 * windowS),
