@@ -14,6 +14,9 @@ final class FetchPace {
   private static final long PAUSE_FOR_EACH_CONNECTION_MS = 6;
   private static final double EVENTS_WORTH_A_FETCH = 10_000;
 
+  /** A burst is not seen until the next fetch. At 180 ms, one that barely fitted cost samples. */
+  private static final long LONGEST_GATHERING_MS = 120;
+
   /** From this long before a close, it no longer waits for events to gather. */
   private static final long CLOSE_IS_NEAR_MS = 1000;
 
@@ -35,8 +38,10 @@ final class FetchPace {
     }
     double worthwhile = EVENTS_WORTH_A_FETCH * connections;
     long gatherMs = isCalm ? (long) (1e3 * worthwhile / Math.max(1, eventsPerSecond)) : 0;
-    unhurried = gatherMs > 2 * SHORTEST_PAUSE_MS && backlog < 2 * worthwhile;
-    long pauseMs = Math.max(PAUSE_FOR_EACH_CONNECTION_MS * connections, gatherMs);
+    unhurried = gatherMs > LONGEST_GATHERING_MS && backlog < 2 * worthwhile;
+    long pauseMs =
+        Math.max(
+            PAUSE_FOR_EACH_CONNECTION_MS * connections, Math.min(LONGEST_GATHERING_MS, gatherMs));
     return Math.max(SHORTEST_PAUSE_MS, Math.min(LONGEST_PAUSE_MS, pauseMs));
   }
 
