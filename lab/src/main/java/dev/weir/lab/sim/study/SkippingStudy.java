@@ -27,6 +27,9 @@ public final class SkippingStudy extends Study {
   /** The most that a bound on light-tailed spend may be, over what the real errors needed. */
   private static final double MOST_WIDTH = 1.6;
 
+  /** Each draw has its own scanners and merger. */
+  private static final long BYTES_PER_DRAW = 20 << 20;
+
   private static final int LOWEST_SHOWN = 12;
 
   /** The job whose last query is judged. */
@@ -90,7 +93,10 @@ public final class SkippingStudy extends Study {
     var setup =
         new SkippingTrial.Setup(job, rate, overloads, draws, Pattern.compile(campaign), seed());
     List<SkippingTrial> trials =
-        inParallel(subjects, each -> new SkippingTrial(each, setup).run(windows));
+        inParallel(
+            subjects,
+            BYTES_PER_DRAW * draws * overloads.size(),
+            each -> new SkippingTrial(each, setup).run(windows));
     trials.forEach(trial -> counts.putAll(trial.counts()));
     trials.forEach(trial -> trial.breaches().forEach(breach -> demand(false, breach)));
     demand(!counts.isEmpty(), "nothing was skipped");

@@ -65,7 +65,14 @@ abstract class Study implements Callable<Integer> {
 
   /** Each trial must be independent of the others. The results are in order. */
   static <T, R> List<R> inParallel(List<T> trials, Function<T, R> trial) {
-    ForkJoinPool pool = new ForkJoinPool();
+    return inParallel(trials, 1, trial);
+  }
+
+  /** The same, with no more at once than the heap has room for. */
+  static <T, R> List<R> inParallel(List<T> trials, long bytesEach, Function<T, R> trial) {
+    Runtime runtime = Runtime.getRuntime();
+    long threads = Math.min(runtime.availableProcessors(), runtime.maxMemory() / bytesEach);
+    ForkJoinPool pool = new ForkJoinPool((int) Math.max(1, threads));
     try {
       List<ForkJoinTask<R>> tasks =
           trials.stream().map(each -> pool.submit(() -> trial.apply(each))).toList();
