@@ -110,7 +110,7 @@ public final class CpuLimit {
     return Math.min(asked, granted);
   }
 
-  public double used() {
+  double used() {
     return used;
   }
 

@@ -21,7 +21,6 @@ public final class VectorPractice implements Worker.Task {
 
   private static final long IDLE_MS = 1000;
   private static final double SHARE_OF_CPU = 0.15;
-  private static final double BUSY = 0.85;
 
   /** A JVM that has not compiled the loop after this much practice never will. */
   private static final long MOST_CPU_NS = 2_000_000_000L;
@@ -37,7 +36,9 @@ public final class VectorPractice implements Worker.Task {
 
   @Override
   public void step() {
-    if (Vectors.areFast() || !isQuietMoment.getAsBoolean() || cpu.used() > BUSY * cpu.cpus()) {
+    if (Vectors.areFast()
+        || !isQuietMoment.getAsBoolean()
+        || cpu.idleCores() < SHARE_OF_CPU * cpu.cpus()) {
       Worker.rest(IDLE_MS);
       return;
     }
