@@ -3,7 +3,7 @@
 ## The problem
 
 A review attacked a gateway that required tokens. `AbuseTest` repeats each attack on real sockets,
-and all eight of its tests fail on commit 5746425.
+and the eight tests that it began with all fail on commit 5746425.
 
 | Attack | What happened | Why |
 |---|---|---|
@@ -45,6 +45,22 @@ Otherwise 5,001 callers with one stream each would evict one another for ever.
 
 Unread answers are weighed in bytes. A count would have to be small enough for 32 totals of 10,000
 rows, and would then cut off the 33rd harmless download.
+
+## Sustained floods
+
+A script then kept 8,050 sockets open against a real process on two cores, replacing the oldest as
+fast as it could for 20 s, while another asked for `/healthz`. The machine was busy with other work.
+
+| Each socket | Connections | Health checks that failed | Median | Longest |
+|---|---|---|---|---|
+| Sends nothing | 220,000 | 0 of 218 | 5 ms | 0.3 s |
+| Sends half a request of 16 KiB (two runs) | 78,000; 75,000 | 0 of 48 | 0.8 s; 0.9 s | 1.3 s; 1.8 s |
+| Pipelines 200 requests for a script, and never reads | 22,000 | 0 of 6 | 4.8 s | 5.3 s |
+| The same, once files were cached and a pipelining client got one answer | 98,000 | 0 of 110 | 5 ms | 1.0 s |
+
+I had thought that a limit of 64 requests on a connection settled pipelining. It does not, because a
+health check waits in the kernel's queue behind 5,000 connections, each of which then costs several
+large answers. The manifests give a liveness probe five seconds.
 
 ## What it does not stop
 
