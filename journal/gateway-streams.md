@@ -60,7 +60,8 @@ No run missed, repeated or mixed up a window.
 I expected the fan-out to be the cost. At first it was (130 to 200 ms on one thread), but then the
 compiler was: a gateway works for a moment every ten seconds, and C2 left it in slow profiling code
 for seven windows. The launcher now gives a node that is only a gateway C1 alone. That is a little
-slower once warm, and far quicker to get there.
+slower once warm, and far quicker to get there. (That was [later reversed](dashboard.md#the-jvm), and
+so was the serial collector.)
 
 That met 300 ms narrowly without a kill, and missed it with one. With an untouched second gateway the
 kill's window took 2.6 s, so the warm-up moves subscribers back and forth.
