@@ -1,5 +1,7 @@
 # Meeting a burst in time
 
+The governor described here has since been replaced by [a simpler controller](load-shedder.md).
+
 **Problem.** A burst is five times the load from one moment to the next, and the deadline is 2 s. A
 controller that learns of it from late results learns too late, and one that over-corrects rings.
 
