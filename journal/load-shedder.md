@@ -33,7 +33,7 @@ would to stay on target.
 | Modes | Three, with one for all overload | With keys spread and no plan, 69 to 87% of answers were good, where the governor had 100%. Working off the lag took a few skipped ranges |
 | | Four | 100% again |
 | The cost of exact reading, while sampling | Let the measurement fade to a guess | A node with dear decodes went back to exact six times in a 20 s burst, and lagged 2.3 s. The guess counted for 50,000 events, which is more than a small node sees |
-| | Keep its ratio to a scan, fading slowly | A ratio from cold code kept a node sampling for a minute |
+| | Keep its ratio to a scan, fading slowly | A ratio from cold code kept a node sampling through the 15 s of a unit test, and by calculation for a minute |
 | | Believe that ratio for as long as exact reading has run | Kept. One switch, and 0.2 s of lag |
 | Lag aimed at while skipping | 0.24 s, and 0.48 s at the close | Small nodes missed the cutoff; see [skipping](skipping-ranges.md) |
 | | Half of that | Kept |

@@ -59,8 +59,8 @@ though the estimator changed between those runs too.
 
 ## The close on a small node
 
-The first version had the widths, and was late. On 0.15 to 0.4 CPU, five of twelve burst windows with
-hashed keys were late or missing input, and so were four of twelve with spread keys. Closing a window of 20
+The first version had the widths, and was late. On 0.15 to 0.4 CPU, at least four of twelve burst windows with
+hashed keys were late or missing input, and three of twelve with spread keys. Closing a window of 20
 partitions costs a node that also merges about 0.1 to 0.17 CPU-seconds whatever it sheds, and under a
 quota the reader was competing for them. Four changes were made together:
 
@@ -71,7 +71,7 @@ quota the reader was competing for them. Four changes were made together:
   and window, and the merger adds them all up at the close.
 - The controller judges a close by what is left of that window, and aims at half the lag that it did.
 
-In the next runs, down to 0.2 CPU, none of 84 burst windows was late or missing input, and the slowest took 1.4 s.
+In the next runs, down to 0.2 CPU, none of 96 burst windows was late or missing input, and the slowest took 1.4 s.
 [The benchmarks](../docs/benchmarks.md#the-overload-curve) have the final figures.
 
 ## Wrong guesses
