@@ -9,15 +9,14 @@ accuracy in proportion, most of them have nothing left to do.
 
 There are four modes: exact, on target, fewer decodes and skipping. One rule moves a node down: its
 CPU is busy, and for 0.3 s its lag has been more than the mode is worth, both now and by the forecast for
-the close. The 16 settings are in `Tuning`, and times follow from the job's window and deadline. The
-cost model has four constants more, and the pool that joins a node's threads keeps its four.
+the close. The 16 settings are in `Tuning`, and times follow from the job's window and deadline. The cost model has five constants more, and the pool that joins a node's threads keeps its four.
 
 | The governor had | Now |
 |---|---|
 | Early in a window; plain overload; hope for cold code and lost CPU; an unmeasured tapped burst | Lag is borne in proportion to the time left before the close |
 | The spoiled-window latch; spoiling the next window; keep that rises only twofold | A new window starts in the best mode that fits the arrival rate |
 | No plan yet; the 3% decode floor; a fixed effort while shedding | Decodes are cut until they take 15% of the CPU |
-| A stale exact cost; separate costs with digests | One ratio of exact to scanning cost, believed for as long as it was measured |
+| A stale exact cost; separate costs with digests | One ratio of exact to scanning cost, believed in proportion to how long it was measured |
 | Waiting on brokers; a nearly finished window; debounce; CPU debt; late windows | Kept |
 
 The new rule for staying exact is that a sample must cost less than decoding everything. Where groups are so
@@ -34,7 +33,7 @@ would to stay on target.
 | | Four | 100% again |
 | The cost of exact reading, while sampling | Let the measurement fade to a guess | A node with dear decodes went back to exact six times in a 20 s burst, and lagged 2.3 s. The guess counted for 50,000 events, which is more than a small node sees |
 | | Keep its ratio to a scan, fading slowly | A ratio from cold code kept a node sampling through the 15 s of a unit test, and by calculation for a minute |
-| | Believe that ratio for as long as exact reading has run | Kept. One switch, and 0.2 s of lag |
+| | Believe that ratio in proportion to how long exact reading has run | Kept. One switch, and 0.2 s of lag |
 | Lag aimed at while skipping | 0.24 s, and 0.48 s at the close | Small nodes missed the cutoff; see [skipping](skipping-ranges.md) |
 | | Half of that | Kept |
 
@@ -43,18 +42,23 @@ would to stay on target.
 
 ## What was given up
 
-These are changes to what the tests demand, and are listed so that they can be judged.
+These are changes to what the tests demand, and are listed so that they can be judged. A second reader
+found six more that were not listed or not needed; those checks were restored or added here.
 
 - A reader leaves exact after 0.3 s, not at once. A burst that barely fits starts with 0.3 s of lag, not 0.2.
   In return, one batch on cold code no longer makes an idle node sample.
 - A reader that starts cold and seconds behind may skip in that window. It used to wait, since skipping was ruinous.
+- Where cutting decodes fits a burst with under a fifth of the CPU to spare, some
+  ranges may be skipped too, and counts are then no longer exact. The governor cut decodes much further first.
 - A tapped burst is no longer given a second to show its cost.
 - The keep probability used to be held within 10% from a second after the first shed batch. It now follows the
   cost of an event through each window, from 0.46 to 0.70 in one case. The study asks instead that this
-  inflates the variance by no more than a tenth. It does so by 1 to 6%.
+  inflates the variance by no more than a tenth. It does so by 1 to 6%. With constant costs it is within a quarter
+  from 2 s after a step, and within 10% from the next window.
 - A reader that skips may be up to 2.1 s behind in the middle of a window, where the study allowed 1 s. It now
-  asks that results come within 1 s.
+  allows 2.2 s, and asks that results come within 1 s.
 - With keys spread and no plan, effort no longer settles, since nothing cuts it to a fixed 4%. The study
   now demands instead that 99% of answers are good, there and wherever else the burst can be scanned.
-- Partials of a breakdown shrank to a fifth in a sixfold overload, because effort was cut to 1.5%. They now
-  shrink by a fifth, and their bounds are worth having.
+- Partials of a breakdown shrank to a fifth in a sixfold overload, because effort was cut to 1.5%. They are now
+  twice the size of exact ones, since rows of ranges that might be shed are not summed. The study asks that they
+  shrink by 15% from the mildest overload that skips to the worst.

@@ -16,6 +16,7 @@ final class CostModel {
    */
   private static final double LEAST_EXACT_OVER_SCAN = 1.3;
 
+  private static final double TRUST_PER_EXACT_MS = 4;
   private static final double LONGEST_TRUST_MS = 60_000;
 
   /** A guess counts for this many events. */
@@ -99,9 +100,10 @@ final class CostModel {
     logScan.add(kept, usage.logScans.events, usage.logScans.cpuNs);
     logDecodes.add(kept, usage.logScans.events, usage.logDecodes);
     if (isSampling) {
-      // A ratio is believed for as long as it was measured. So one from cold code is soon tried
+      // A ratio is believed in proportion to how long it was measured. So one from cold code is
+      // soon tried
       // again, and each try that fails makes the next wait longer.
-      double trustMs = Math.min(LONGEST_TRUST_MS, 1 + (double) exactMs);
+      double trustMs = Math.min(LONGEST_TRUST_MS, 1 + TRUST_PER_EXACT_MS * (double) exactMs);
       exactOverScan = Decay.toward(exactOverScan, EXACT_OVER_SCAN, (double) elapsedMs, trustMs);
     } else if (usage.exact.events > 0) {
       exactMs += elapsedMs;

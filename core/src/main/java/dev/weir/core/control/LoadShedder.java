@@ -165,16 +165,20 @@ public final class LoadShedder implements Controller {
     return switch (of) {
       case EXACT -> Budget.EXACT;
       case ON_TARGET -> onTarget();
-      case FEWER_DECODES -> new Budget(1, effortFor(eventNs));
+      case FEWER_DECODES -> new Budget(1, Math.min(onTarget().effort(), effortFor(eventNs)));
       case SKIPPING -> new Budget(keepFor(eventNs), effortFor(eventNs));
     };
   }
 
   /**
    * A threshold climbs through its window, and a bound rests on the highest. So an effort as low as
-   * the share of the window that has passed costs no accuracy, unless the burst ends soon after.
+   * the share of the window that has passed costs no accuracy, unless the burst ends soon after, or
+   * ranges are about to be shed.
    */
   private Budget onTarget() {
+    if (forecast.utilisation(costs.sampledNs(0)) > 1) {
+      return Budget.ON_TARGET;
+    }
     double passed = 1 - 1e3 * forecast.untilCloseS() / schedule.windowMs();
     double effort = costs.effortCosting(forecast.bearableNs(tuning.forFullReservoirs()));
     return new Budget(1, inSteps(Math.max(passed, effort)));

@@ -309,6 +309,11 @@ public final class MergerReplica {
     }
   }
 
+  /** Whether the result in hand was aborted only so that it can be marked late. */
+  public boolean isMarkingLate() {
+    return state == ABORTING && rewrite.isPresent();
+  }
+
   private void committed() {
     commitNoEarlierThanMs = 0;
     observer.published(transaction.draft().result(), transaction.decision());

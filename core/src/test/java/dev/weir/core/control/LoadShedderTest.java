@@ -192,6 +192,7 @@ class LoadShedderTest {
     plant.decodeNs = 400;
     plant.run(1_500_000, 14.7);
 
+    // Decodes could be cut to fit, but only just. Skipping a few ranges is then preferred.
     assertThat(plant.run(3_400_000, 30)).allMatch(budget -> budget.blockKeep() > 0.5);
     assertThat(plant.worstLagAtCloseS).isLessThan(0.8);
   }
@@ -200,7 +201,7 @@ class LoadShedderTest {
   void aStepThatOnlyJustOutgrowsExactIsAnsweredWithinASecondToo() {
     plant.run(340_000, 10);
 
-    assertThat(plant.run(1_700_000, 5).subList(10, 50)).containsOnly(Budget.ON_TARGET);
+    assertThat(plant.run(1_700_000, 20).subList(10, 200)).containsOnly(Budget.ON_TARGET);
   }
 
   @ParameterizedTest
@@ -217,10 +218,14 @@ class LoadShedderTest {
   @Test
   void holdsBlockKeepLevelThroughEachClose() {
     plant.run(600_000, 10);
-    List<Budget> settled = plant.run(12_000_000, 29).subList(100, 290);
+    List<Budget> burst = plant.run(12_000_000, 29);
+    List<Budget> settled = burst.subList(100, 290);
     double last = settled.get(settled.size() - 1).blockKeep();
 
     assertThat(last).isLessThan(0.5);
+    assertThat(burst.subList(20, 100))
+        .as("while the lag that it bore is worked off")
+        .allMatch(budget -> Math.abs(budget.blockKeep() / last - 1) < 0.25);
     assertThat(settled).allMatch(budget -> Math.abs(budget.blockKeep() / last - 1) < 0.1);
     assertThat(shedder.ruling().budgetFor(plant.nextWindowMs(), 1).blockKeep()).isLessThan(0.5);
   }

@@ -34,7 +34,7 @@ final class Publisher implements AutoCloseable {
   private final Topics topics;
   private final int shard;
 
-  private Publisher(Producer<byte[], byte[]> producer, Topics topics, int shard) {
+  Publisher(Producer<byte[], byte[]> producer, Topics topics, int shard) {
     this.producer = producer;
     this.topics = topics;
     this.shard = shard;

@@ -61,8 +61,8 @@ final class Replica implements MergerReplica.Observer {
 
   @Override
   public void changed(ReplicaState from, ReplicaState to) {
-    if (to == ReplicaState.ABORTING) {
-      cluster.mark(Mark.RESULT_ABORTED);
+    if (to == ReplicaState.ABORTING && replica.isMarkingLate()) {
+      cluster.mark(Mark.ABORTED_TO_MARK_LATE);
     }
   }
 

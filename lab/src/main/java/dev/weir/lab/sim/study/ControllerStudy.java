@@ -92,7 +92,7 @@ public final class ControllerStudy extends Study {
     cases.add(new Case("20x", Aim.NO_RINGING, Fleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
     cases.add(new Case("flapping", Aim.DEADLINE, Fleet.SIZED, flapping, false));
     cases.add(new Case("flapping, undersized", Aim.DEADLINE, Fleet.UNDERSIZED, flapping, false));
-    cases.add(new Case("5x, keys spread", Aim.DEADLINE, Fleet.SPREAD, first, true));
+    cases.add(new Case("5x, keys spread", Aim.NO_RINGING, Fleet.SPREAD, first, true));
     cases.add(new Case("5x, barely fits", Aim.QUICK_SETTLING, Fleet.TIGHT, first, false));
     cases.add(new Case("5x, dear decodes", Aim.QUICK_SETTLING, dear, first, false));
     for (long phase : phases) {
@@ -101,7 +101,7 @@ public final class ControllerStudy extends Study {
       cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, false));
       cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, true));
       if (phase != phases.get(0)) {
-        cases.add(new Case(name + ", keys spread", Aim.DEADLINE, Fleet.SPREAD, step, true));
+        cases.add(new Case(name + ", keys spread", Aim.NO_RINGING, Fleet.SPREAD, step, true));
         cases.add(new Case(name + ", keys spread", Aim.NO_RINGING, Fleet.SPREAD, step, false));
         cases.add(new Case(name + ", barely fits", Aim.NO_RINGING, Fleet.TIGHT, step, false));
         cases.add(new Case(name + ", undersized", Aim.DEADLINE, Fleet.UNDERSIZED, step, false));
@@ -129,8 +129,9 @@ public final class ControllerStudy extends Study {
       demand(response.unsteadiness() <= 1.1, "the keep probability was unsteady" + where);
       demand(response.summary().longestDelayMs() < 1000, "a result took a second" + where);
       demand(
-          response.unsteadiness() > 1 || response.worstLagS() < 1,
+          response.worstLagOfThoseThatReadAllS() < 1,
           "a reader that shed no range fell a second behind" + where);
+      demand(response.worstLagS() < 2.2, "a reader fell too far behind" + where);
     }
     if (each.aim() == Aim.QUICK_SETTLING) {
       demand(response.settlingS() <= 1, "a reader took over a second to settle" + where);

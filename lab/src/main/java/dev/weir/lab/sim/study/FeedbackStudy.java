@@ -114,7 +114,9 @@ public final class FeedbackStudy extends Study {
     demand(most.decoded() / most.opened() < least.decoded() / 2, "decoding did not shrink");
     // Rows of ranges that might be shed are not summed, so only such partials can be compared.
     Squeeze first = squeezes.stream().filter(each -> each.opened() < 1).findFirst().orElse(least);
-    demand(most.bytesEach() < first.bytesEach(), "the reservoirs of rows did not shrink");
+    demand(
+        most.bytesEach() < 0.85 * (double) first.bytesEach(),
+        "the reservoirs of rows did not shrink");
   }
 
   private Squeeze squeeze(double overload) {

@@ -65,6 +65,15 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
         .orElseThrow();
   }
 
+  /** The same, of the readers that never shed a range. */
+  double worstLagOfThoseThatReadAllS() {
+    return readersIn(samples.subList(sampleAt(bursts.startMs()), samples.size()))
+        .filter(readings -> readings.stream().allMatch(reading -> blockKeep(reading) == 1))
+        .mapToDouble(Response::worstLagS)
+        .max()
+        .orElse(0);
+  }
+
   static double worstLagS(List<Reading> readers) {
     return readers.stream().mapToDouble(Reading::lagS).max().orElse(0);
   }
@@ -96,9 +105,12 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
   }
 
   private Stream<List<Reading>> readersInBurst() {
-    List<List<Reading>> burst = samples.subList(sampleAt(bursts.startMs()), sampleAt(endMs()));
-    return IntStream.range(0, burst.get(0).size())
-        .mapToObj(reader -> burst.stream().map(sample -> sample.get(reader)).toList());
+    return readersIn(samples.subList(sampleAt(bursts.startMs()), sampleAt(endMs())));
+  }
+
+  private static Stream<List<Reading>> readersIn(List<List<Reading>> some) {
+    return IntStream.range(0, some.get(0).size())
+        .mapToObj(reader -> some.stream().map(sample -> sample.get(reader)).toList());
   }
 
   private static double settlingS(List<Reading> readings) {
