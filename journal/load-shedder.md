@@ -15,7 +15,7 @@ the close. The 16 settings are in `Tuning`, and times follow from the job's wind
 |---|---|
 | Early in a window; plain overload; hope for cold code and lost CPU; an unmeasured tapped burst | Lag is borne in proportion to the time left before the close |
 | The spoiled-window latch; spoiling the next window; keep that rises only twofold | A new window starts in the best mode that fits the arrival rate |
-| No plan yet; the 3% decode floor; a fixed effort while shedding | Decodes are cut until they take 15% of the CPU |
+| No plan yet; the 3% decode floor; a fixed effort while shedding | Decodes are cut until they take 15% of the CPU, or half of that if it avoids skipping |
 | A stale exact cost; separate costs with digests | One ratio of exact to scanning cost, believed in proportion to how long it was measured |
 | Waiting on brokers; a nearly finished window; debounce; CPU debt; late windows | Kept |
 
@@ -48,8 +48,6 @@ found six more that were not listed or not needed; those checks were restored or
 - A reader leaves exact after 0.3 s, not at once. A burst that barely fits starts with 0.3 s of lag, not 0.2.
   In return, one batch on cold code no longer makes an idle node sample.
 - A reader that starts cold and seconds behind may skip in that window. It used to wait, since skipping was ruinous.
-- Where cutting decodes fits a burst with under a fifth of the CPU to spare, some
-  ranges may be skipped too, and counts are then no longer exact. The governor cut decodes much further first.
 - A tapped burst is no longer given a second to show its cost.
 - The keep probability used to be held within 10% from a second after the first shed batch. It now follows the
   cost of an event through each window, from 0.46 to 0.70 in one case. The study asks instead that this

@@ -109,7 +109,7 @@ public final class LoadShedder implements Controller {
     return switch (tried) {
       case EXACT -> costs.exactNs();
       case ON_TARGET -> costs.sampledNs(1);
-      case FEWER_DECODES -> costs.sampledNs(inSteps(costs.effortSpending(tuning.decodeCpuShare())));
+      case FEWER_DECODES -> costs.sampledNs(inSteps(leastEffort(tried)));
       case SKIPPING -> 0;
     };
   }
@@ -165,8 +165,8 @@ public final class LoadShedder implements Controller {
     return switch (of) {
       case EXACT -> Budget.EXACT;
       case ON_TARGET -> onTarget();
-      case FEWER_DECODES -> new Budget(1, Math.min(onTarget().effort(), effortFor(eventNs)));
-      case SKIPPING -> new Budget(keepFor(eventNs), effortFor(eventNs));
+      case FEWER_DECODES -> new Budget(1, Math.min(onTarget().effort(), effortFor(of, eventNs)));
+      case SKIPPING -> skipping(eventNs);
     };
   }
 
@@ -184,13 +184,22 @@ public final class LoadShedder implements Controller {
     return new Budget(1, inSteps(Math.max(passed, effort)));
   }
 
-  private double effortFor(double eventNs) {
-    return inSteps(
-        Math.max(costs.effortCosting(eventNs), costs.effortSpending(tuning.decodeCpuShare())));
+  private Budget skipping(double eventNs) {
+    double keep = eventNs / costs.sampledNs(inSteps(leastEffort(Mode.SKIPPING)));
+    return new Budget(
+        Math.max(tuning.leastKeep(), Math.min(1, keep)), effortFor(Mode.SKIPPING, eventNs));
   }
 
-  private double keepFor(double eventNs) {
-    return Math.max(tuning.leastKeep(), Math.min(1, eventNs / leastNs(Mode.FEWER_DECODES)));
+  private double effortFor(Mode of, double eventNs) {
+    return inSteps(Math.max(costs.effortCosting(eventNs), leastEffort(of)));
+  }
+
+  /**
+   * Exact counts are worth a cut up to twice as deep as the width of bounds alone would justify.
+   */
+  private double leastEffort(Mode of) {
+    double effort = Math.min(1, costs.effortSpending(tuning.decodeCpuShare()));
+    return of == Mode.SKIPPING ? effort : effort * Math.max(0.5, effort);
   }
 
   /** Rounds up, to at most 1. */

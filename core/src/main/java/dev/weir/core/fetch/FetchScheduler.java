@@ -79,6 +79,7 @@ public final class FetchScheduler {
   private final Map<Cursor, Block> fetchedTo = new HashMap<>();
   private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
   private long endsAskedMs;
+  private long scanUntilMs;
 
   FetchScheduler(Reader reader, InputLog log, InputFeed.LossListener losses) {
     this.losses = losses;
@@ -276,10 +277,12 @@ public final class FetchScheduler {
    *
    * @param meanwhile run every few thousand events, since a whole response can take longer than a
    *     tick when code is cold or the quota small
+   * @param longestMs what is left after this long is dropped, and fetched again
    */
-  void scan(Runnable meanwhile) {
+  void scan(Runnable meanwhile, long longestMs) {
+    scanUntilMs = log.nowMs() + longestMs;
     for (Arrival arrival : arrivals) {
-      if (isCurrent(arrival.asked())) {
+      if (isCurrent(arrival.asked()) && log.nowMs() <= scanUntilMs) {
         take(arrival.asked().cursor(), arrival.fetched(), meanwhile);
       }
     }
@@ -315,7 +318,9 @@ public final class FetchScheduler {
       if (to == batches.size() || nextOffset - cursor.position() >= EVENTS_AT_A_TIME) {
         reader.deliver(cursor, batches.subList(from, to), log.nowMs());
         meanwhile.run();
-        if (cursor.position() != nextOffset || !reader.owns(cursor)) {
+        if (cursor.position() != nextOffset
+            || !reader.owns(cursor)
+            || (to < batches.size() && log.nowMs() > scanUntilMs)) {
           return false;
         }
         from = to;

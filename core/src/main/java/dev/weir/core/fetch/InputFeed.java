@@ -31,6 +31,15 @@ public final class InputFeed {
     void lost(int partition, long from, long to, Loss why);
   }
 
+  /**
+   * A response is limited only in bytes, so if its events compress well it can take a small node
+   * many seconds to scan. The log is not heard meanwhile, and the reader would think it idle.
+   */
+  private static final long LONGEST_SCAN_MS = 1500;
+
+  /** Live windows wait while a late one is scanned. */
+  private static final long LONGEST_LATE_SCAN_MS = 400;
+
   private final Reader reader;
   private final Supply liveSupply;
   private final WindowEdges edges;
@@ -82,8 +91,8 @@ public final class InputFeed {
 
   /** See {@link FetchScheduler#scan}. */
   public void scan(Runnable meanwhile) {
-    live.scan(meanwhile);
-    rescue.scan(meanwhile);
-    late.scan(meanwhile);
+    live.scan(meanwhile, LONGEST_SCAN_MS);
+    rescue.scan(meanwhile, LONGEST_SCAN_MS);
+    late.scan(meanwhile, LONGEST_LATE_SCAN_MS);
   }
 }

@@ -192,8 +192,7 @@ class LoadShedderTest {
     plant.decodeNs = 400;
     plant.run(1_500_000, 14.7);
 
-    // Decodes could be cut to fit, but only just. Skipping a few ranges is then preferred.
-    assertThat(plant.run(3_400_000, 30)).allMatch(budget -> budget.blockKeep() > 0.5);
+    assertThat(plant.run(3_400_000, 30)).allMatch(budget -> budget.blockKeep() == 1);
     assertThat(plant.worstLagAtCloseS).isLessThan(0.8);
   }
 
