@@ -110,6 +110,9 @@ The API is called through method handles, because `javac` warns of an incubator 
 told not to. A million fuzzed events showed no difference from the probes.
 
 **Wrong guess.** I took the mispredicted exit from the loop to be the cost. Removing it gained nothing;
-only removing a load did. On whole nodes, side by side, good capacity rose by 7% in one run and 1% in
-another, with [the other savings](fixed-costs.md) included. LZ4 is now 38% of a sampling node, the peek
-18%, and reading the socket 7%.
+only removing a load did.
+
+**On whole nodes**, side by side at 800,000 events/s, vectors raised good capacity by 2, 4, 4, 5, 8 and 10%.
+But against `5746425`, with [the other savings](fixed-costs.md) too, five runs gave 1.07, 1.01, 1.04, 1.00 and
+1.00 times, so **the aim of 1.2 was missed**, and the rest of a node has grown by about what vectors save.
+LZ4 is now 38% of a sampling node, the peek 18%, and reading the socket 7%.
