@@ -29,7 +29,7 @@ class PublisherTest {
     Publisher publisher = new Publisher(new Log(), TOPICS, 0);
     publisher.claim("node");
     Doubts none = Doubts.none(new Layout(JobFile.parse(JobFile.defaultText())));
-    Decision decision = new Decision(0, 0, List.of(), 0, none, List.of(false));
+    Decision decision = new Decision(0, 0, Decision.METHOD, List.of(), 0, none, List.of(false));
 
     assertThat(publisher.write(List.of(new byte[1]), decision, Ledger.startingAt(10_000)))
         .isEqualTo(RESULTS_CLOCK_MS);
