@@ -59,7 +59,9 @@ of what `--exact` used for the burst. An open transaction left the burst's last 
 The targets were 180 s and 40 minutes. **At scale 0.02 both are missed.** There, normal load took 84% of
 the quota and not two thirds, because a node's fixed costs do not shrink with its load. The last trial
 spread its keys so that the brokers' disks would fill evenly. Its one sampled window held the end of the
-burst. A recounted event cost 0.93 µs. In both trials at 0.02, the burst's first window was late, by 52
+burst. Its totals, of 328 groups and 924M events, equalled those of `weir recount`, which took 8 minutes
+on those brokers' disks; `verify` checked the last four recounts independently. A recounted event cost
+0.93 µs. In both trials at 0.02, the burst's first window was late, by 52
 and 172 ms.
 
 ## Under faults
@@ -68,6 +70,7 @@ and 172 ms.
 |---|--:|--:|--:|--:|
 | `--profile recounts --shards 2`, first version: pacing job, 0.12 CPUs, no network faults | 42 | 25 | 0 | 0 |
 | `--profile recounts --shards 2 --seed 2` | 55 | 35 | 0 | 0 |
+| `--profile recounts --shards 2 --seed 3 --duration 70` | 15 | 11 | 0 | 0 |
 | `--profile operators --seed 5 --shards 2 --cpus 0.4 --wait-for-recounts`, with a sampled breakdown | 19 | 45 | 30 | 0 |
 
 The first run proved little, because its nodes had no CPU to spare until the faults were over. The

@@ -22,7 +22,9 @@ class MemoryIT {
   /** A control character takes one byte in a key and six in a result. */
   @Test
   void longNamesOfControlCharactersDoNotStopAJob() throws Exception {
-    String job = Files.readString(Home.path().resolve("examples/pacing-breakdown.yaml"));
+    String job =
+        Files.readString(Home.path().resolve("examples/pacing-breakdown.yaml"))
+            .replaceAll("(?m)^  pacing_by_\\w+:$", "$0\n    deadline: 30s");
     try (Site site = new Site(folder, "30s", job)) {
       site.createInput(4, "LogAppendTime");
       Child node = site.startNode();

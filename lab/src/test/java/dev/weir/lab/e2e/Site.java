@@ -188,7 +188,8 @@ final class Site implements AutoCloseable {
   List<WindowSummary> awaitWindowsPast(long timeMs) {
     return awaitWindows(
         windows -> {
-          var starts = windows.stream().mapToLong(WindowSummary::windowStart).summaryStatistics();
+          var starts =
+              windows.stream().mapToLong(WindowSummary::windowStart).distinct().summaryStatistics();
           return starts.getMax() > timeMs
               && starts.getCount() > (starts.getMax() - starts.getMin()) / WINDOW_MS;
         });
