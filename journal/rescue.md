@@ -23,7 +23,8 @@ freezes and cut-offs (`./weir simulate rescue --scale 0.01 --rivals`). No window
 | Second reader at 0.01 | 0 | 0 | 0.80% | 2.05% | 2.49 / 3.30 |
 | Second reader at 0.05 | 0 | 0 | 0.97% | 2.00% | 2.05 / 3.14 |
 
-With spread keys (40 faults) the median widening was 1.03 for rescue, and 1.81 and 1.84 for second
+With the three last changes described below, rescue again missed nothing, and gave 0.89% and 1.17 /
+1.97. With spread keys (40 faults) the median widening was 1.03 for rescue, and 1.81 and 1.84 for second
 readers. A second reader's partials end at other offsets than the first's, so its thin sample replaces
 the whole window, where a rescue replaces a second or two. It also takes CPU from every window. It
 was not built on Kafka, and it might well do better on very small nodes, since it has no round trips
