@@ -1,5 +1,8 @@
 # Do the bounds hold?
 
+The figures here for shed blocks are of the worst-case bound, which is now a setting. The default is in
+[learned bounds](learned-bounds.md).
+
 **Problem.** The estimator came from a study of single groups. The product adds things that study
 did not have: thresholds that climb through a window, readers at different efforts, blocks chosen in
 sequence, and rows that pass three stages. Nothing had checked them together.
