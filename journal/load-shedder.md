@@ -37,6 +37,11 @@ would to stay on target.
 | Lag aimed at while skipping | 0.24 s, and 0.48 s at the close | Small nodes missed the cutoff; see [skipping](skipping-ranges.md) |
 | | Half of that | Kept |
 
+An audit then found nodes on 0.22 CPU late with no fault, while they were all but exact. They bore 0.7 s of lag,
+and needed a second more to close the window. So the lag that is borne at a close is now less by 0.07
+CPU-seconds, down to half. That came after the overload curve was measured, and only the audit has tried it
+on real processes.
+
 `LoadShedderTest` runs a burst on windows of 1 s, 10 s, a minute and five minutes, with deadlines from
 0.5 to 10 s. In each the keep probability settles within 10% of what the CPU allows, and the close is on time.
 

@@ -1,5 +1,6 @@
 package dev.weir.core.control;
 
+import dev.weir.core.control.Tuning.Patience;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Budget;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class LoadShedder implements Controller {
   private final Schedule schedule;
   private final Tuning tuning;
   private final boolean neverSheds;
+  private final double closeCpuS;
   private final CostModel costs = new CostModel();
   private final Debounce affordable = new Debounce(Double.POSITIVE_INFINITY);
 
@@ -47,8 +49,19 @@ public final class LoadShedder implements Controller {
   private long shortMs;
   private long exactFitsMs;
 
+  /** For a reader to which closing a window costs nothing. */
   public LoadShedder(Schedule schedule, boolean neverSheds) {
+    this(schedule, neverSheds, 0);
+  }
+
+  /**
+   * Starts out exact.
+   *
+   * @param closeCpuS the CPU time that a node needs after its last event to get a window out
+   */
+  public LoadShedder(Schedule schedule, boolean neverSheds, double closeCpuS) {
     this.schedule = schedule;
+    this.closeCpuS = closeCpuS;
     this.neverSheds = neverSheds;
     tuning = Tuning.of(schedule);
     forecast = forecast();
@@ -101,7 +114,15 @@ public final class LoadShedder implements Controller {
       return forecast.utilisation(costs.exactNs()) <= 1
           && costs.exactNs() <= forecast.bearableNs(tuning.forExact());
     }
-    return tried == Mode.SKIPPING || leastNs(tried) <= forecast.bearableNs(tuning.forTarget());
+    return tried == Mode.SKIPPING || leastNs(tried) <= forecast.bearableNs(forTarget());
+  }
+
+  /** A small node is slow to close a window, so it can bear less lag, down to half. */
+  private Patience forTarget() {
+    Patience usual = tuning.forTarget();
+    double atCloseS =
+        Math.max(usual.atCloseS() / 2, usual.atCloseS() - closeCpuS / forecast.cores());
+    return new Patience(atCloseS, usual.perSecondLeft());
   }
 
   /** The least that a mode can make an event of the input cost. */
@@ -117,7 +138,7 @@ public final class LoadShedder implements Controller {
   private boolean exactFits() {
     if (!samplingPays()) {
       return costs.exactNs()
-          <= forecast.affordableNs(schedule.windowMs() / 1e3, tuning.forTarget().atCloseS());
+          <= forecast.affordableNs(schedule.windowMs() / 1e3, forTarget().atCloseS());
     }
     return forecast.utilisation(costs.exactNs()) <= tuning.exactShare()
         && costs.exactNs() <= forecast.affordableNs(tuning.horizonS() / 3, 0);

@@ -128,6 +128,16 @@ class LoadShedderTest {
   }
 
   @Test
+  void aSmallNodeLeavesTimeToCloseItsWindows() {
+    Plant small = new Plant(new LoadShedder(Plant.SCHEDULE, false, 0.07));
+    small.cores = 0.2;
+    small.run(100_000, 10);
+    small.run(820_000, 30);
+
+    assertThat(small.worstLagAtCloseS).isLessThan(0.5);
+  }
+
+  @Test
   void theShareReadFallsInStepWithTheCpu() {
     plant.run(500_000, 10);
     for (plant.cores = 0.9; plant.cores > 0.05; plant.cores -= 0.1) {

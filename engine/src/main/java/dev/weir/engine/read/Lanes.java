@@ -35,6 +35,9 @@ public final class Lanes implements AutoCloseable {
 
   private static final int MOST_LANES = 16;
 
+  /** To write, send and merge a window's last partials. See journal/skipping-ranges.md. */
+  private static final double CLOSE_CPU_S = 0.07;
+
   /** At least this, since partitions never divide evenly and a lane sometimes waits. */
   private static final double LANES_PER_CPU = 1.3;
 
@@ -66,7 +69,8 @@ public final class Lanes implements AutoCloseable {
   public Lanes(Context context, CpuLimit cpu, Supplier<Plans> plans) {
     this.context = context;
     mostLanes = lanesFor(cpu.cpus());
-    LoadShedder shedder = new LoadShedder(new Schedule(context.layout().job()), context.exact());
+    LoadShedder shedder =
+        new LoadShedder(new Schedule(context.layout().job()), context.exact(), CLOSE_CPU_S);
     LockedPool pool = new LockedPool(new Pool(shedder, cpu::forLanes));
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
     shared =
