@@ -92,16 +92,23 @@ public final class Lanes implements AutoCloseable {
   }
 
   public synchronized void assign(int partition, Checkpoint checkpoint) {
-    if (lanes.size() < mostLanes && lanes.stream().allMatch(laneOf::containsValue)) {
-      addLane();
-    }
-    Lane emptiest =
-        Collections.min(
-            lanes, Comparator.comparingInt(lane -> Collections.frequency(laneOf.values(), lane)));
+    if (lanes.size() < lanesWanted() && lanes.stream().allMatch(laneOf::containsValue)) { addLane(); } Lane emptiest = Collections.min(inUse(), Comparator.comparingInt(lane -> Collections.frequency(laneOf.values(), lane)));
     laneOf.put(partition, emptiest);
     room = roomFor(context.layout(), laneOf.size());
     saved.put(partition, checkpoint);
     emptiest.assign(partition, checkpoint);
+  }
+
+  private int lanesWanted() {
+    return Math.min(mostLanes, lanesFor(shared.cpu().cpus()));
+  }
+
+  /**
+   * Fewer than all, if the node's quota has been cut since it started. Each lane has requests of
+   * its own, and many would spend a small quota in the first moment of each period.
+   */
+  private List<Lane> inUse() {
+    return lanes.subList(0, Math.min(lanes.size(), lanesWanted()));
   }
 
   private void addLane() {
@@ -139,11 +146,12 @@ public final class Lanes implements AutoCloseable {
       LOG.info("Rescuing partitions {}, whose readers are silent or slow", own.keySet());
       room = roomFor(context.layout(), laneOf.size() + own.size());
     }
-    double cores = Math.min(1, shared.cpu().forLanes().cores() / Math.max(1, lanes.size()));
+    List<Lane> used = inUse();
+ double cores = Math.min(1, shared.cpu().forLanes().cores() / Math.max(1, used.size()));
     own.keySet().forEach(p -> rescuerOf.putIfAbsent(p, rescuerOf.size()));
     for (Lane lane : lanes) {
       Map<Integer, Checkpoint> its = new TreeMap<>(own);
-      its.keySet().removeIf(p -> lanes.get(rescuerOf.get(p) % lanes.size()) != lane);
+      its.keySet().removeIf(p -> used.get(rescuerOf.get(p) % used.size()) != lane);
       lane.rescue(its, plan.tasks().keySet(), cores);
     }
   }
@@ -169,7 +177,13 @@ public final class Lanes implements AutoCloseable {
 
   /** Call about once a second. */
   public synchronized void balance() {
-    List<Map<Integer, Double>> demand = lanes.stream().map(Lane::demand).toList();
+    List<Lane> used = inUse();
+    List<Map<Integer, Double>> demand = used.stream().map(Lane::demand).toList();
+    laneOf.forEach((partition, lane) -> {
+      if (!used.contains(lane) && !moving.containsKey(partition)) {
+        move(partition, used.get(partition % used.size()));
+      }
+    });
     if (moving.isEmpty()) {
       for (Balance.Move move : balance.moves(demand, scanNs())) {
         move(move.partition(), lanes.get(move.to()));
