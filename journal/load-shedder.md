@@ -45,6 +45,22 @@ on real processes.
 `LoadShedderTest` runs a burst on windows of 1 s, 10 s, a minute and five minutes, with deadlines from
 0.5 to 10 s. In each the keep probability settles within 10% of what the CPU allows, and the close is on time.
 
+## A quota that is cut while the node runs
+
+A node that started on 16 cores had a reading thread for each, and kept them when its quota was cut to 0.3
+CPU. Each makes requests of its own, and together they spent the quota at the start of every period. Now
+the partitions are gathered on as many threads as the quota calls for. Side by side, in one run with a
+burst of 600,000 events a second, the median spend bound was 6.6 to 10% against 20 to 28%. Both nodes
+were late and missed input in the window in which the quota was cut.
+
+## Not solved
+
+- **One-second windows on a small node.** On real processes under 0.28 CPU, `verify` passed and the burst
+  was on time, but median bounds were 28 to 80%. Closing a window each second takes much of such a node.
+  The cost model also spreads fixed costs over the events that are read, so a thin sample looks dear, and
+  the keep probability recovers only over tens of seconds. Fixed costs should have a term of their own.
+  That run had six windows with missing input just after the quota was imposed.
+
 ## What was given up
 
 These are changes to what the tests demand, and are listed so that they can be judged. A second reader

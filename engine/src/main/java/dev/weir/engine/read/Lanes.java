@@ -92,7 +92,12 @@ public final class Lanes implements AutoCloseable {
   }
 
   public synchronized void assign(int partition, Checkpoint checkpoint) {
-    if (lanes.size() < lanesWanted() && lanes.stream().allMatch(laneOf::containsValue)) { addLane(); } Lane emptiest = Collections.min(inUse(), Comparator.comparingInt(lane -> Collections.frequency(laneOf.values(), lane)));
+    if (lanes.size() < lanesWanted() && lanes.stream().allMatch(laneOf::containsValue)) {
+      addLane();
+    }
+    Lane emptiest =
+        Collections.min(
+            inUse(), Comparator.comparingInt(lane -> Collections.frequency(laneOf.values(), lane)));
     laneOf.put(partition, emptiest);
     room = roomFor(context.layout(), laneOf.size());
     saved.put(partition, checkpoint);
@@ -147,7 +152,7 @@ public final class Lanes implements AutoCloseable {
       room = roomFor(context.layout(), laneOf.size() + own.size());
     }
     List<Lane> used = inUse();
- double cores = Math.min(1, shared.cpu().forLanes().cores() / Math.max(1, used.size()));
+    double cores = Math.min(1, shared.cpu().forLanes().cores() / Math.max(1, used.size()));
     own.keySet().forEach(p -> rescuerOf.putIfAbsent(p, rescuerOf.size()));
     for (Lane lane : lanes) {
       Map<Integer, Checkpoint> its = new TreeMap<>(own);
@@ -179,11 +184,12 @@ public final class Lanes implements AutoCloseable {
   public synchronized void balance() {
     List<Lane> used = inUse();
     List<Map<Integer, Double>> demand = used.stream().map(Lane::demand).toList();
-    laneOf.forEach((partition, lane) -> {
-      if (!used.contains(lane) && !moving.containsKey(partition)) {
-        move(partition, used.get(partition % used.size()));
-      }
-    });
+    laneOf.forEach(
+        (partition, lane) -> {
+          if (!used.contains(lane) && !moving.containsKey(partition)) {
+            move(partition, used.get(partition % used.size()));
+          }
+        });
     if (moving.isEmpty()) {
       for (Balance.Move move : balance.moves(demand, scanNs())) {
         move(move.partition(), lanes.get(move.to()));
