@@ -4,7 +4,8 @@ Someone who had written none of Weir listed what the README and `docs/` promise,
 changes for ways to get a wrong answer, a repeat, a gap or a crash, and then tried to get one: with
 [`./weir faults`](fault-harness.md), and from outside with a producer and a checker of their own.
 
-This is the fourth audit. It followed [the tap that decodes](tap-decoding.md) and
+[The fifth audit](#the-fifth-audit-skipping-rescue-and-recounts-under-quotas) is the latest, and is at
+the end. The sections before it describe the fourth, which followed [the tap that decodes](tap-decoding.md) and
 [closing on the leader's word](tapped-close.md). The audited commit is `7691fde`, and then `2556d6a`,
 which adds only the fix for finding 18. The README's four promises held in every run, and nothing was
 found wrong with the tap. Three runs missed another goal; one of those misses is open (finding 19).
@@ -151,3 +152,54 @@ any audit: real machines and networks, for which see [scaling](../docs/scaling.m
 than 3 shards or 12 partitions; unclean leader elections; damage to a broker's files; nodes of different
 versions together. Tokens, TLS, `history`, breakdown totals and the commands' flags have tests of their
 own, but were not used under faults.
+
+## The fifth audit: skipping, rescue and recounts under quotas
+
+This audit followed range skipping, learned bounds, rescue, recounts, saved sums and the new failover.
+**It found no wrong answer, repeat, gap or unmarked late result. But on nodes under small quotas most
+windows were late, and most had open bounds.** Its producer and checker share no code with Weir, and
+are not in the repository. The truth is a stock `read_committed` consumer, compared by checksum with
+the producers' acknowledgements. The checker failed as it should on a changed count and a changed digit.
+
+Three brokers, four nodes and two gateways shared seven or eight cores. The job had two shards and a
+breakdown. Traffic was skewed and swung by 40%, with heavy-tailed prices, runs, brief new campaigns
+and invalid events. Half had no key. One producer aborted a quarter of its transactions, and left some
+open for 3.5 s. Every run had the same 31 faults in 270 s: nodes killed or frozen around a close, alone,
+in pairs and beside a dead or frozen broker; every node and gateway killed at once; a rolling restart;
+and more kills and freezes during the recounts. Nodes and gateways came back with empty disks. The
+kernel enforced each quota, from 6 s after a restart, until the rolling restart lifted it.
+
+| Engine | Events | Quota | Windows | Late | Missing input | Uncounted | Extrapolated bounds that held |
+|---|---|--:|--:|--:|--:|--:|---|
+| `ba02fe3` | 130,000/s of 1 KB | 0.12 | 29 | 28 | 22 | 22 | 12,448 of 12,516 |
+| `ba02fe3` | 100,000/s of 4 KB | 0.3 | 31 | 29 | 21 | 21 | 11,925 of 11,964 |
+| `392e13e` | 200,000/s of 4 KB | 0.3 | 31 | 25 | 18 | 18 | 11,701 of 11,722 |
+| `a573820` | 170,000/s of 500 B | 0.22 | 32 | 23 | 16 | 16 | 5,432 of 5,468 |
+| `c03a973` | 170,000/s of 500 B | 0.22 | 32 | 24 | 18 | 15 | 7,614 of 7,624 |
+| `c03a973` | 200,000/s of 4 KB | 0.3 | 31 | 23 | 19 | 18 | 11,822 of 11,868 |
+
+*Uncounted* is `events_missing: null` in some shard. The last column leaves out results with missing
+input. The 500-byte events compress about tenfold, and their rate was halved after 150 s to save disk.
+The others compress far better than real traffic. The first two runs overlapped and saturated their
+cores, as did the end of the last, and the last two ran beside the test suite.
+
+| Promise | Result, over 186 faults and 186 windows |
+|---|---|
+| Bounds hold | 99.6% of extrapolated and 99.7% of sampled bounds; the worst slice of over 100 held 98.5%. All 30,094 exact values were right, and `unlisted` always held |
+| An acknowledged event is saved; replay is the same | 174 million events, with 658 aborts; 744 of 744 results by query and shard, byte for byte |
+| One final result, on time or marked late | Held. All that reached the client after 2 s were marked |
+| Flags and `events` | Held. `events` could be checked exactly in 39 windows, and between the committed events and the offsets in the rest |
+| Recounts are exact, and come once | All 162 that were due, with 204,382 values. `./weir recount` was exact in every run |
+| Totals, `latest` and a resumed stream | 170,960 exact totals were right, and 99.9% of bounds with no open window held. Nothing was stale, skipped or repeated |
+
+| | What | Outcome |
+|---|---|---|
+| 20 | A reader scanned a whole response, limited only in bytes, before it fetched again. On very compressible input a backlog then starved the live windows: after all nodes restarted, two windows had 2% and 13% of their events | Fixed in `29f89d8`. The same two then had 69% and 93%, though still late and uncounted |
+| 21 | With no fault, nodes at the edge of their quota are taken for silent or slow at a close, and the rescue comes too late. In a run with no faults on `a573820`, 3 of 8 burst windows had uncounted missing input, all in the burst's first minute | **Open**. Such windows are flagged, but every `high` is null until the recount |
+| 22 | A total includes the rows of a window that only some shards have published, and counts that window as missing. So two answers with the same counts can differ (9 times) | **Open**. Both are honest, since the total is open |
+
+The fifth run was slower than the fourth before any fault. Two trials then ran both engines side by
+side on one input, on crowded cores, and showed no clear difference. They are too few to rule one out.
+
+Not checked: anything after `c03a973`, operators' actions, network faults, taps and `./weir faults`
+itself. The faults overlap too much to test the goals for a single fault.
