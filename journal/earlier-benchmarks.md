@@ -3,7 +3,140 @@
 What [the benchmarks](../docs/benchmarks.md) said before their latest runs, kept for the runs that were
 not repeated and for the bad ones. The method is the same. [Speed](speed.md#earlier-runs) has older ones.
 
-## The reference load
+## Version 0.1, with its cliff
+
+On a virtual machine with 32 AMD EPYC vCPUs, on a shared host. The load is `--scale 0.05`, a burst
+from 400,000 to 2M events/s, unless a table says otherwise. `weir:1.2` is Weir under a quota of 1.2
+CPUs. "Good" is the lower of the shares by group and by spend. Systems in one run read the same
+broker at the same time, and ratios are within a run. `verify` passed for Weir in every run.
+
+| Goal | Result | |
+|---|---|---|
+| 5x Flink's good capacity | 7.5x, 6.9x, 7.0x | Met |
+| `--exact` at 2x | 4.2x, 4.2x, 4.0x | Met |
+| 3x with heavy-tailed prices | 7.2x, 6.9x, 7.2x earlier; 7.5x in one later run | Met |
+| 3x with no keys | 4.9x, not good, 5.2x earlier; now 1.14 to 1.17 million events/cpu-s, with no Flink beside it | Met on 78% of `--exact`'s CPU |
+| 3x with 820 campaigns | 4.9x, 4.9x, 4.8x earlier; now 1.13 to 1.15 million, likewise | Met on 80% |
+| A 5x burst on Flink's CPU for normal load, 2.2 | 100% good on 1.35, three runs | Met |
+| 90% good on 60% of the CPU that `--exact` uses | Earlier: 100% good on 58% and on 60%; 57% good on 53% | Met, with little margin |
+| Results within 500 ms | At worst 155 ms on the reference load; up to 1,047 ms on other loads, and 1,640 on too little CPU | Met on the reference load |
+| On time and honest at 20x | At worst 1,475 ms, also on too little CPU to scan | Met |
+| One core and 512 MiB; 500,000 events/s in a partition | 100% good, three runs | Met |
+
+"Earlier" runs are [further down](#runs-before-those), with `v0.1-baseline` and replay.
+
+There is a cliff, at about 55% of what `--exact` uses on the reference load, and 75% with no keys or
+820 campaigns. A node that cannot scan every event skips blocks, and its bounds are then honest but far
+wider than 1%. What an event costs varies by a fifth with the host's other tenants, so a fixed budget
+near the cliff is good in one run and not the next.
+
+### The reference load
+
+Commit `5bbfa64`. `checkout` is `d0e6f71`, from before the last changes to the governor and the merger.
+
+```sh
+./weir bench capacity --systems flink,exact,weir:1.35,checkout:1.35 --checkout DIR
+```
+
+| Run | System | CPUs used | Events/cpu-s | x Flink | Good | Decoded | Worst delay |
+|---|---|---|---|---|---|---|---|
+| 1 | `weir:1.35` | 1.20 | 1,649,000 | 7.5 | 100% | 9% | 155 ms |
+| | `checkout:1.35` | 1.18 | 1,678,000 | | 100% | 9% | 111 ms |
+| | `exact` | 2.15 | 926,000 | 4.2 | 100% | 100% | 98 ms |
+| | `flink` | 8.87 | 218,000 | 1 | 62% | 100% | 1,998 ms |
+| 2 | `weir:1.35` | 1.16 | 1,710,000 | 6.9 | 100% | 9% | 152 ms |
+| | `checkout:1.35` | 1.12 | 1,766,000 | | 100% | 9% | 164 ms |
+| | `exact` | 1.94 | 1,029,000 | 4.2 | 100% | 100% | 116 ms |
+| | `flink` | 8.05 | 248,000 | 1 | 100% | 100% | 218 ms |
+| 3 | `weir:1.35` | 1.12 | 1,768,000 | 7.0 | 100% | 9% | 96 ms |
+| | `checkout:1.35` | 1.14 | 1,748,000 | | 100% | 9% | 103 ms |
+| | `exact` | 1.99 | 1,001,000 | 4.0 | 100% | 100% | 78 ms |
+| | `flink` | 7.89 | 253,000 | 1 | 100% | 100% | 233 ms |
+
+The four do not fit on the machine together, so the last in each run's order had a trial of its own on
+the same events: `checkout` in runs 1 and 3, and Flink in run 2. Flink was late once in run 1, and is
+credited with its figure all the same.
+
+### Other loads
+
+The same commits, three runs each, with `--scenario no-keys` or `--campaigns 820`. `--exact` was 100%
+good throughout, on 2.05 to 2.32 CPUs. The host withheld 53 s of CPU in the third run with no keys.
+
+| Load | System | Events/cpu-s, thousands | Good | Worst delay, ms |
+|---|---|---|---|---|
+| No keys | `weir:1.8` | 1,167, 1,163, 1,136 | 100% | 257, 231, 1,047 |
+| | `checkout:1.8` | 1,195, 1,184, 1,189 | 100% | 296, 372, 627 |
+| | `weir:2` | 1,151, 1,178, 1,144 | 100% | 266, 304, 523 |
+| | `checkout:2` | 1,117, 1,085, 1,092 | 100% | 234, 235, 624 |
+| | `exact` | 968, 913, 858 | 100% | 129, 211, 162 |
+| 820 campaigns | `weir:1.8` | 1,152, 1,149, 1,133 | 100% | 485, 427, 497 |
+| | `checkout:1.8` | 1,146, 1,142, 1,145 | 100% | 591, 754, 696 |
+| | `weir:2` | 1,107, 1,145, 1,143 | 100% | 524, 393, 406 |
+| | `checkout:2` | 1,125, 1,059, 1,124 | 100% | 534, 486, 446 |
+| | `weir:1.4`, too few to scan | 1,356, 1,359, 1,364 | under 1% | 1,492, 1,261, 1,512 |
+| | `exact` | 911, 880, 878 | 100% | 264, 163, 177 |
+
+On a slower machine, at `fdc6d33`, much the same budgets were under the cliff. Every window was on time.
+A second run with heavy tails gave no figures, as the generator fell behind with 1,665 s stolen.
+
+| Load | Stolen | System | Good | Worst delay, ms | Weir, `--exact` and Flink; thousands |
+|---|---|---|---|---|---|
+| 820 campaigns | 288 s | `weir:1.75`, `weir:1.4` | 3%, 0% | 1,581, 1,372 | 1,110, 825, 203 |
+| | 20 s | The same | 33%, 23% | 1,640, 1,443 | 1,129, 846, 209 |
+| No keys | 129 s | `weir:1.8` | 21% | 1,270 | 1,202, 808, 197 |
+| | 14 s | The same | 0% | 1,381 | 1,075, 819, 202 |
+| Heavy tails | 3 s | `weir:1.3` | 100% | 169 | 1,647, 933, 219 |
+
+### The other Flink jobs
+
+At this scale, in one earlier run each, `flink-fastest` took 490,000 events/cpu-s with 820 campaigns, and
+`flink-sql` 221,000 on the reference load, up to 5.2 s late. On the reference load at a quarter of the
+scale, one run of `./weir bench compare --runs 1 --scale 0.0125` gave these, all 100% good:
+
+| Flink | Flink SQL | The fastest Flink | `--exact` | Weir, on 58% of its CPU |
+|---|---|---|---|---|
+| 182,000 | 165,000 | 316,000 | 820,000 | 1,367,000 |
+
+A first attempt failed, because the trial did not wait for a Flink that took 25 s to start. It now does.
+
+### One core
+
+Commit `b4e5615` with `--heap 512m`, three runs, on a machine that was busy with other work. On a quiet
+one, an earlier commit was 100% good in the second row too.
+
+| `capacity` with | Burst, events/s | CPUs used | Good | Worst delay, ms |
+|---|---|---|---|---|
+| `--scale 0.0125 --partitions 1 --systems weir:1` | 500,000 | 0.65 to 0.66 | 100%, exact | 116, 132, 104 |
+| `--scale 0.01 --burst-factor 20 --systems weir:1` | 1,600,000 | 0.95 to 0.98 | 33%, 100%, 60% | 936, 740, 957 |
+| The same, `weir:0.4` | 1,600,000 | 0.40 | 0% | 1,415, 1,475, 527 |
+
+### Against load
+
+![Good answers, bound width and delay against load](../docs/images/load.svg)
+
+`./weir bench sweep --scale 0.01` at `b4e5615`: one core each, and one run a point on that same busy
+machine. The share of good answers, and the worst delay:
+
+| Burst | Weir | `--exact` | Uniform shedding | Flink |
+|---|---|---|---|---|
+| 1x | 100%, 105 ms | 100%, 81 ms | 100%, 118 ms | 100%, 221 ms |
+| 2x | 100%, 110 ms | 100%, 115 ms | 100%, 98 ms | 0%, 8.2 s |
+| 3x | 100%, 131 ms | 100%, 93 ms | 25%, 331 ms | 0%, 10.8 s |
+| 5x | 100%, 133 ms | 100%, 111 ms | 0%, 483 ms | 0%, 16.6 s |
+| 10x | 100%, 311 ms | 100%, 669 ms | 0%, 5.5 s | 0%, over 30 s |
+| 20x | 53%, 1.2 s | 0%, 10.0 s | 0%, over 30 s | 0%, over 40 s |
+
+The chart is hard on Flink. It was slow to start, so it lost some of its warm-up and its first window, for
+which `verify` failed it at every point; uniform shedding failed at 20x. A second sweep, which waited for
+Flink to start and was cut short before 20x, had Flink 27% good at 2x and no other share more than 9 points
+different. In an earlier one on a quieter machine, Flink and uniform shedding were both good up to 3x.
+
+The tap has [its own figures](tap-decoding.md). Before the runs at `--scale 0.05`, tens of
+gigabytes of each fresh machine's memory were touched once, because a first trial otherwise stalls.
+
+## Runs before those
+
+### The reference load
 
 Commit `182db53`, with `--java-opts=-XX:+UseTransparentHugePages`.
 
@@ -29,7 +162,7 @@ normal load. One more run, `--replay --systems weir:60%` at `25cc28a` on another
 1.26 CPUs where `--exact` used 2.10: 100% good, 8% decoded, within 110 ms, and replay identical.
 
 `v0.1-baseline`, as `checkout`, has about the same capacity, and is slower to answer on a tight
-budget. These three runs shared the machine with those of [one core](#one-core). All were 100% good.
+budget. These three runs shared the machine with those of [one core](#one-core-1). All were 100% good.
 
 | System | Events/cpu-s, thousands | Worst delay, ms |
 |---|---|---|
@@ -38,7 +171,7 @@ budget. These three runs shared the machine with those of [one core](#one-core).
 | `checkout:1.3` | 1,610, 1,632, 1,691 | 745, 246, 432 |
 | `checkout:1.6` | 1,349, 1,389, 1,408 | 185, 282, 146 |
 
-## Below the cliff
+### Below the cliff
 
 Commit `e39c19a`, with two whole benchmarks on the machine at once. Replay was identical for all three.
 
@@ -48,7 +181,7 @@ Commit `e39c19a`, with two whole benchmarks on the machine at once. Replay was i
 | `weir:1.1` | 49% | 21% | 1,321 ms |
 | `weir:1.1` | 48% | 21% | 1,236 ms |
 
-## Other loads
+### Other loads
 
 Commit `e39c19a`, with `--systems flink,exact,weir:N` and `--scenario NAME` or `--campaigns 820`.
 Flink and `--exact` were 100% good throughout. "Stolen" is the CPU time that the host withheld during
@@ -89,7 +222,7 @@ The lateness was a regression. Side by side on another machine, with 820 campaig
 
 That has since been mended.
 
-## One core
+### One core
 
 Commit `182db53` and huge pages, `--heap 512m`, three runs, each with its own broker and cores.
 

@@ -92,13 +92,13 @@ final class OverloadCurves {
             .collect(groupingBy(Run::series, LinkedHashMap::new, toList()));
     return new Figure(
         "A fivefold burst, with CPU as a share of what Weir needs to answer it exactly. Nodes sized for normal load have 30%."
-            + "\nEach point is the burst's worst window, in the median run. A delay of 20 s is where the benchmark stopped waiting.",
+            + "\nEach point is the burst's worst window, in the median run. Delays of 30 s and 40 s are where the benchmark stopped waiting.",
         3,
         List.of(
             chart(
                 bySeries,
-                "Bound on spend",
-                Axis.log("median group, either way", "%", 0.1, 1e5),
+                "Median bound on spend, either way",
+                Axis.log("", "%", 0.1, 1e5),
                 Run::boundPercent,
                 "target",
                 1),
