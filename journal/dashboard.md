@@ -49,7 +49,7 @@ four rows timed 20 windows. No run missed, repeated or refused anything, or gave
 | One write for window and summary; fewer refreshes | A, B | 690, 828 | 592, 818 |
 | G1 | C | 385 | 570 |
 | Bots' early totals remembered | A, B, C | 574, 573, 402 | 426, 535, 373 |
-| **Both compilers** | A, B | **377, 382** | **288, 350** |
+| **Both compilers** | A, B, and a third | **377, 382, 319** | **288, 350, 274** |
 
 In the last row the p99 of curves was 142 and 189 ms, of history 128 and 169, and of files 12 and 11.
 
