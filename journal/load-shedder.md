@@ -55,6 +55,9 @@ were late and missed input in the window in which the quota was cut.
 
 ## Not solved
 
+- **`./weir simulate controller --readers 40` exits 1** when it is run at all five phases. With keys spread and
+  no plan yet, readers fall 1.03 to 1.33 s behind in four cases, against a limit of 1 s. Every answer there is
+  good, and comes within 0.8 s. The one phase that `scripts/test` runs passes.
 - **One-second windows on a small node.** On real processes under 0.28 CPU, `verify` passed and the burst
   was on time, but median bounds were 28 to 80%. Closing a window each second takes much of such a node.
   The cost model also spreads fixed costs over the events that are read, so a thin sample looks dear, and
