@@ -11,6 +11,7 @@ import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Block;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,7 +102,8 @@ final class WindowEdges {
                     new Question(a.cursor().partition(), a.leader().epoch(), timeMs.applyAsLong(a)))
             .toList(),
         places -> {
-          Map<Asked, Long> found = new HashMap<>();
+          // In the order asked. A cursor's hash differs from run to run, and a simulation must not.
+          Map<Asked, Long> found = new LinkedHashMap<>();
           for (Asked each : asked) {
             Place place = places.get(each.cursor().partition());
             // What came just before the log's start is gone, and may have been stamped later.
