@@ -27,8 +27,8 @@ window's end, on machines that were a third busy. The likely cause is that a nod
 that rescues then add to the work of nodes that are as late. **This was not confirmed.** The first
 things to try are that layout with rescues off, and with a deadline of 4 s.
 
-**Rescues are also common in the wide layout.** In step 3 most of the 13 readers whose logs I read were
-asked for a rescue at most closes, far more than the 16 partitions of the slow brokers explain. They came
+**Rescues are also common in the wide layout.** In step 3 about half of the 13 readers whose logs I read were
+asked for a rescue at each close, far more than the 16 partitions of the slow brokers explain. They came
 0.8 s after the close, which at this size is sooner than many healthy readers finish.
 
 **What did not break.** Groups of 463 and of about 700 nodes formed within half a minute, with a
