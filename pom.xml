@@ -11,7 +11,6 @@
   <modules>
     <module>core</module>
     <module>query</module>
-    <module>tap</module>
     <module>engine</module>
     <module>gateway</module>
     <module>broker</module>
@@ -38,11 +37,6 @@
       <dependency>
         <groupId>dev.weir</groupId>
         <artifactId>weir-query</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.weir</groupId>
-        <artifactId>weir-tap</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,7 @@
 # Making the tap cheaper
 
+The tap has since been [removed](tap-removed.md). The commands on this page need commit 5bb165e.
+
 **Problem.** The first tap missed all three of its CPU aims, and did not keep ±1% through a 20x burst.
 This is the second tap, which met the node's aims. **It missed the producer's,** and so does
 [the third](tap-decoding.md), which has the present figures.

@@ -1,5 +1,7 @@
 # The third tap: decoding in the producer
 
+The tap has since been [removed](tap-removed.md). The commands on this page need commit 5bb165e.
+
 **Problem.** [The second tap](tap-cost.md) added a fifth or more to a producer, against an aim of a
 tenth. In its profile, on a producer of 4,250 ns an event, sending the drawn events whole took about
 180 ns, the peek 195 and copying into pages 105.

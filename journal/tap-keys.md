@@ -1,5 +1,7 @@
 # One slot for each key, not for each key and partition
 
+The tap has since been [removed](tap-removed.md). The commands on this page need commit 5bb165e.
+
 **Problem.** On separate machines, with spread keys on 100 partitions, [taps stopped paying](scale.md).
 The guess then was that a digest with one event for each stratum is no summary. But a tap also kept
 500 bytes for each key in each partition, and had room for about 30,000. That load has five to ten times as

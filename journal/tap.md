@@ -1,5 +1,7 @@
 # The tap: a cache of the log, not a second sample
 
+The tap has since been [removed](tap-removed.md). The commands on this page need commit 5bb165e.
+
 A sampling reader still fetches and decompresses every event. That is the floor under good capacity,
 and only the producer can remove it. The aims were 25 times Flink's capacity, 10 times with the
 producer's and broker's added CPU charged, and at most 10% more producer CPU and log bytes. **The

@@ -1,5 +1,7 @@
 # Closing a window that came in digests
 
+The tap has since been [removed](tap-removed.md). The commands on this page need commit 5bb165e.
+
 **Problem.** In the worst layout (`bench capacity --tap --scale 0.0125 --partitions 20 --producers 16
 --linger-ms 20 --scenario spread-keys`), one run of three on 0.4 CPUs lost a window. The governor was
 suspected. But the node's log had that window decoded at full effort, and published at the cutoff with

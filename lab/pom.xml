@@ -16,19 +16,6 @@
       <artifactId>weir-cli</artifactId>
     </dependency>
     <dependency>
-      <groupId>dev.weir</groupId>
-      <artifactId>weir-tap</artifactId>
-    </dependency>
-    <!-- Named here, or the tap's exclusions would take their libraries away. -->
-    <dependency>
-      <groupId>dev.weir</groupId>
-      <artifactId>weir-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.weir</groupId>
-      <artifactId>weir-query</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-streams</artifactId>
       <exclusions>

@@ -36,15 +36,12 @@ final class DemoCommand implements Callable<Integer> {
       description = "For each node. Default: ${DEFAULT-VALUE}.")
   private double cpus = 0.3;
 
-  @Option(names = "--tap", description = "Give the load's producers a tap.")
-  private boolean tap;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (nodes < 2 || !(scale > 0) || !(cpus > 0) || (duration != null && duration <= 0)) {
       throw new SetupException("--nodes must be at least 2, and every other number above 0.");
     }
-    try (Demo demo = new Demo(new Size(scale, nodes, cpus), tap)) {
+    try (Demo demo = new Demo(new Size(scale, nodes, cpus))) {
       Runtime.getRuntime().addShutdownHook(new Thread(demo::close));
       return demo.run(duration == null ? OptionalLong.empty() : OptionalLong.of(duration));
     }

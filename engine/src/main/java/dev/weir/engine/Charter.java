@@ -1,7 +1,6 @@
 package dev.weir.engine;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
@@ -34,12 +33,9 @@ public record Charter(
         .filter(found -> found.jobFile != null && found.firstWindowMs >= 0 && found.shards > 0);
   }
 
-  /** A header tells taps, which parse no job file, what they need to know. */
   ProducerRecord<byte[], byte[]> toRecord(Job job) {
     String topic = new Topics(job.namespace()).job();
-    var record = new ProducerRecord<byte[], byte[]>(topic, 0, null, Json.write(this));
-    record.headers().add(Terms.HEADER, Terms.of(job, seed).toBytes());
-    return record;
+    return new ProducerRecord<>(topic, 0, null, Json.write(this));
   }
 
   /** False for a topic that has replaced the one on which the job began. */

@@ -55,7 +55,6 @@ final class Vitals implements Worker.Task {
     this.membership = membership;
     counter("weir.events", "Events accounted for", v -> sum(Reader.Stats::events));
     counter("weir.events.opened", "Events in opened blocks", v -> sum(Reader.Stats::opened));
-    counter("weir.events.digested", "Events taken from digests", v -> sum(Reader.Stats::digested));
     counter("weir.events.decoded", "Events decoded", v -> sum(Reader.Stats::decoded));
     counter(
         "weir.events.stragglers",

@@ -19,7 +19,7 @@ class ArchitectureTest {
 
   /** Each may use only those before it. */
   private static final List<String> MODULES =
-      List.of("core", "query", "tap", "engine", "gateway", "cli", "lab");
+      List.of("core", "query", "engine", "gateway", "cli", "lab");
 
   private static final String CORE = "dev.weir.core..";
 

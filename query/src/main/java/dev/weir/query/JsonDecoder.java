@@ -1,6 +1,5 @@
 package dev.weir.query;
 
-import dev.weir.core.digest.Terms;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
@@ -11,7 +10,6 @@ import dev.weir.query.json.NameSearch;
 import dev.weir.query.json.Validator;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -40,29 +38,16 @@ public final class JsonDecoder implements Decoder {
   private final String[] illegal;
 
   public JsonDecoder(Job job) {
-    this(job.fields(), job.strata(), job.keySeparator(), job.summedFields(), job.peek());
-  }
-
-  /** For a tap, whose peek must find exactly what the reader's would. */
-  public JsonDecoder(Terms terms) {
-    this(terms.fields(), terms.strata(), terms.keySeparator(), terms.summed(), terms.peek());
-  }
-
-  private JsonDecoder(
-      List<Field> fields,
-      List<Integer> stratumFields,
-      Optional<Character> keySeparator,
-      List<Integer> summedFields,
-      boolean peek) {
-    this.fields = fields;
+    fields = job.fields();
+    List<Integer> stratumFields = job.strata();
     readers = new FieldReader[fields.size()];
     Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
     strata = stratumFields.stream().mapToInt(Integer::intValue).toArray();
-    summed = summedFields.stream().mapToInt(Integer::intValue).toArray();
-    peeksSizes = peek && summed.length > 0;
+    summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
+    peeksSizes = job.peek() && summed.length > 0;
 
     List<FieldReader> keyParts = stratumFields.stream().map(field -> readers[field]).toList();
-    keys = keySeparator.map(separator -> new KeyReader(keyParts, separator)).orElse(null);
+    keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
     validator = new Validator(fields);
     sizeSearch = searchFor(IntStream.of(summed));
     sizeAndStratumSearch = searchFor(IntStream.concat(IntStream.of(summed), IntStream.of(strata)));

@@ -54,7 +54,6 @@ public final class Demo implements AutoCloseable {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Size size;
-  private final boolean tap;
   private final PrintStream out = System.out;
   private final Stage stage = new Stage();
   private final Controls controls = new Controls();
@@ -67,9 +66,8 @@ public final class Demo implements AutoCloseable {
   private long restartMs = NEVER;
   private int bursts;
 
-  public Demo(Size size, boolean tap) throws IOException {
+  public Demo(Size size) throws IOException {
     this.size = size;
-    this.tap = tap;
   }
 
   /** Runs the load for so many seconds, or for ever. Returns the exit code of {@code verify}. */
@@ -234,9 +232,9 @@ public final class Demo implements AutoCloseable {
   }
 
   private void generate(String name, int seed, long startMs, long seconds, long eventsPerSecond) {
-    List<Object> options = new ArrayList<>(tap ? List.of("--tap") : List.of());
-    Collections.addAll(
-        options,
+    stage.start(
+        name,
+        "generate",
         "--scenario=steady",
         "--scale=" + size.scale(),
         "--rate=" + eventsPerSecond,
@@ -244,7 +242,6 @@ public final class Demo implements AutoCloseable {
         "--start-at=" + startMs,
         "--duration=" + seconds,
         "--max-lag=60"); // A laptop has other things to do.
-    stage.start(name, "generate", options.toArray());
   }
 
   private int verify(long toMs) throws InterruptedException {

@@ -31,10 +31,6 @@ final class CostModel {
   private final Mean decodes = new Mean();
   private final Mean decodesAtFullEffort = new Mean();
 
-  // Of scans with no help from digests.
-  private final Mean logScan = new Mean();
-  private final Mean logDecodes = new Mean();
-
   private double exactOverScan = EXACT_OVER_SCAN;
   private double lastExactNs = Double.POSITIVE_INFINITY;
   private long exactMs;
@@ -73,9 +69,9 @@ final class CostModel {
     return scan.or(250);
   }
 
-  /** A scan of the log that decodes nothing. */
+  /** A scan that decodes nothing. */
   private double bareScanNs() {
-    return logScan.or(250) / (1 + logDecodes.or(0) * (exactOverScan - 1));
+    return scanNs() / (1 + decodes.or(0) * (exactOverScan - 1));
   }
 
   private double decodeNs() {
@@ -90,15 +86,13 @@ final class CostModel {
   /** Takes in a tick's work. */
   void learn(Usage usage, long elapsedMs, double halfLifeMs) {
     double kept = Decay.kept((double) elapsedMs, halfLifeMs);
-    long scanned = usage.logScans.events + usage.digestScans.events;
+    long scanned = usage.scans.events;
     isSampling = usage.exact.events == 0 && (isSampling || usage.sampledEvents > 0);
     fetch.add(kept, usage.fetching.events, usage.fetching.cpuNs);
     exact.add(isSampling ? 0 : kept, usage.exact.events, usage.exact.cpuNs);
-    scan.add(kept, scanned, usage.logScans.cpuNs + usage.digestScans.cpuNs);
+    scan.add(kept, scanned, usage.scans.cpuNs);
     decodes.add(kept, scanned, usage.decodes);
     decodesAtFullEffort.add(kept, usage.sampledEvents, usage.decodesAtFullEffort);
-    logScan.add(kept, usage.logScans.events, usage.logScans.cpuNs);
-    logDecodes.add(kept, usage.logScans.events, usage.logDecodes);
     if (isSampling) {
       // A ratio is believed in proportion to how long it was measured. So one from cold code is
       // soon tried

@@ -19,8 +19,7 @@ public final class Plan {
   /**
    * One stratum's reservoirs, by channel. The terms are those of {@link Reservoir#resize}.
    *
-   * @param mostEvents its events in its fullest partition, by which a tap allows for other
-   *     producers
+   * @param mostEvents its events in its fullest partition, which shows whether keys are hashed
    */
   @SuppressWarnings("ArrayRecordComponent") // Only carried to the constructor.
   public record Entry(
@@ -94,26 +93,13 @@ public final class Plan {
     return channels;
   }
 
-  boolean has(Stratum stratum) {
-    return Arrays.binarySearch(hashes, stratum.hash()) >= 0;
-  }
-
-  /** A planned stratum's events in its fullest partition. */
-  double mostEvents(Stratum stratum) {
-    return values[(Arrays.binarySearch(hashes, stratum.hash()) + 1) * stride(channels) - 1];
-  }
-
-  /** The sum of {@link #mostEvents} over all strata. */
+  /** The sum, over all strata, of each one's events in its fullest partition. */
   double eventsInFullestPartitions() {
     double events = 0;
     for (int at = stride(channels) - 1; at < values.length; at += stride(channels)) {
       events += values[at];
     }
     return events;
-  }
-
-  long eventsIn(int partition) {
-    return partition < partitionEvents.length ? partitionEvents[partition] : 0;
   }
 
   public byte[] toBytes() {

@@ -16,11 +16,9 @@ public final class Usage {
 
   final Spent fetching = new Spent();
   final Spent exact = new Spent();
-  final Spent logScans = new Spent();
-  final Spent digestScans = new Spent();
+  final Spent scans = new Spent();
 
   long decodes;
-  long logDecodes;
 
   // Of live samples, which leaves rehearsals out.
   long sampledEvents;
@@ -38,22 +36,20 @@ public final class Usage {
   /**
    * Notes a scan for a live sample, and the decodes that it made at the effort that it was given.
    */
-  public void sampled(long events, long cpuNs, long decoded, double effort, boolean withDigests) {
-    (withDigests ? digestScans : logScans).add(events, cpuNs);
+  public void sampled(long events, long cpuNs, long decoded, double effort) {
+    scans.add(events, cpuNs);
     sampledEvents += events;
     decodes += decoded;
-    logDecodes += withDigests ? 0 : decoded;
     decodesAtFullEffort += (double) decoded / effort;
   }
 
   public void rehearsed(long events, long cpuNs, long decoded) {
-    logScans.add(events, cpuNs);
+    scans.add(events, cpuNs);
     decodes += decoded;
-    logDecodes += decoded;
   }
 
   /** The CPU time that has been put down to anything but fetching. */
   public long scanningNs() {
-    return exact.cpuNs + logScans.cpuNs + digestScans.cpuNs;
+    return exact.cpuNs + scans.cpuNs;
   }
 }

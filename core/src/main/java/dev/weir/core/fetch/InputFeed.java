@@ -11,14 +11,6 @@ import java.util.List;
  */
 public final class InputFeed {
 
-  /** How some cursors are supplied. Live ones may have digests in place of fetches. */
-  public interface Supply {
-    /** Does whatever is due, and says when something next will be. */
-    long serve(List<Cursor> cursors, FetchScheduler scheduler, long nowMs);
-
-    Supply BY_FETCHING = (cursors, scheduler, nowMs) -> scheduler.ask(cursors, nowMs);
-  }
-
   /** Why some offsets cannot be read. */
   public enum Loss {
     CORRUPT,
@@ -41,7 +33,6 @@ public final class InputFeed {
   private static final long LONGEST_LATE_SCAN_MS = 400;
 
   private final Reader reader;
-  private final Supply liveSupply;
   private final WindowEdges edges;
   private final IdleProofs proofs;
   private final FetchScheduler live;
@@ -49,9 +40,8 @@ public final class InputFeed {
   private final FetchScheduler late;
   private boolean unhurried;
 
-  public InputFeed(Reader reader, InputLog log, Supply liveSupply, LossListener losses) {
+  public InputFeed(Reader reader, InputLog log, LossListener losses) {
     this.reader = reader;
-    this.liveSupply = liveSupply;
     edges = new WindowEdges(reader, log);
     proofs = new IdleProofs(reader, log, edges);
     live = new FetchScheduler(reader, log, losses);
@@ -62,21 +52,21 @@ public final class InputFeed {
   /** Asks the log whatever is due, and says when something next will be. */
   public long ask(long nowMs) {
     edges.attempt(nowMs);
-    long liveMs = serve(reader.liveToRead(nowMs), liveSupply, live, nowMs);
+    long liveMs = serve(reader.liveToRead(nowMs), live, nowMs);
     List<Cursor> rescuing = reader.rescuesToRead(nowMs);
-    long rescueMs = serve(rescuing, Supply.BY_FETCHING, rescue, nowMs);
+    long rescueMs = serve(rescuing, rescue, nowMs);
     List<Cursor> behind = reader.lateToRead(nowMs);
-    long lateMs = serve(behind, Supply.BY_FETCHING, late, nowMs);
+    long lateMs = serve(behind, late, nowMs);
     unhurried = reader.decodesAll() && live.isUnhurried() && rescuing.isEmpty() && behind.isEmpty();
     return Math.min(liveMs, Math.min(rescueMs, lateMs));
   }
 
-  private long serve(List<Cursor> cursors, Supply supply, FetchScheduler scheduler, long nowMs) {
+  private long serve(List<Cursor> cursors, FetchScheduler scheduler, long nowMs) {
     if (cursors.isEmpty()) {
       return Long.MAX_VALUE;
     }
     proofs.attempt(cursors, nowMs);
-    return supply.serve(cursors, scheduler, nowMs);
+    return scheduler.ask(cursors, nowMs);
   }
 
   /** Whether there is so little to read, and so long until a close, that no fetch is urgent. */

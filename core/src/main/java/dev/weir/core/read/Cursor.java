@@ -1,7 +1,6 @@
 package dev.weir.core.read;
 
 import dev.weir.core.control.Decay;
-import dev.weir.core.digest.Digest;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Scanner;
@@ -50,8 +49,6 @@ public final class Cursor {
   /** Where it began to read this window. */
   private long enteredAt;
 
-  private long shedBeforeWindow;
-
   // Which log the position is in, and the epoch of its present leader.
   private String topicId;
   private int lastEpoch;
@@ -81,8 +78,6 @@ public final class Cursor {
   private double blockOffsets;
   private Vouched vouched = Vouched.NOTHING;
   private long parkedUntilMs;
-
-  private long digested;
 
   Cursor(Owner owner, Scanner scanner, int partition, long windowLengthMs, Checkpoint at) {
     this.owner = owner;
@@ -265,21 +260,6 @@ public final class Cursor {
   }
 
   /**
-   * Reads on in a digest, as far as it can. The log has shown these offsets to be in the window.
-   */
-  void take(Digest.Run run, long until, double effort, long nowMs) {
-    int taken = scanner.offer(run.events(position, until), position, effort);
-    moveUnseen(position + taken);
-    digested += taken;
-
-    readToMs = run.timestampMs();
-    beganMs = beganMs == 0 ? nowMs : beganMs;
-    if (Flushes.isFull(scanner)) {
-      flush();
-    }
-  }
-
-  /**
    * Takes the log's word on where a window ends, by which offsets can be passed without their
    * blocks.
    *
@@ -342,13 +322,6 @@ public final class Cursor {
     blockOffsets += (block.nextOffset() - block.baseOffset() - blockOffsets) / 8;
   }
 
-  /** The share of this window's offsets so far that were not shed. Never 0. */
-  double readShare() {
-    return 1
-        - (double) (scanner.offsetsEverShed() - shedBeforeWindow)
-            / (double) (position - enteredAt + 1);
-  }
-
   /** A budget with ranges that suit this partition's windows. */
   Budget inRanges(Budget budget) {
     return budget.inRangesFor((double) (position - enteredAt) + leftOfWindow(), blockOffsets);
@@ -364,11 +337,6 @@ public final class Cursor {
     }
     return (double) backlog()
         + eventsPerSecond * (double) Math.min(windowLengthMs, windowEndMs() - heardMs) / 1e3;
-  }
-
-  /** How many events it has ever taken from digests. */
-  long digested() {
-    return digested;
   }
 
   /**
@@ -461,7 +429,6 @@ public final class Cursor {
     from = position;
     if (opensWindow) {
       enteredAt = position;
-      shedBeforeWindow = scanner.offsetsEverShed();
     }
     epochBeforeFrom = lastEpoch;
     opens = opensWindow;

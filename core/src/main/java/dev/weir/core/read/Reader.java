@@ -3,8 +3,6 @@ package dev.weir.core.read;
 import dev.weir.core.control.Controller;
 import dev.weir.core.control.Plans;
 import dev.weir.core.control.Ruling;
-import dev.weir.core.digest.Digest;
-import dev.weir.core.digest.Rounds;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.job.Schedule;
@@ -60,7 +58,6 @@ public final class Reader {
   public record Stats(
       long events,
       long opened,
-      long digested,
       long decoded,
       long stragglers,
       Budget budget,
@@ -87,7 +84,6 @@ public final class Reader {
   private final LoadMeter meter;
   private final Work work;
   private final Rehearsal rehearsal;
-  private final Digests digests;
   private final Rescues rescues;
   private final Gaps gaps;
   private final Cursor.Owner owner = new Owner();
@@ -114,7 +110,6 @@ public final class Reader {
 
     allocation = new Plans(layout, setup.scanning().shards());
     rehearsal = new Rehearsal(setup.scanning(), allocation);
-    digests = new Digests(Rounds.of(layout.job()));
     flushes = new Flushes(schedule.windowMs(), setup.scanning().shards());
     meter = new LoadMeter(schedule);
     work = new Work(setup.cpuNs());
@@ -148,7 +143,6 @@ public final class Reader {
     Optional<Checkpoint> next = Optional.ofNullable(live.get(partition)).map(this::checkpoint);
     live.remove(partition);
     late.remove(partition);
-    digests.release(partition);
     return next;
   }
 
@@ -318,15 +312,11 @@ public final class Reader {
     } else if (live.get(cursor.partition()) != cursor) {
       return cursor.inRanges(ruling.backlogBudget());
     }
-    Budget budget = ruling.budgetFor(windowMs, cursor.usualEventsPerSecond());
-    // What digests leave out is drawn block by block, so that they can take over again at any.
-    return digests.areComing(cursor.partition()) ? budget : cursor.inRanges(budget);
+    return cursor.inRanges(ruling.budgetFor(windowMs, cursor.usualEventsPerSecond()));
   }
 
   private void deliver(Cursor cursor, List<? extends Block> blocks, Budget budget, long nowMs) {
-    boolean tapped =
-        live.get(cursor.partition()) == cursor && !budget.decodesAll() && !digests.isEmpty();
-    long scanned = work.read(cursor, budget, () -> take(cursor, blocks, budget, tapped, nowMs));
+    long scanned = work.read(cursor, budget, () -> take(cursor, blocks, budget, nowMs));
     Block first = blocks.get(0);
     if (budget.decodesAll()
         && !setup.keepsOrder()
@@ -336,16 +326,10 @@ public final class Reader {
     }
   }
 
-  private void take(
-      Cursor cursor, List<? extends Block> blocks, Budget budget, boolean tapped, long nowMs) {
-    long windowMs = cursor.windowMs();
+  private void take(Cursor cursor, List<? extends Block> blocks, Budget budget, long nowMs) {
     for (Block block : blocks) {
       if (!budget.decodesAll() && waitsAtClose(cursor, block)) {
         cursor.closeBefore(block, nowMs);
-        break;
-      }
-      boolean closed = cursor.windowMs() > windowMs; // Digests of the next window may yet come.
-      if (tapped && (closed || !digests.forestall(cursor, block, budget, nowMs))) {
         break;
       }
       Block rest = Slice.of(block, cursor.position(), block.nextOffset());
@@ -372,34 +356,6 @@ public final class Reader {
             .anyMatch(other -> other != cursor && other.windowMs() <= cursor.windowMs());
   }
 
-  /** Keeps a digest until its offsets come up. */
-  public void shelve(Digest digest, long nowMs) {
-    if (live.containsKey(digest.partition())) {
-      digests.add(digest, nowMs);
-    }
-  }
-
-  public Digests digests() {
-    return digests;
-  }
-
-  /** Moves live cursors on through digests, and gives those that are then to be read for. */
-  public List<Cursor> followDigests(long nowMs) {
-    for (Cursor cursor : liveToRead(nowMs)) {
-      if (expectsDigests(cursor) && digests.canAdvance(cursor)) {
-        Budget budget = budgetFor(cursor, cursor.windowMs(), nowMs);
-        work.read(cursor, budget, () -> digests.advance(cursor, budget, nowMs));
-      }
-    }
-    return liveToRead(nowMs); // Those that have closed their window now wait for the rest.
-  }
-
-  /** False if a live cursor is to read the log as if there were no digests. */
-  public boolean expectsDigests(Cursor cursor) {
-    return !controller.ruling().budgetFor(cursor.windowMs(), 0).decodesAll()
-        && digests.areExpected(cursor);
-  }
-
   /**
    * Call about every {@link #TICK_MS}.
    *
@@ -412,7 +368,6 @@ public final class Reader {
     }
     for (int partition : partitions()) {
       keepUp(partition, nowMs);
-      digests.pass(live.get(partition), nowMs);
     }
     rescues.expire(nowMs, settledBeforeMs);
     Stream.concat(live.values().stream(), late.values().stream())
@@ -463,7 +418,6 @@ public final class Reader {
     return new Stats(
         work.events(),
         work.opened(),
-        work.digested(),
         work.decoded(),
         stragglers,
         ruling.budget(),

@@ -13,7 +13,6 @@ final class Work {
 
   private long events;
   private long opened;
-  private long digested;
   private long decoded;
   private long openedAtTick;
   private Usage usage = new Usage();
@@ -32,21 +31,17 @@ final class Work {
     Scanner scanner = cursor.scanner();
     long openedSoFar = scanner.eventsEverOpened();
     long decodedSoFar = scanner.eventsEverDecoded();
-    long digestedSoFar = cursor.digested();
     long startNs = cpuNs.getAsLong();
     reading.run();
     long spentNs = cpuNs.getAsLong() - startNs;
     long newlyOpened = scanner.eventsEverOpened() - openedSoFar;
-    long newlyDigested = cursor.digested() - digestedSoFar;
     long newlyDecoded = scanner.eventsEverDecoded() - decodedSoFar;
-    events += newlyDigested;
     opened += newlyOpened;
-    digested += newlyDigested;
     decoded += newlyDecoded;
     if (budget.decodesAll()) {
       usage.decodedAll(newlyOpened, spentNs);
     } else {
-      usage.sampled(newlyOpened, spentNs, newlyDecoded, budget.effort(), newlyDigested > 0);
+      usage.sampled(newlyOpened, spentNs, newlyDecoded, budget.effort());
     }
     return newlyOpened;
   }
@@ -73,10 +68,6 @@ final class Work {
 
   long opened() {
     return opened;
-  }
-
-  long digested() {
-    return digested;
   }
 
   long decoded() {

@@ -60,18 +60,6 @@ public final class Reservoir {
     return ((expected < size ? expected : size) + 1) / (capacity * (share < 1 ? share : 1));
   }
 
-  /** The threshold at full effort, had so many more events of the mean size come. */
-  double thresholdAmong(double otherEvents) {
-    boolean counted = otherEvents > 0 && meanSize < Float.POSITIVE_INFINITY;
-    double own = Math.min(sizeSoFar, eventsSoFar * meanSize);
-    return (own + (counted ? otherEvents * meanSize : 0) + 1) / capacity;
-  }
-
-  /** Makes it keep whatever another would, as well. */
-  void widenTo(Reservoir other) {
-    resize(Math.max(capacity, other.capacity), Math.min(meanSize, other.meanSize), 1);
-  }
-
   double typicalSize() {
     return Math.floor(sizeSoFar / Math.max(1, eventsSoFar));
   }

@@ -1,6 +1,5 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.digest.Digest;
 import dev.weir.core.estimate.OpenedBlock;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
@@ -66,7 +65,6 @@ public final class Scanner {
   private Span finished;
 
   private long everOpened;
-  private long everShed;
   private long decodedBefore;
 
   public Scanner(Setup setup, int partition) {
@@ -161,11 +159,6 @@ public final class Scanner {
     return ranges.isUnderWay() ? ranges.openAhead(next) : 0;
   }
 
-  /** Whether the next offset is in a range that has been drawn, to be read or to be shed. */
-  public boolean isInRange() {
-    return ranges.isUnderWay();
-  }
-
   /** Whether a partial that ended here would cut a range that is being read in two. */
   public boolean isReadingRange() {
     return ranges.passed() > 0 && ranges.draw().open();
@@ -174,7 +167,6 @@ public final class Scanner {
   private void shedRange(long from, long to) {
     record(from, ranges.budget());
     events += to - from;
-    everShed += to - from;
     passInRange(to - from);
   }
 
@@ -217,71 +209,6 @@ public final class Scanner {
     } else {
       sample(block.open(), allowed.effort(), thinned);
     }
-  }
-
-  /**
-   * Takes a digest's events just as it would take them from an opened block, but stops before one
-   * that it draws and that is only outlined.
-   *
-   * @param from the offset of the first
-   * @return how many it took
-   */
-  public int offer(Digest.Events at, long from, double effort) {
-    if (Double.isInfinite(effort)) {
-      throw new IllegalArgumentException("A digest is a sample, so it cannot give an exact answer");
-    }
-    if (ranges.isUnderWay()) {
-      throw new IllegalStateException("A range that was drawn must be finished from the log");
-    }
-    strata.effort(effort, 1);
-    rows.beginBlock(from, 1);
-    Sieve gates = strata.gatesForDigest(at.labels());
-    int taken = 0;
-    while (at.next() && takeOne(at, gates, effort)) {
-      taken += 1 + gates.shedAhead(at, decodeStream);
-    }
-    if (taken > 0) {
-      record(from, new Budget(1, effort));
-      events += taken;
-      everOpened += taken;
-    }
-    return taken;
-  }
-
-  /** Leaves no trace if it returns false. */
-  private boolean takeOne(Digest.Events at, Sieve gates, double effort) {
-    for (int channel = 1; channel < sizes.length; channel++) {
-      sizes[channel] = (double) at.size(channel);
-    }
-    double rank = Stage.rank(decodeStream, at.offset());
-    if (gates.seek(at) && gates.sheds(sizes, rank)) {
-      return true;
-    }
-    if (at.isWhole()) {
-      sampleOne(at, effort, false);
-      return true;
-    }
-    return takeAtCell(at, rank, effort);
-  }
-
-  private boolean takeAtCell(Digest.Events at, double rank, double effort) {
-    int entered = strata();
-    Cell cell = cellOfKey(at);
-    if (cell != null && cell.sheds(sizes, rank, effort)) {
-      cell.shed(sizes, true, effort);
-    } else if (cell != null && at.isDecoded() && !(testsFields && strata.isOverflow(cell))) {
-      decoded++; // The overflow is excepted because it tests the stratum fields of the value.
-      at.fieldsTo(event);
-      cell.fill(sizes);
-      add(cell, true, true, cell.keep(sizes, effort), at.offset());
-    } else {
-      if (strata() > entered) {
-        strata.withdrawLast();
-      }
-      return false;
-    }
-    strata.open(cell);
-    return true;
   }
 
   private void record(long from, Budget allowed) {
@@ -445,10 +372,6 @@ public final class Scanner {
 
   public long eventsEverOpened() {
     return everOpened;
-  }
-
-  public long offsetsEverShed() {
-    return everShed;
   }
 
   public long eventsEverDecoded() {

@@ -1,8 +1,6 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.digest.Digest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -45,9 +43,6 @@ final class Sieve {
   @SuppressWarnings("unused")
   private long touched;
 
-  /** For labels of the digest in hand, one more than the place of the gate; 0 if not known. */
-  private int[] gateOfLabel = {};
-
   private int sought;
   private double effort;
 
@@ -86,54 +81,6 @@ final class Sieve {
   boolean seek(byte[] buffer, int start, int length) {
     sought = table.slot(buffer, start, length) * width;
     return gates[sought + THRESHOLD] > 0;
-  }
-
-  /** The same for an event of a digest, whose key is looked up only once. */
-  boolean seek(Digest.Events at) {
-    int label = at.label();
-    if (gateOfLabel[label] > 0) {
-      sought = gateOfLabel[label] - 1;
-      return gates[sought + THRESHOLD] > 0;
-    }
-    boolean open = at.keyLength() > 0 && seek(at.buffer(), at.keyStart(), at.keyLength());
-    if (open) {
-      gateOfLabel[label] = sought + 1;
-    }
-    return open;
-  }
-
-  /** Call before the events of another digest. */
-  void forgetLabels(int labels) {
-    if (gateOfLabel.length < labels) {
-      gateOfLabel = new int[2 * labels];
-    }
-    Arrays.fill(gateOfLabel, 0, labels, 0);
-  }
-
-  /**
-   * Sheds a digest's next events for as long as their gates are known and shed them. It does just
-   * what {@link #seek} and {@link #sheds} would, for the usual job with one summed field, in a loop
-   * that has no call and no inner loop.
-   *
-   * @return how many it shed and skipped
-   */
-  int shedAhead(Digest.Events at, long ranks) {
-    int left = width == 2 * PER_CHANNEL ? at.left() : 0;
-    int shed = 0;
-    for (; shed < left; shed++) {
-      int gate = gateOfLabel[at.labelAhead(shed)] - 1;
-      double size = (double) at.firstSizeAhead(shed);
-      double rank = Stage.rank(ranks, at.offset() + 1 + shed);
-      if (gate < 0
-          || !Reservoir.sheds(size, rank, gates[gate + PER_CHANNEL + THRESHOLD])
-          || !Reservoir.sheds(1, rank, gates[gate + THRESHOLD])) {
-        break;
-      }
-      gates[gate + PASSED]++;
-      gates[gate + PER_CHANNEL + PASSED] += size;
-    }
-    at.skip(shed);
-    return shed;
   }
 
   /** Sheds an event at the gate just sought, unless it might be drawn. */
@@ -224,7 +171,6 @@ final class Sieve {
     for (int i = 0; i < oldSlots.length; i++) {
       System.arraycopy(oldGates, oldSlots[i] * width, gates, opened.get(i).slot * width, width);
     }
-    Arrays.fill(gateOfLabel, 0);
   }
 
   void retain(Predicate<Cell> wanted) {

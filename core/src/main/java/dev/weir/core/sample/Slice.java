@@ -1,9 +1,8 @@
 package dev.weir.core.sample;
 
 /**
- * Part of a block, as a block. Ranges are drawn without regard to blocks, and a reader that draws
- * an event which a digest only outlines takes up the log from that very event. So spans and budgets
- * may begin and end inside a record batch.
+ * Part of a block, as a block. Ranges are drawn without regard to blocks, so spans and budgets may
+ * begin and end inside a record batch.
  */
 public record Slice(Block whole, long baseOffset, long nextOffset) implements Block {
 

@@ -41,7 +41,6 @@ final class Strata {
   private Allocation allocation;
   private In recorded;
   private Out record;
-  private int recordedBeforeLast;
 
   Strata(Layout layout, Decoder decoder, int shards) {
     this.layout = layout;
@@ -93,12 +92,6 @@ final class Strata {
   Sieve gateOfFields(Event event) {
     int length = Stratum.spell(stratumFields, event, name);
     return length >= 0 && unkeyed.seek(name, 0, length) ? unkeyed : null;
-  }
-
-  /** The gates that outlines go to, ready for those of another digest. */
-  Sieve gatesForDigest(int labels) {
-    keyed.forgetLabels(labels);
-    return keyed;
   }
 
   /** Lets a cell's next events use its gate. The overflow has none. */
@@ -184,7 +177,6 @@ final class Strata {
   }
 
   private Cell enter(Cell cell) {
-    recordedBeforeLast = record.size();
     for (int channel = 0; channel < layout.channels(); channel++) {
       Reservoir reservoir = cell.reservoirs[channel];
       if (recorded == null) {
@@ -209,14 +201,6 @@ final class Strata {
   private RowReservoir.Capacity rowCapacity() {
     int rows = (int) Math.ceil(layout.job().rowsPerStratum() * rowShare);
     return new RowReservoir.Capacity(layout.job().labelsPerStratum(), Math.max(FEWEST_ROWS, rows));
-  }
-
-  /** Takes the cell that has just entered out again, because its event was not taken after all. */
-  void withdrawLast() {
-    Cell cell = entered.remove(entered.size() - 1);
-    cell.leavePartial();
-    roomLeft += isOverflow(cell) ? 0 : roomFor(cell.stratum.name().length);
-    record.cutTo(recordedBeforeLast);
   }
 
   /** How many cells the current partial has. */

@@ -100,7 +100,7 @@ final class Plant {
       usage.rehearsed(opened / 200, (long) (opened / 200.0 * (scanNs + peekNs)), 0);
     } else {
       long decodes = (long) (opened * decoded(budget));
-      usage.sampled(opened, cpuNs, decodes, budget.effort(), false);
+      usage.sampled(opened, cpuNs, decodes, budget.effort());
     }
     return events * eventNs(budget) / 1e6 / TICK_MS;
   }

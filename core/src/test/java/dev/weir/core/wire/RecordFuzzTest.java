@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Toy;
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
-import dev.weir.core.digest.Terms;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Decision;
@@ -122,7 +121,6 @@ class RecordFuzzTest {
         new Kind("ledger", Ledger.startingAt(window(0)).toBytes(), Ledger::parse),
         new Kind("plan", Plan.of(new long[] {9}, 2, List.of()).toBytes(), Plan::parse),
         new Kind("heartbeat", new Heartbeat("node", true, window(1)).toBytes(), Heartbeat::parse),
-        new Kind("terms", Terms.of(Toy.LAYOUT.job(), 1).toBytes(), Terms::parse),
         new Kind("progress", new Progress("node", 1, Map.of(0, at)).toBytes(), Progress::parse),
         new Kind("rescue plan", rescue.toBytes(), RescuePlan::parse));
   }

@@ -98,11 +98,6 @@ public record Topics(String namespace) {
     return namespace + ".dead-letters";
   }
 
-  /** From taps to readers, partition for partition. The first tap makes it, so it may be absent. */
-  public String digests() {
-    return namespace + ".digests";
-  }
-
   /** The day's sums, which gateways save so that a new one can start from them. */
   public String sums() {
     return namespace + ".sums";

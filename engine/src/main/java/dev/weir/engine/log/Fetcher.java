@@ -36,29 +36,22 @@ public final class Fetcher {
 
   private final Brokers brokers;
   private final String topicName;
-  private final boolean essential;
   private final IsolationLevel isolation;
   private final Unpacker unpacker = new Unpacker();
 
   public Fetcher(Brokers brokers) {
-    this(brokers, brokers.topic(), true, IsolationLevel.READ_COMMITTED);
+    this(brokers, IsolationLevel.READ_COMMITTED);
   }
 
-  private Fetcher(Brokers brokers, String topicName, boolean essential, IsolationLevel isolation) {
+  private Fetcher(Brokers brokers, IsolationLevel isolation) {
     this.brokers = brokers;
-    this.topicName = topicName;
-    this.essential = essential;
+    topicName = brokers.topic();
     this.isolation = isolation;
-  }
-
-  /** For a topic that can be done without: being refused it is an error like any other. */
-  public static Fetcher ofOptional(Brokers brokers, String topicName) {
-    return new Fetcher(brokers, topicName, false, IsolationLevel.READ_COMMITTED);
   }
 
   /** Also fetches open and aborted transactions, which the caller must judge by their markers. */
   public static Fetcher ofUncommitted(Brokers brokers) {
-    return new Fetcher(brokers, brokers.topic(), true, IsolationLevel.READ_UNCOMMITTED);
+    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED);
   }
 
   /**
@@ -120,7 +113,7 @@ public final class Fetcher {
 
   private Fetched<Batch> parse(FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
-    if (error == Errors.TOPIC_AUTHORIZATION_FAILED && essential) {
+    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
       throw error.exception("Not authorised to read " + topicName);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       return Fetched.failed(Outcome.OUT_OF_RANGE);

@@ -50,7 +50,6 @@ final class Lane implements Worker.Task {
       BooleanSupplier publishes,
       IntSupplier room,
       BiConsumer<Integer, Checkpoint> checkpoints,
-      DigestTopic digests,
       long outboxBytes) {}
 
   private final Shared shared;
@@ -89,9 +88,7 @@ final class Lane implements Worker.Task {
                 new SplittableRandom(new SecureRandom().nextLong())::nextLong,
                 CoreMeter::cpuNs));
     InputLog log = new KafkaInputLog(brokers, clock, context.input());
-    DigestFollower follower = new DigestFollower(context, shared.digests(), reader, brokers);
-    DigestFeed digests = new DigestFeed(reader, follower, log, shared.outboxBytes());
-    feed = new InputFeed(reader, log, digests, Lane::warnOfLoss);
+    feed = new InputFeed(reader, log, Lane::warnOfLoss);
     stats = reader.stats();
   }
 

@@ -74,15 +74,7 @@ public final class Lanes implements AutoCloseable {
     LockedPool pool = new LockedPool(new Pool(shedder, cpu::forLanes));
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
     shared =
-        new Lane.Shared(
-            cpu,
-            pool,
-            plans,
-            () -> publishes,
-            () -> room,
-            this::reached,
-            new DigestTopic(context),
-            outboxBytes);
+        new Lane.Shared(cpu, pool, plans, () -> publishes, () -> room, this::reached, outboxBytes);
   }
 
   /** As many for each core: of three lanes on two cores, two fall behind together. */

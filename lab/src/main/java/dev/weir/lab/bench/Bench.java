@@ -78,7 +78,7 @@ final class Bench {
   List<Measurement> measure(String title, List<Contender> contenders, Workload workload)
       throws IOException, InterruptedException {
     List<Measurement> measurements = new ArrayList<>();
-    int room = options.producers.tapped ? 0 : cores.count() - options.loadCores(workload);
+    int room = cores.count() - options.loadCores(workload);
     for (List<Contender> heat : heats(contenders, room)) {
       out.println();
       out.println(title + ": " + workload);
@@ -92,11 +92,6 @@ final class Bench {
       Files.write(folder.resolve("measurements.json"), Json.write(everything));
     }
     return measurements;
-  }
-
-  /** What producers and the broker spent in the last trial's burst. */
-  Upstream lastUpstream() {
-    return lastUpstream;
   }
 
   /** Puts each contender into the first heat that has cores for it, or else into a new one. */

@@ -1,7 +1,6 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.lab.alternatives.InProducerBench;
 import dev.weir.lab.alternatives.PeekBench;
 import dev.weir.lab.alternatives.merger.MergersCommand;
 import dev.weir.lab.alternatives.merger.StreamsMergerCommand;
@@ -36,10 +35,7 @@ import picocli.CommandLine.Spec;
       GatewayStartCommand.class,
       PeekBench.class,
       MergersCommand.class,
-      StreamsMergerCommand.class,
-      InProducerBench.class,
-      TapBench.class,
-      ProducerBench.class
+      StreamsMergerCommand.class
     })
 public final class BenchCommand {
 

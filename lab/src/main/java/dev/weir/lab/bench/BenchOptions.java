@@ -16,8 +16,7 @@ final class BenchOptions {
 
   @Option(
       names = "--scale",
-      description =
-          "The share of the reference load. Default: 0.05; 0.02 in a sweep, and 0.0125 for producers.")
+      description = "The share of the reference load. Default: 0.05, or 0.02 in a sweep.")
   private Double scale;
 
   @Mixin private LoadOptions load = new LoadOptions();

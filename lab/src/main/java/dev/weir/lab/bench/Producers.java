@@ -11,14 +11,8 @@ import picocli.CommandLine.Option;
 /** The options that say what the generator sends through. */
 final class Producers {
 
-  @Option(
-      names = "--tap",
-      description =
-          "Give the producers taps. They serve one job, so each system gets its own trial.")
-  boolean tapped;
-
-  @Option(names = "--stock-producer", description = "Send through KafkaProducer, as taps do.")
-  boolean stock;
+  @Option(names = "--stock-producer", description = "Send through KafkaProducer.")
+  private boolean stock;
 
   @Option(names = "--producers", paramLabel = "N", description = "Default: as few as will do.")
   private Integer count;
@@ -29,16 +23,13 @@ final class Producers {
   @Option(names = "--compression", paramLabel = "CODEC", description = "Theirs. Default: lz4.")
   private String compression;
 
-  /** Whether taps are only a floor under their cost. */
-  boolean least;
-
   boolean areStock() {
-    return tapped || stock;
+    return stock;
   }
 
   /**
    * Stock producers share one JVM here, so it gets the heap that as many small applications would
-   * have. With 128 MB for them all, half of their CPU went on collecting, with taps or without.
+   * have. With 128 MB for them all, half of their CPU went on collecting.
    */
   Map<String, String> environment(Workload workload) {
     int producers = count != null ? count : workload.threads();
@@ -50,13 +41,10 @@ final class Producers {
   }
 
   /** A command for the generator, with these options. */
-  List<String> applyTo(List<String> generate, String namespace, Path folder) throws IOException {
+  List<String> applyTo(List<String> generate, Path folder) throws IOException {
     List<String> command = new ArrayList<>(generate);
     if (areStock()) {
-      command.add(tapped ? "--tap=" + namespace : "--stock-producer");
-    }
-    if (least) {
-      command.add("--least-tap");
+      command.add("--stock-producer");
     }
     if (count != null) {
       command.replaceAll(word -> word.startsWith("--threads=") ? "--threads=" + count : word);

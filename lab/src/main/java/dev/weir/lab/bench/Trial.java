@@ -147,10 +147,9 @@ final class Trial {
   }
 
   private Child generate(List<String> command, String log) throws IOException {
-    String namespace = namespace(entrants.get(0).contender(), 0);
     Child generator =
         Child.start(
-            options.producers.applyTo(command, namespace, folder),
+            options.producers.applyTo(command, folder),
             options.producers.environment(workload),
             folder.resolve(log));
     generators.add(generator);

@@ -1,61 +1,31 @@
 package dev.weir.lab.bench;
 
 import dev.weir.cli.local.Broker;
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Locale;
-import java.util.stream.Stream;
 
-/** What producers and the broker have spent. A tap moves work here, and is charged for it. */
-record Upstream(double producerSeconds, double brokerSeconds, long inputBytes, long digestBytes) {
+/** What producers and the broker have spent. */
+record Upstream(double producerSeconds, double brokerSeconds) {
 
   /** The totals so far. The JIT is left out, as the measured generator is only a minute old. */
-  static Upstream read(long generatorPid, Broker broker) throws IOException {
-    Path log = broker.dataDir();
-    return new Upstream(
-        seconds(generatorPid),
-        seconds(broker.pid()),
-        bytes(log, Trial.INPUT),
-        bytes(log, ".digests"));
+  static Upstream read(long generatorPid, Broker broker) {
+    return new Upstream(seconds(generatorPid), seconds(broker.pid()));
   }
 
   Upstream minus(Upstream earlier) {
     return new Upstream(
-        producerSeconds - earlier.producerSeconds,
-        brokerSeconds - earlier.brokerSeconds,
-        inputBytes - earlier.inputBytes,
-        digestBytes - earlier.digestBytes);
-  }
-
-  /** What digests added to the bytes of the input. */
-  double digestShare() {
-    return (double) digestBytes / (double) inputBytes;
+        producerSeconds - earlier.producerSeconds, brokerSeconds - earlier.brokerSeconds);
   }
 
   String describe(long events) {
     return String.format(
         Locale.ROOT,
-        "Producers took %.0f ns an event and the broker %.0f. Digests added %.1f%% to the log.",
+        "Producers took %.0f ns an event and the broker %.0f.",
         1e9 * producerSeconds / (double) events,
-        1e9 * brokerSeconds / (double) events,
-        100 * digestShare());
+        1e9 * brokerSeconds / (double) events);
   }
 
   private static double seconds(long pid) {
     CpuTime time = new CpuTime.Meter(pid).read();
     return time.seconds() - time.compilerSeconds();
-  }
-
-  private static long bytes(Path log, String topicEnding) throws IOException {
-    try (Stream<Path> partitions = Files.list(log)) {
-      return partitions
-          .filter(folder -> folder.toString().replaceAll("-\\d+$", "").endsWith(topicEnding))
-          .flatMap(
-              folder -> Stream.of(folder.toFile().listFiles((in, name) -> name.endsWith(".log"))))
-          .mapToLong(File::length)
-          .sum();
-    }
   }
 }

@@ -21,7 +21,6 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
   private static final long WARM_UP_LAG_MS = 15_000;
 
   private static final long LAG_MS = 3000;
-  private static final long COLD_MS = 5000;
 
   /** Any more, and a slow engine would still be behind when the real burst began. */
   private static final double REHEARSAL_FACTOR = 5;
@@ -69,11 +68,6 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
     List<String> command = new ArrayList<>(measured(bootstrap, schedule, schedule.startMs()));
     command.add("--rehearsal=" + rehearsalSeconds);
     return command;
-  }
-
-  /** Normal load while the code is cold, and then the burst's rate to the end. */
-  List<String> sustained(String bootstrap, long startMs, long lengthMs) {
-    return generate(bootstrap, seed, startMs, lengthMs, COLD_MS, lengthMs, WARM_UP_LAG_MS);
   }
 
   List<String> measured(String bootstrap, Schedule schedule, long startMs) {

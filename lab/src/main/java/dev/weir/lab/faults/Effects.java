@@ -65,9 +65,6 @@ final class Effects {
       case REPEATED_PARTIALS -> some(forgeries.repeatPartials(), "copies acknowledged");
       case CORRUPT_PARTIALS -> some(forgeries.corruptPartials(dice), "bad records acknowledged");
       case REPEATED_BATCH -> some(forgeries.repeatInput(), "copies acknowledged");
-      case REPEATED_DIGESTS -> some(forgeries.repeatDigests(), "copies acknowledged");
-      case CORRUPT_DIGESTS -> some(forgeries.corruptDigests(dice), "bad records acknowledged");
-      case ALL_TAPS_DOWN -> expect(0L, forgeries.refuseDigests(step.holdMs()), "digests let in:");
       case SCALE_OUT -> scaleOut(step.holdMs());
       case ROLLING_NODES -> roll(rig.nodes());
       case ROLLING_BROKERS -> roll(rig.brokers());

@@ -41,15 +41,6 @@ public enum Fault {
   /** The latest input is written again, as by a producer that retries and is not idempotent. */
   REPEATED_BATCH(0, 0),
 
-  /** The latest digests are written again, as by a tap that stalled or repeats itself. */
-  REPEATED_DIGESTS(0, 0),
-  /** Damaged digests are written, in the same ways as partials. */
-  CORRUPT_DIGESTS(0, 0),
-  /**
-   * The log refuses every digest, so for readers all taps die at once, while events keep coming.
-   */
-  ALL_TAPS_DOWN(12_000, 25_000),
-
   /** The victim is killed, and a node that is given its work is frozen on hearing so. */
   FROZEN_HEIR(8000, 25_000),
   /** One more node runs during the hold. */

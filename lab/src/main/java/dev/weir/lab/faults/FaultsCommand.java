@@ -69,9 +69,6 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--scenario", paramLabel = "NAMES", description = "As for generate.")
   private String scenario = "reference";
 
-  @Option(names = "--tap", description = "As for generate.")
-  private boolean tap;
-
   @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int partitions = 12;
 
@@ -205,9 +202,6 @@ public final class FaultsCommand implements Callable<Integer> {
     skipUnless(fakeClocks, Fault.Need.CLOCKS, possible);
     List<String> traffic = new ArrayList<>(profile.trafficOptions());
     traffic.addAll(List.of("--scenario", scenario));
-    if (tap) {
-      traffic.add("--tap");
-    }
     Path jobCopy = Files.writeString(folder.resolve("job.yaml"), jobText);
     return new Trial.Plan(
         profile,

@@ -15,35 +15,29 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 
 /** Writes records that should not be there. Each method says how many the log acknowledged. */
 final class Forgeries {
 
-  private static final int DIGESTS = 40;
+  private static final int LATEST = 40;
 
   /** Up to two of three records among the partials are seats' pulses. */
-  private static final int PARTIALS_AND_PULSES = 3 * DIGESTS;
+  private static final int PARTIALS_AND_PULSES = 3 * LATEST;
 
   private static final int EVENTS = 500;
 
   private final KafkaSettings kafka;
   private final TopicPartition input;
   private final TopicPartition partials;
-  private final TopicPartition digests;
   private final Map<String, Integer> junkByTopic = new HashMap<>();
 
   Forgeries(KafkaSettings kafka, String inputTopic, Topics topics) {
     this.kafka = kafka;
     input = new TopicPartition(inputTopic, 1);
     partials = new TopicPartition(topics.partials(), 0);
-    digests = new TopicPartition(topics.digests(), 0); // Both large and small digests go by it.
   }
 
   int repeatPartials() {
@@ -54,23 +48,15 @@ final class Forgeries {
     return write(latest(input, EVENTS));
   }
 
-  int repeatDigests() {
-    return write(latest(digests, DIGESTS));
-  }
-
   int corruptPartials(Random dice) {
     return corrupt(partials, PARTIALS_AND_PULSES, dice);
-  }
-
-  int corruptDigests(Random dice) {
-    return corrupt(digests, DIGESTS, dice);
   }
 
   /** Writes junk under a key of its own, and under each that the topic's latest records have. */
   synchronized int junk(String topic, Random dice) {
     TopicPartition in = new TopicPartition(topic, 0);
     Map<String, byte[]> latestByKey = new HashMap<>(Map.of(Subscription.JUNK, new byte[1]));
-    latest(in, DIGESTS, Duration.ZERO).stream()
+    latest(in, LATEST, Duration.ZERO).stream()
         .filter(record -> record.value() != null && record.value().length > 0)
         .forEach(
             r -> latestByKey.put(r.key() == null ? "" : new String(r.key(), UTF_8), r.value()));
@@ -96,36 +82,6 @@ final class Forgeries {
 
   synchronized int junkIn(String topic) {
     return junkByTopic.getOrDefault(topic, 0);
-  }
-
-  /** Says how many digests got into a partition all the same, once brokers had the new limit. */
-  long refuseDigests(long holdMs) {
-    try (Admin admin = kafka.admin();
-        var consumer = kafka.consumer(Map.of())) {
-      if (consumer.endOffsets(List.of(digests)).get(digests) == 0) {
-        throw new IllegalStateException("no tap was at work");
-      }
-      limitDigests(admin, AlterConfigOp.OpType.SET);
-      try {
-        Wait.millis(holdMs / 2);
-        long before = consumer.endOffsets(List.of(digests)).get(digests);
-        Wait.millis(holdMs / 2);
-        return consumer.endOffsets(List.of(digests)).get(digests) - before;
-      } finally {
-        limitDigests(admin, AlterConfigOp.OpType.DELETE);
-      }
-    }
-  }
-
-  private void limitDigests(Admin admin, AlterConfigOp.OpType how) {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, digests.topic());
-    AlterConfigOp limit = new AlterConfigOp(new ConfigEntry("max.message.bytes", "1"), how);
-    admin
-        .incrementalAlterConfigs(Map.of(topic, List.of(limit)))
-        .all()
-        .toCompletionStage()
-        .toCompletableFuture()
-        .join();
   }
 
   private int corrupt(TopicPartition in, int count, Random dice) {

@@ -1,11 +1,9 @@
 package dev.weir.lab.faults;
 
 import static dev.weir.lab.faults.Fault.ALL_NODES_DOWN;
-import static dev.weir.lab.faults.Fault.ALL_TAPS_DOWN;
 import static dev.weir.lab.faults.Fault.BLACKOUT;
 import static dev.weir.lab.faults.Fault.CLOCK_AHEAD;
 import static dev.weir.lab.faults.Fault.CLOCK_BEHIND;
-import static dev.weir.lab.faults.Fault.CORRUPT_DIGESTS;
 import static dev.weir.lab.faults.Fault.CORRUPT_PARTIALS;
 import static dev.weir.lab.faults.Fault.CUT_OFF;
 import static dev.weir.lab.faults.Fault.DEAF;
@@ -19,7 +17,6 @@ import static dev.weir.lab.faults.Fault.LOSS;
 import static dev.weir.lab.faults.Fault.MUTE;
 import static dev.weir.lab.faults.Fault.OLD_DISK;
 import static dev.weir.lab.faults.Fault.REPEATED_BATCH;
-import static dev.weir.lab.faults.Fault.REPEATED_DIGESTS;
 import static dev.weir.lab.faults.Fault.REPEATED_PARTIALS;
 import static dev.weir.lab.faults.Fault.RETENTION;
 import static dev.weir.lab.faults.Fault.ROLLING_BROKERS;
@@ -109,13 +106,6 @@ enum Profile {
               BLACKOUT)
           .and(Track.of(List.of(Target.PUBLISHER, Target.STANDBY), FROZEN_HEIR))),
 
-  /** Producers have taps, which fail while nodes and brokers do, at peak. */
-  TAPS(
-      Traffic.TAPPED_PEAK,
-      List.of(Goal.SHEDS_HALF),
-      Track.of(Targets.CLUSTER, REPEATED_DIGESTS, CORRUPT_DIGESTS, ALL_TAPS_DOWN),
-      Track.of(Targets.NODES, KILL, FREEZE).and(Track.of(List.of(Target.BROKER), KILL, FREEZE))),
-
   /** Topics are re-created, reconfigured, truncated, grown, reassigned and compacted. */
   OPERATORS(
       Traffic.LIGHT_BURSTS,
@@ -133,7 +123,6 @@ enum Profile {
   /** Options for {@code generate}. Bursts begin once the nodes have had time to warm up. */
   enum Traffic {
     PEAK("--burst-start 20 --burst-length 1000000"),
-    TAPPED_PEAK("--burst-start 20 --burst-length 1000000 --tap --threads 2"),
     BURSTS("--burst-start 20 --burst-length 40 --burst-every 65"),
     SHORT_BURSTS("--burst-start 20 --burst-length 20 --burst-every 85"),
     BRIEF_BURSTS("--burst-start 20 --burst-length 12 --burst-every 50"),

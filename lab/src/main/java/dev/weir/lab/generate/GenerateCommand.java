@@ -8,18 +8,13 @@ import dev.weir.cli.KafkaOptions;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.lab.Part;
-import dev.weir.lab.alternatives.LeastTap;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
-import dev.weir.tap.TappedProducer;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -91,17 +86,6 @@ public final class GenerateCommand implements Callable<Integer> {
   private boolean stock;
 
   @Option(
-      names = "--tap",
-      arity = "0..1",
-      paramLabel = "NAMESPACE",
-      fallbackValue = "weir",
-      description = "Send through KafkaProducer with a tap, for the job in this namespace (weir).")
-  private String tapFor;
-
-  @Option(names = "--least-tap", hidden = true, description = "For bench producers --least.")
-  private boolean leastTap;
-
-  @Option(
       names = "--acks",
       paramLabel = "FILE",
       description = "Record what the log acknowledged, for verify --acks.")
@@ -127,25 +111,13 @@ public final class GenerateCommand implements Callable<Integer> {
             Optional.ofNullable(acks));
 
     CompletableFuture<Void> finished = new CompletableFuture<>();
-    try (Generator generator = new Generator(kafka, options, tapping())) {
+    try (Generator generator = new Generator(kafka, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(generator, finished)));
       print(generator.run(this::startTime, this::print));
     } finally {
       finished.complete(null);
     }
     return 0;
-  }
-
-  private Optional<Generator.Tapping> tapping() {
-    if (tapFor == null) {
-      return Optional.empty();
-    }
-    return Optional.of(leastTap ? LeastTap::new : this::tapped);
-  }
-
-  private Producer<byte[], byte[]> tapped(Map<String, Object> settings) {
-    settings.put("weir.namespace", tapFor);
-    return new TappedProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   /** On a signal, gives the events that were sent a moment to be acknowledged and recorded. */

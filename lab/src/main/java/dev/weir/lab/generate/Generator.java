@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import org.apache.kafka.clients.producer.Producer;
 
 /**
  * Plays traffic into a topic in real time. The calling thread supervises the sending ones, so a
@@ -62,24 +61,13 @@ public final class Generator implements AutoCloseable {
   public record Summary(
       String kind, long start, long end, long events, int threads, long maxLagMs) {}
 
-  /** Makes what is used in place of each stock producer. It may add to the settings. */
-  interface Tapping {
-    Producer<byte[], byte[]> producer(Map<String, Object> settings);
-  }
-
   private final Options options;
-  private final Optional<Tapping> tapping;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
 
   public Generator(KafkaSettings kafka, Options options) {
-    this(kafka, options, Optional.empty());
-  }
-
-  Generator(KafkaSettings kafka, Options options, Optional<Tapping> tapping) {
     this.options = options;
-    this.tapping = tapping;
     Optional<AckFile> ackFile = options.acks().map(AckFile::new);
     for (int i = 0; i < options.threads(); i++) {
       sinks.add(sink(kafka));
@@ -155,10 +143,6 @@ public final class Generator implements AutoCloseable {
     boolean keepsReceipts = options.acks().isPresent();
     if (transactional) {
       settings.put("transactional.id", "weir-generate-" + UUID.randomUUID());
-    }
-    if (tapping.isPresent()) {
-      var tapped = tapping.get().producer(settings);
-      return new ProducerSink(tapped, options.topic(), transactional, keepsReceipts);
     }
     if (transactional || options.stock()) {
       return new ProducerSink(

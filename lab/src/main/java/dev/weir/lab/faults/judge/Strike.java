@@ -32,8 +32,6 @@ public record Strike(
   public boolean forges() {
     return fault == Fault.REPEATED_PARTIALS
         || fault == Fault.CORRUPT_PARTIALS
-        || fault == Fault.REPEATED_DIGESTS
-        || fault == Fault.CORRUPT_DIGESTS
         || fault == Fault.REPEATED_BATCH;
   }
 

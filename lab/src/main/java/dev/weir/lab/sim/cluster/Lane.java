@@ -86,10 +86,7 @@ final class Lane {
     log = new SimulatedInputLog(cluster, node, ns -> chargedNs += ns);
     feed =
         new InputFeed(
-            reader,
-            log,
-            InputFeed.Supply.BY_FETCHING,
-            (partition, from, to, why) -> cluster.mark(Mark.INPUT_DELETED_UNREAD));
+            reader, log, (partition, from, to, why) -> cluster.mark(Mark.INPUT_DELETED_UNREAD));
   }
 
   Reader reader() {
