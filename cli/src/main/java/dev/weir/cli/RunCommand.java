@@ -95,6 +95,7 @@ final class RunCommand implements Callable<Integer> {
             settings,
             node.job(),
             node.charter(),
+            node::nowMs,
             roles.stream().allMatch(Node.Role.GATEWAY::equals));
       } else {
         gateway.markWaiting("This node is warming up.");

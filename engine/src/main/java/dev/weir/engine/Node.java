@@ -70,6 +70,7 @@ public final class Node implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final Job job;
   private Charter charter;
+  private LogClock clock;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
   private Node(Job job) {
@@ -100,7 +101,7 @@ public final class Node implements AutoCloseable {
     closers.push(() -> admin.close(Duration.ZERO));
     Founding founding = new Founding(kafka, admin, job, retrier);
     founding.createFirstTopics();
-    LogClock clock = new LogClock(kafka, admin, topics, job.topic(), job.windowMs());
+    clock = new LogClock(kafka, admin, topics, job.topic(), job.windowMs());
     closers.push(new Worker("clock", clock, failure)::close);
     Producer<byte[], byte[]> producer = producer(kafka);
     closers.push(() -> producer.close(Duration.ofMillis(200)));
@@ -207,6 +208,11 @@ public final class Node implements AutoCloseable {
   /** Completes once the node does its share of the work, which a new one waits for until warm. */
   public CompletableFuture<Void> available() {
     return available;
+  }
+
+  /** The time by the log's clock. */
+  public long nowMs() {
+    return clock.nowMs();
   }
 
   public Job job() {

@@ -21,6 +21,7 @@ import java.util.Currency;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,14 +119,16 @@ public final class Gateway implements AutoCloseable {
   /**
    * Follows a job's results and status in the background, and is ready once it has caught up.
    *
+   * @param clock the time by the log's clock
    * @param alone whether the process has no other role, and so nothing better to do until then
    */
-  public void serve(KafkaSettings kafka, Job job, Charter charter, boolean alone) {
+  public void serve(
+      KafkaSettings kafka, Job job, Charter charter, LongSupplier clock, boolean alone) {
     Store store = new Store(job, charter.shards(), charter.firstWindowMs(), options.historyBytes());
     Cluster cluster = new Cluster();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
     follower = new Follower(kafka, store, cluster, cpus, router::wake);
-    serve(new Source(store, cluster, follower::current), PATIENCE);
+    serve(new Source(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
   }
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /** A real gateway on a real port, whose store the test fills by hand; and a client for it. */
 final class Served implements AutoCloseable {
@@ -38,6 +39,7 @@ final class Served implements AutoCloseable {
   final AtomicBoolean current = new AtomicBoolean(true);
   final Cluster cluster = new Cluster();
   final Gateway gateway;
+  volatile LongSupplier clock = System::currentTimeMillis;
   private Store store;
 
   Served(Gateway.Options options) {
@@ -66,7 +68,7 @@ final class Served implements AutoCloseable {
 
   Served serve(Store from, Duration patience) {
     store = from;
-    gateway.serve(new Source(store, cluster, current::get), patience);
+    gateway.serve(new Source(store, cluster, current::get, () -> clock.getAsLong()), patience);
     return this;
   }
 

@@ -47,7 +47,7 @@ record Api(
     Query query = query(queryName);
     Params params = new Params(request);
     Store store = store();
-    ResultsApi results = new ResultsApi(store, params, access);
+    ResultsApi results = new ResultsApi(store, params, access, source.clock().getAsLong());
     return switch (question) {
       case "latest" -> Reply.of(results.latest(query));
       case "history" -> Reply.of(results.history(query));

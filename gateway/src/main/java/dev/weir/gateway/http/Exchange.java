@@ -52,6 +52,11 @@ record Exchange(
 
   /** Runs some work in the caller's turn or, if the queue overflows, a refusal. */
   void later(Runnable work, Runnable refusal) {
+    later(workers, work, refusal);
+  }
+
+  /** The same on other threads. */
+  void later(Workers others, Runnable work, Runnable refusal) {
     Runnable guarded =
         () -> {
           try {
@@ -64,7 +69,7 @@ record Exchange(
             fail(bug);
           }
         };
-    workers.submit(caller, guarded, refusal);
+    others.submit(caller, guarded, refusal);
   }
 
   void fail(RuntimeException bug) {

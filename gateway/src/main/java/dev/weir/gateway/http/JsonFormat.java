@@ -75,6 +75,8 @@ final class JsonFormat {
             out -> {
               out.writeStartObject();
               range(out, totals.query(), totals.range());
+              out.writeBooleanField("stale", totals.staleMs() > 0);
+              out.writeNumberField("stale_ms", totals.staleMs());
               counts(out, totals.counts());
               out.writeNumberField("confidence", totals.query().confidence());
               out.writeNumberField("groups", totals.groups());

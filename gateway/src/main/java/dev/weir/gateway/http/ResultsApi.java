@@ -35,8 +35,10 @@ final class ResultsApi {
   private final Job job;
   private final Params params;
   private final Access access;
+  private final long nowMs;
 
-  ResultsApi(Store store, Params params, Access access) {
+  ResultsApi(Store store, Params params, Access access, long nowMs) {
+    this.nowMs = nowMs;
     this.store = store;
     this.job = store.job();
     this.params = params;
@@ -137,12 +139,19 @@ final class ResultsApi {
         new Totals(
             query,
             range,
+            staleMs(asked, range, query),
             sum.counts,
             byFields,
             measures,
             all.size(),
             all.stream().limit(top).toList());
     return csv ? CsvFormat.totals(totals) : JsonFormat.totals(totals);
+  }
+
+  /** How long ago the first window that was asked for, but is not in the range, was due. */
+  private long staleMs(Range.Asked asked, Range range, Query query) {
+    boolean whole = asked.toMs().filter(toMs -> toMs <= range.toMs()).isPresent();
+    return whole ? 0 : Math.max(0, nowMs - (range.toMs() + job.windowMs() + query.deadlineMs()));
   }
 
   private List<Measure> totalled(Query query) {

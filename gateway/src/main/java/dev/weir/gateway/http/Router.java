@@ -32,6 +32,10 @@ public final class Router extends Handler.Abstract {
   /** A range may move on while its rows are read, and a breakdown needs those of two queries. */
   private static final int MOST_READS = 3;
 
+  private static final String TOO_MANY_OLD_RANGES =
+      "You have too many requests waiting for old windows. Send fewer, or begin and end ranges on"
+          + " quarters of an hour.";
+
   private static final HttpFields ALWAYS =
       HttpFields.from(
           header("Cache-Control", "no-store"),
@@ -47,6 +51,7 @@ public final class Router extends Handler.Abstract {
   private final PrometheusMeterRegistry meters;
   private final Connections connections;
   private final Workers workers = new Workers();
+  private final Workers archive = new Workers("weir-archive", 1, 256);
 
   private volatile Api api;
   private volatile boolean readyWithoutApi;
@@ -156,29 +161,37 @@ public final class Router extends Handler.Abstract {
     Access access = guard.identify(request);
     return exchange -> {
       connections.identify(exchange.connection(), access.caller());
-      inTurn(exchange.from(access.caller()), () -> answer(path, request, access, MOST_READS));
+      inTurn(exchange.from(access.caller()), () -> answer(path, request, access));
     };
   }
 
-  /** A question that needs old rows gives up its worker, and is asked again when they are read. */
-  private Reply answer(String path, Request request, Access access, int readsLeft) {
+  /** A question that needs old rows gives up its worker, and waits for a turn at the archive. */
+  private Reply answer(String path, Request request, Access access) {
     try {
       return api().answer(path, request, access);
     } catch (Unanswerable notYet) {
-      var read = notYet.retryAfter().filter(any -> readsLeft > 0).orElseThrow(() -> notYet);
-      return exchange -> {
-        var unused =
-            read.thenAccept(
-                failure ->
-                    inTurn(
-                        exchange,
-                        () -> {
-                          if (failure.isPresent()) {
-                            throw failure.get();
-                          }
-                          return answer(path, request, access, readsLeft - 1);
-                        }));
-      };
+      if (!notYet.needsRead()) {
+        throw notYet;
+      }
+      return exchange ->
+          exchange.later(
+              archive,
+              () -> send(() -> readAndAnswer(path, request, access), exchange),
+              () -> refuse(Problem.tooMany(TOO_MANY_OLD_RANGES), exchange));
+    }
+  }
+
+  /** The answer is made in the same turn, before another caller's read can displace its rows. */
+  private Reply readAndAnswer(String path, Request request, Access access) {
+    for (int reads = 0; ; reads++) {
+      try {
+        return api().answer(path, request, access);
+      } catch (Unanswerable notYet) {
+        Optional<Unanswerable> failure = reads < MOST_READS ? notYet.read() : Optional.of(notYet);
+        if (failure.isPresent()) {
+          throw failure.get();
+        }
+      }
     }
   }
 
@@ -239,11 +252,13 @@ public final class Router extends Handler.Abstract {
   @Override
   protected void doStart() {
     workers.start();
+    archive.start();
   }
 
   @Override
   protected void doStop() {
     workers.close();
+    archive.close();
     if (api != null) {
       api.streams().close();
     }

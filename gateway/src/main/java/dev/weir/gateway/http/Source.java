@@ -3,13 +3,15 @@ package dev.weir.gateway.http;
 import dev.weir.gateway.store.Cluster;
 import dev.weir.gateway.store.Store;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * What the API answers from.
  *
  * @param current whether the store has lately been seen to hold the end of the log
+ * @param clock the time by the log's clock, in milliseconds
  */
-public record Source(Store store, Cluster cluster, BooleanSupplier current) {
+public record Source(Store store, Cluster cluster, BooleanSupplier current, LongSupplier clock) {
 
   static Problem behind() {
     return Problem.catchingUp(

@@ -10,11 +10,13 @@ import java.util.List;
 /**
  * An answer about totals, before it is given a format.
  *
+ * @param staleMs how long the window after the range has been overdue, if it was asked for
  * @param groups how many totals matched, of which {@code rows} are the largest
  */
 record Totals(
     Query query,
     Range range,
+    long staleMs,
     WindowCounts counts,
     List<Field> by,
     List<Measure> measures,

@@ -8,13 +8,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The threads that answer questions. Callers take turns, and no caller gets every thread, so a
- * flood of costly questions delays only the one who asks them.
+ * The threads that answer questions. Callers take turns, and no caller gets all of several threads,
+ * so a flood of costly questions delays only the one who asks them.
  */
 final class Workers implements AutoCloseable {
-
-  private static final int THREADS = 3;
-  private static final int MOST_QUEUED = 8000;
 
   /** One caller's tasks. It has a place in {@link #turns} while another of them may start. */
   private static final class Caller {
@@ -43,12 +40,25 @@ final class Workers implements AutoCloseable {
   private final Map<Object, Caller> callers = new HashMap<>();
   private final Deque<Caller> turns = new ArrayDeque<>();
   private final List<Task> overflow = new ArrayList<>();
-  private final FairPool<Task> queued = new FairPool<>(MOST_QUEUED, overflow::add);
+  private final FairPool<Task> queued;
+  private final String name;
+  private final int threads;
   private boolean closed;
 
+  /** For questions that are answered from memory. */
+  Workers() {
+    this("weir-api", 3, 8000);
+  }
+
+  Workers(String name, int threads, int mostQueued) {
+    this.name = name;
+    this.threads = threads;
+    queued = new FairPool<>(mostQueued, overflow::add);
+  }
+
   void start() {
-    for (int thread = 0; thread < THREADS; thread++) {
-      new Thread(this::work, "weir-api").start();
+    for (int thread = 0; thread < threads; thread++) {
+      new Thread(this::work, name).start();
     }
   }
 
@@ -72,7 +82,7 @@ final class Workers implements AutoCloseable {
     if (caller.hasTurn) {
       return;
     }
-    if (!caller.waiting.isEmpty() && caller.running < THREADS - 1) {
+    if (!caller.waiting.isEmpty() && caller.running < Math.max(1, threads - 1)) {
       caller.hasTurn = true;
       turns.add(caller);
       notifyAll();

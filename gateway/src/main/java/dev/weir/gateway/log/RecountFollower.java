@@ -148,8 +148,7 @@ final class RecountFollower implements Persistent.Work {
         store.addRecount(recount);
         return;
       } catch (Unanswerable notYet) {
-        Optional<Unanswerable> failure =
-            notYet.retryAfter().map(read -> read.join()).orElse(Optional.of(notYet));
+        Optional<Unanswerable> failure = notYet.read();
         if (failure.isPresent() && failure.get().why() == Unanswerable.Why.FORGOTTEN) {
           LOG.warn(
               "Totals cannot use the recount of {}: {}",

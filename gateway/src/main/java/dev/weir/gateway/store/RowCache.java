@@ -1,37 +1,26 @@
 package dev.weir.gateway.store;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The rows of recounts, and of old results that the edge of a total needs. What is absent is read
- * from the {@link Archive} on one thread of its own, while the caller is told to come back. Thread
- * safe.
+ * from the {@link Archive} by whoever needs it, one read at a time. Thread safe.
  */
 final class RowCache {
 
   private static final Logger LOG = LoggerFactory.getLogger(RowCache.class);
 
-  private static final int MOST_READS_WAITING = 16;
-
   private final long budgetBytes;
   private final int mostAtOnce;
   private final Map<Location, Result> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<List<Location>, CompletableFuture<Void>> reads = new HashMap<>();
-  private final Executor reader =
-      new ThreadPoolExecutor(
-          0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), RowCache::daemon);
-
+  private final Lock reading = new ReentrantLock(true);
   private volatile Archive archive = Archive.NONE;
   private long bytes;
 
@@ -41,12 +30,6 @@ final class RowCache {
   RowCache(long budgetBytes, int mostAtOnce) {
     this.budgetBytes = budgetBytes;
     this.mostAtOnce = mostAtOnce;
-  }
-
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "weir-archive");
-    thread.setDaemon(true);
-    return thread;
   }
 
   void readFrom(Archive source) {
@@ -66,7 +49,7 @@ final class RowCache {
     }
   }
 
-  /** All of them, in order, or an {@link Unanswerable} that says when to ask again. */
+  /** All of them, in order, or an {@link Unanswerable} that can read those that are absent. */
   synchronized List<Result> get(List<Location> wanted) {
     if (absent(wanted).isEmpty()) {
       return wanted.stream().map(leastRecentFirst::get).toList();
@@ -74,14 +57,11 @@ final class RowCache {
     if (archive == Archive.NONE || wanted.size() > mostAtOnce) {
       throw tooMuch();
     }
-    if (!reads.containsKey(wanted) && reads.size() < MOST_READS_WAITING) {
-      reads.put(wanted, CompletableFuture.runAsync(() -> read(wanted), reader));
-    }
     throw new Unanswerable(
         Unanswerable.Why.CATCHING_UP,
         "This gateway is reading old windows from Kafka. Try again soon. A range that begins and"
             + " ends on a quarter of an hour needs none.",
-        reads.get(wanted));
+        () -> read(wanted));
   }
 
   private synchronized List<Location> absent(List<Location> wanted) {
@@ -89,6 +69,7 @@ final class RowCache {
   }
 
   private void read(List<Location> wanted) {
+    reading.lock();
     try {
       pin(wanted);
       archive.read(absent(wanted), this::putWithinReason);
@@ -102,9 +83,11 @@ final class RowCache {
       throw refusal;
     } catch (RuntimeException e) {
       LOG.warn("Cannot read old windows from Kafka", e);
-      throw e;
+      throw new Unanswerable(
+          Unanswerable.Why.CATCHING_UP,
+          "This gateway cannot read old windows from Kafka. Try again soon.");
     } finally {
-      finish(wanted);
+      reading.unlock();
     }
   }
 
@@ -119,10 +102,6 @@ final class RowCache {
       put(result);
       throw tooMuch();
     }
-  }
-
-  private synchronized void finish(List<Location> wanted) {
-    reads.remove(wanted);
   }
 
   private static Unanswerable tooMuch() {

@@ -1,7 +1,6 @@
 package dev.weir.gateway.store;
 
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** The store does not hold what an answer needs, and will not answer from less. */
 public final class Unanswerable extends RuntimeException {
@@ -15,13 +14,13 @@ public final class Unanswerable extends RuntimeException {
   }
 
   private final Why why;
-  private final transient CompletableFuture<Void> read;
+  private final transient Runnable read;
 
   Unanswerable(Why why, String message) {
     this(why, message, null);
   }
 
-  Unanswerable(Why why, String message, CompletableFuture<Void> read) {
+  Unanswerable(Why why, String message, Runnable read) {
     super(message, null, false, false);
     this.why = why;
     this.read = read;
@@ -31,20 +30,25 @@ public final class Unanswerable extends RuntimeException {
     return why;
   }
 
-  /**
-   * Present if what is needed is being read from Kafka. It completes when that is over: with
-   * nothing if the question can now be answered, and otherwise with the reason why not.
-   */
-  public Optional<CompletableFuture<Optional<Unanswerable>>> retryAfter() {
-    return Optional.ofNullable(read)
-        .map(
-            pending ->
-                pending.handle((none, failure) -> Optional.ofNullable(failure).map(this::of)));
+  /** Whether what is needed can be read from Kafka again. */
+  public boolean needsRead() {
+    return read != null;
   }
 
-  private Unanswerable of(Throwable failure) {
-    return failure.getCause() instanceof Unanswerable refusal
-        ? refusal
-        : new Unanswerable(why, "This gateway cannot read old windows from Kafka. Try again soon.");
+  /**
+   * Reads what is needed, which may take seconds, on the calling thread.
+   *
+   * @return nothing if the question is now worth asking again, and otherwise the reason why not
+   */
+  public Optional<Unanswerable> read() {
+    if (read == null) {
+      return Optional.of(this);
+    }
+    try {
+      read.run();
+      return Optional.empty();
+    } catch (Unanswerable refusal) {
+      return Optional.of(refusal);
+    }
   }
 }

@@ -46,7 +46,10 @@ class RecountTest {
         return question.get();
       } catch (Unanswerable notYet) {
         assertThat(reads).isLessThan(3);
-        assertThat(notYet.retryAfter().orElseThrow(() -> notYet).join()).isEmpty();
+        if (!notYet.needsRead()) {
+          throw notYet;
+        }
+        assertThat(notYet.read()).isEmpty();
       }
     }
   }

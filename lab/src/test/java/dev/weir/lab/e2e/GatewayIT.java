@@ -319,7 +319,7 @@ class GatewayIT {
   private static Gateway follow(KafkaSettings kafka, Job job, Charter charter) {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Gateway gateway = Gateway.start(Gateway.Options.local(0), meters);
-    gateway.serve(kafka, job, charter, false);
+    gateway.serve(kafka, job, charter, System::currentTimeMillis, false);
     return gateway;
   }
 
