@@ -1,39 +1,192 @@
 #!/usr/bin/env python3
-"""Keeps a campaign inside its daily budget: pacing_bot.py GATEWAY_URL CAMPAIGN BUDGET_MICROS"""
-import http.client, json, os, sys, time, urllib.error, urllib.parse, urllib.request
+"""Keeps one group, such as a campaign, inside a daily budget.
 
-gateway, campaign, budget = sys.argv[1], sys.argv[2], int(sys.argv[3])
-auth = {"Authorization": "Bearer " + os.environ["WEIR_TOKEN"]} if "WEIR_TOKEN" in os.environ else {}
+It prints a line after each window, which a bidder obeys until the next:
+
+  BID 40% ...  take this share of the opportunities
+  HOLD ...     take none for now, because the total is stale or in doubt
+  STOP ...     take none, because the budget is spent
+
+If the gateway needs a token, put it in WEIR_TOKEN.
+"""
+import argparse
+import collections
+import http.client
+import json
+import os
+import sys
+import threading
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+TIMEOUT_S = 3
+RETRY_S = 1
+CLOSE_ENOUGH = 0.999  # This share of the budget counts as all of it.
 
 
-def ask(question, **params):
-    query = urllib.parse.urlencode({"campaign_id": campaign, **params})
-    request = urllib.request.Request(f"{gateway}/api/queries/pacing/{question}?{query}", headers=auth)
-    return urllib.request.urlopen(request, timeout=20)
+def arguments():
+    zone = os.environ.get("TZ") or os.path.realpath("/etc/localtime").partition("zoneinfo/")[2]
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("gateway", help="its address, such as http://localhost:8080")
+    parser.add_argument("group", help="the value to pace, such as c0001")
+    parser.add_argument("budget", type=float, help="for one day, in the measure's own unit")
+    parser.add_argument("--query", help="default: the job's first")
+    parser.add_argument("--field", help="the field that has the value; default: the query's first")
+    parser.add_argument("--measure", help="a sum or a count; default: the query's first")
+    parser.add_argument("--tz", default=zone or "UTC", help="where the day begins; default: %(default)s")
+    parser.add_argument("--surge", type=float, default=5,
+                        help="allow for demand to jump this many times at any moment; default: 5")
+    parser.add_argument("--risk", type=float, default=0,
+                        help="0 paces on the upper bound (the default) and 1 on the estimate")
+    return parser.parse_args()
 
 
-def decide():
-    with ask("totals", last="today") as response:
-        total = json.load(response)["rows"][0]
-    # Never pace on the estimate, which is too low half of the time. "pace" is the upper bound, but
-    # stays useful while a window with missing input waits for its recount: it assumes that what is
-    # missing is no more than the campaign's busiest window today.
-    most = total["pace"]["spend"]
-    doubt = "" if most == total["measures"]["spend"]["high"] else "assuming "
-    return f"{'BID' if most < budget else 'STOP'} {doubt}at most {most:.0f} of {budget} spent"
+class Unavailable(Exception):
+    """The gateway cannot answer now, but may later."""
 
 
-while True:
+def request(url, timeout=TIMEOUT_S):
+    token = os.environ.get("WEIR_TOKEN")
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    return urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=timeout)
+
+
+def get(url):
     try:
-        # A total covers any windows that were missed, so this bot has no need of Last-Event-ID.
-        with ask("stream") as stream:
-            for line in stream:
-                if line.startswith(b"data:"):
-                    print(decide(), flush=True)
-    except urllib.error.HTTPError as refusal:
-        if refusal.code < 500:
-            sys.exit(json.load(refusal)["message"])
-    except (OSError, http.client.HTTPException):
+        try:
+            with request(url) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as refusal:
+            if refusal.code == 429 or refusal.code >= 500:
+                raise Unavailable(f"the gateway answered {refusal.code}")
+            problem = json.load(refusal)
+            if problem["error"] == "no_results_yet":
+                raise Unavailable("no window has closed yet")
+            sys.exit(f"STOP {problem['message']}")
+    except (OSError, ValueError, http.client.HTTPException):
+        raise Unavailable("the gateway cannot be reached")
+
+
+def listen(url, new_window):
+    """The stream only says when to ask. A total covers any windows that the stream missed."""
+    while True:
+        try:
+            with request(url, timeout=35) as stream:
+                for line in stream:
+                    if line.startswith(b"data:"):
+                        new_window.set()
+        except (OSError, http.client.HTTPException):
+            pass
+        time.sleep(RETRY_S)
+
+
+class Pacer:
+    """Chooses the share of opportunities to take. Times are in seconds since 1970."""
+
+    def __init__(self, options, blind_s):
+        self.options = options
+        self.blind_s = blind_s  # The longest that a decision stays in force.
+        self.shares = collections.deque([(0, 1)], maxlen=1000)  # When each share began, and its size.
+        self.previous = None
+        self.recent_demand = 0
+
+    def take(self, share):
+        if share != self.shares[-1][1]:
+            self.shares.append((time.time(), share))
+
+    def exposure(self, start, end):
+        """The seconds of full bidding that the shares between two times add up to."""
+        ends = [began for began, _ in self.shares][1:] + [end]
+        return sum(share * max(0, min(end, until) - max(start, began))
+                   for (began, share), until in zip(self.shares, ends))
+
+    def demand(self, spent, start, end):
+        """What a second of full bidding costs: as in the latest window, or today's mean if more."""
+        if self.previous and end > self.previous[1]:
+            exposure = self.exposure(self.previous[1], end)
+            self.recent_demand = (spent - self.previous[0]) / exposure if exposure else 0
+        self.previous = spent, end
+        return max(self.recent_demand, spent / max(1, end - start))
+
+    def decide(self, totals):
+        """Returns the share, and the line that announces it."""
+        options, budget, row = self.options, self.options.budget, totals["rows"][0]
+        if totals["stale"]:
+            return 0, f"HOLD the next result is {totals['stale_ms'] / 1000:.0f} s overdue"
+        bound = row["measures"][options.measure]
+        low, estimate = bound["low"] or 0, bound["estimate"] or 0
+        # The estimate is too low half of the time. "pace" is the upper bound or, while missing input
+        # makes that useless, assumes that an open window was no busier than today's busiest.
+        most = row["pace"][options.measure]
+        state = f"{low:.0f} of {budget:.0f} spent" if low == most else f"{low:.0f} to {most:.0f} of {budget:.0f} spent"
+        if totals["open_windows"]:
+            state += f", assuming that {totals['open_windows']} open window(s) were no busier than the busiest"
+        elif not most:
+            state += f": {options.field} {options.group} has nothing today, so check its spelling"
+        if low >= CLOSE_ENOUGH * budget:
+            return 0, f"STOP {state}"
+        left = budget - (most - options.risk * (most - estimate))
+        if left <= (1 - CLOSE_ENOUGH) * budget:
+            return 0, f"HOLD until a recount: {state}"
+        # Look ahead. What is left must cover the bids since the total ended and those until the next
+        # decision, even in a surge. So the share falls smoothly as the budget comes near.
+        end = totals["to"] / 1000
+        worst_rate = options.surge * self.demand(estimate, totals["from"] / 1000, end)
+        affordable_s = left / worst_rate - self.exposure(end, time.time()) if worst_rate else self.blind_s
+        share = round(max(0, min(1, affordable_s / self.blind_s)), 4)
+        return share, f"BID {100 * share:g}% {state}" if share else f"HOLD until the next result: {state}"
+
+
+def choose(what, wanted, names):
+    if not names or wanted not in (None, *names):
+        sys.exit(f"STOP Choose --{what} from: {', '.join(names) or 'nothing that this job offers'}.")
+    return wanted or names[0]
+
+
+def main():
+    options = arguments()
+    api = options.gateway.rstrip("/") + "/api"
+    if not api.startswith(("http://", "https://")):
+        sys.exit("STOP Begin the gateway's address with http:// or https://.")
+    while True:
+        try:
+            job = get(f"{api}/job")
+            break
+        except Unavailable as why:
+            print(f"HOLD {why}", flush=True)
+            time.sleep(RETRY_S)
+    queries = {query["name"]: query for query in job["queries"]}
+    query = queries[choose("query", options.query, list(queries))]
+    options.field = choose("field", options.field, query["group_by"])
+    options.measure = choose("measure", options.measure, [m["name"] for m in query["measures"] if m["kind"] != "ratio"])
+
+    def url(question, **params):
+        params[f"group.{options.field}"] = options.group
+        return f"{api}/queries/{urllib.parse.quote(query['name'])}/{question}?{urllib.parse.urlencode(params)}"
+
+    due_s = (job["window_ms"] + query["deadline_ms"]) / 1000
+    pacer, new_window, said = Pacer(options, due_s + TIMEOUT_S), threading.Event(), None
+    threading.Thread(target=listen, args=(url("stream"), new_window), daemon=True).start()
+    while True:
+        new_window.clear()
+        try:
+            totals = get(url("totals", last="today", tz=options.tz))
+            share, line = pacer.decide(totals)
+            # If no window comes, ask again when it is due. The gateway then says that the total is stale.
+            end, wait_s = totals["to"], min(due_s, totals["to"] / 1000 + due_s + 0.1 - time.time())
+        except Unavailable as why:
+            share, line, end, wait_s = 0, f"HOLD {why}", None, RETRY_S
+        pacer.take(share)
+        if (end, line) != said:
+            print(line, flush=True)
+        said = end, line
+        new_window.wait(max(RETRY_S, wait_s))
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except KeyboardInterrupt:
         pass
-    print("HOLD the gateway is away", flush=True)
-    time.sleep(1)

@@ -1,50 +1,139 @@
 package dev.weir.gateway;
 
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
 import static dev.weir.gateway.Log.bound;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PacingBotTest {
 
+  /** The windows lie in the bot's future, so that it counts no bids as made since they ended. */
+  private final long firstMs =
+      START + Math.max(0, days(System.currentTimeMillis() - START) + 2) * 86_400_000;
+
+  private final Log log = new Log(1, firstMs);
+  private final Served served = Served.open(log);
+  private Process bot;
+  private BufferedReader says;
+
+  private static long days(long ms) {
+    return ms / 86_400_000;
+  }
+
+  @BeforeEach
+  void publishTheFirstWindow() {
+    served.clock = () -> firstMs + WINDOW;
+    served.add(log.window(0, 0).row("c1", "east", 400).row("c2", "east", 9000).commit());
+  }
+
+  @AfterEach
+  void stop() {
+    if (bot != null) {
+      bot.destroyForcibly();
+    }
+    served.close();
+  }
+
   @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void theExampleBotPacesOnTheUpperBound() throws Exception {
-    Log log = new Log(1);
-    try (Served served = Served.open(log)) {
-      served.add(log.window(0, 0).row("c1", "east", 400).row("c2", "east", 9000).commit());
-      Process bot = start(served.gateway.url(), "c1", "1000");
-      try (BufferedReader says = bot.inputReader(StandardCharsets.UTF_8)) {
-        assertThat(says.readLine()).isEqualTo("BID at most 400 of 1000 spent");
+  void itSlowsNearTheBudgetAndPacesOnTheUpperBound() throws Exception {
+    start(served.gateway.url() + "/", "c1", "1000");
+    assertThat(says.readLine())
+        .as("as 600 is left, and a fivefold surge would spend 3,000 before its next decision")
+        .isEqualTo("BID 20% 400 of 1000 spent");
 
-        served.add(log.window(2, 0).row("c1", "east", 100).commit());
-        assertThat(says.readLine())
-            .as("with window 1 missing, and taken to be as busy as window 0")
-            .isEqualTo("BID assuming at most 900 of 1000 spent");
+    served.add(log.window(2, 0).row("c1", "east", 100).commit());
+    assertThat(says.readLine())
+        .as("with window 1 missing, and taken to be as busy as window 0")
+        .startsWith("BID")
+        .contains("500 to 900 of 1000 spent, assuming that 1 open window");
 
-        served.add(
-            log.window(1, 0).row("c1", "west", bound(300, 50, 550), 1, 0, "accuracy").commit());
-        assertThat(says.readLine())
-            .as("although the estimate is only 800")
-            .isEqualTo("STOP at most 1050 of 1000 spent");
-      } finally {
-        bot.destroyForcibly();
-      }
+    served.add(log.window(1, 0).row("c1", "west", bound(300, 50, 550), 1, 0, "accuracy").commit());
+    assertThat(says.readLine())
+        .as("although the estimate is only 800")
+        .isEqualTo("HOLD until a recount: 550 to 1050 of 1000 spent");
+
+    served.recount(log.window(1, 0).row("c1", "west", 500).recount());
+    served.add(log.window(3, 0).commit());
+    assertThat(says.readLine()).isEqualTo("STOP 1000 of 1000 spent");
+  }
+
+  @Test
+  void itHoldsWhenResultsStopThoughTheStreamStaysOpenAndBidsWhenTheyResume() throws Exception {
+    start(served.gateway.url(), "c1", "1000000");
+    assertThat(says.readLine()).isEqualTo("BID 100% 400 of 1000000 spent");
+
+    served.clock = () -> firstMs + 2 * WINDOW + 2000 + 3000;
+    assertThat(says.readLine()).isEqualTo("HOLD the next result is 3 s overdue");
+
+    served.add(log.window(1, 0).row("c1", "east", 100).commit());
+    assertThat(says.readLine()).isEqualTo("BID 100% 500 of 1000000 spent");
+  }
+
+  @Test
+  void itAsksAgainAfterA429() throws Exception {
+    AtomicInteger totals = new AtomicInteger();
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          String path = exchange.getRequestURI().toString();
+          try (exchange) {
+            if (path.contains("stream")
+                || (path.contains("totals") && totals.getAndIncrement() < 2)) {
+              exchange.sendResponseHeaders(429, -1);
+            } else {
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(served.get(path).text().getBytes(UTF_8));
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
+    proxy.start();
+    try {
+      start("http://127.0.0.1:" + proxy.getAddress().getPort(), "c1", "1000000");
+      assertThat(says.readLine()).isEqualTo("HOLD the gateway answered 429");
+      assertThat(says.readLine()).startsWith("BID 100%");
+    } finally {
+      proxy.stop(0);
     }
   }
 
-  private static Process start(String url, String campaign, String budget) {
+  @Test
+  void itPacesAnyFieldAndMeasureAndDoubtsAValueThatHasNothing() throws Exception {
+    start(served.gateway.url(), "east", "20", "--field", "region", "--measure", "clicks");
+    assertThat(says.readLine()).isEqualTo("STOP 20 of 20 spent");
+    bot.destroyForcibly();
+
+    start(served.gateway.url(), "cl", "1000");
+    assertThat(says.readLine()).contains("campaign_id cl has nothing today, so check its spelling");
+  }
+
+  private void start(String... arguments) {
+    List<String> command = new ArrayList<>(List.of("python3", "../examples/pacing_bot.py"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--tz", "UTC"));
     try {
-      return new ProcessBuilder("python3", "../examples/pacing_bot.py", url, campaign, budget)
-          .redirectErrorStream(true)
-          .start();
+      bot = new ProcessBuilder(command).redirectErrorStream(true).start();
+      says = bot.inputReader(UTF_8);
     } catch (IOException e) {
-      return abort("The example bot needs python3, which is not installed.");
+      abort("The example bot needs python3, which is not installed.");
     }
   }
 }
