@@ -15,7 +15,7 @@ import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.Worker;
 import dev.weir.engine.log.Brokers;
-import dev.weir.query.JsonDecoder;
+import dev.weir.query.Decoders;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Queue;
@@ -74,7 +74,7 @@ final class Lane implements Worker.Task {
     Scanner.Setup scanning =
         new Scanner.Setup(
             context.layout(),
-            new JsonDecoder(job),
+            Decoders.of(job),
             context.charter().seed(),
             context.charter().shards(),
             new DeadLetters(context));

@@ -14,7 +14,7 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.Worker;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.query.JsonDecoder;
+import dev.weir.query.Decoders;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +93,7 @@ public final class RangeRecount {
   private void readPartitions(int partitions, KnownExtents known, LogClock clock) {
     var scanning =
         new Scanner.Setup(
-            totals.layout(), new JsonDecoder(totals.layout().job()), 0, 1, (p, offset, why) -> {});
+            totals.layout(), Decoders.of(totals.layout().job()), 0, 1, (p, offset, why) -> {});
     try (var input = new InputReader(kafka, job.topic(), clock, charter::isInput, PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
           p < partitions;

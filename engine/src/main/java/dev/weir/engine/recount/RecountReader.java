@@ -12,7 +12,7 @@ import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
 import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.read.Lanes;
-import dev.weir.query.JsonDecoder;
+import dev.weir.query.Decoders;
 import io.micrometer.core.instrument.Counter;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -107,7 +107,7 @@ final class RecountReader implements Worker.Task {
     Job job = layout.job();
     if (input == null) {
       int shards = context.charter().shards();
-      scanning = new Scanner.Setup(layout, new JsonDecoder(job), 0, shards, (p, offset, why) -> {});
+      scanning = new Scanner.Setup(layout, Decoders.of(job), 0, shards, (p, offset, why) -> {});
       producer = context.kafka().producer(RecountLog.PRODUCER);
       input =
           new InputReader(

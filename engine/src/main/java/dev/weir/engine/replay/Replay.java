@@ -15,8 +15,8 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.log.BatchFetcher;
 import dev.weir.engine.merge.ResultJson;
+import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
-import dev.weir.query.JsonDecoder;
 import java.nio.BufferUnderflowException;
 import java.time.Duration;
 import java.time.Instant;
@@ -145,11 +145,7 @@ public final class Replay implements AutoCloseable {
   private Optional<List<Partial>> rescan(Trail trail) {
     Scanner.Setup setup =
         new Scanner.Setup(
-            layout,
-            new JsonDecoder(layout.job()),
-            charter.seed(),
-            charter.shards(),
-            (p, o, r) -> {});
+            layout, Decoders.of(layout.job()), charter.seed(), charter.shards(), (p, o, r) -> {});
     Scanner scanner = new Scanner(setup, trail.span().partition());
     scanner.begin(trail);
     BatchFetcher fetcher =

@@ -16,8 +16,8 @@ import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.log.Groups;
 import dev.weir.gateway.log.ResultParser;
+import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
-import dev.weir.query.JsonDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,7 +86,7 @@ final class SampledHour {
     random = new SplittableRandom(seed);
     job = JobFile.parse(jobFile(trouble != Trouble.NO_PEEK && trouble != Trouble.CHEAP_TAIL));
     layout = new Layout(job);
-    var setup = new Scanner.Setup(layout, new JsonDecoder(job), seed, SHARDS, (p, o, why) -> {});
+    var setup = new Scanner.Setup(layout, Decoders.of(job), seed, SHARDS, (p, o, why) -> {});
     scanner = new Scanner(setup, 0);
     store = new Store(job, SHARDS, Log.START, Long.MAX_VALUE);
     store.loaded(Cursor.start(SHARDS), 0);

@@ -14,7 +14,7 @@ import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
-import dev.weir.query.JsonDecoder;
+import dev.weir.query.Decoders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -59,8 +59,7 @@ final class Pipeline {
 
   Scanner newScanner(int partition) {
     return new Scanner(
-        new Scanner.Setup(
-            layout, new JsonDecoder(layout.job()), seed, SHARDS, (p, offset, why) -> {}),
+        new Scanner.Setup(layout, Decoders.of(layout.job()), seed, SHARDS, (p, offset, why) -> {}),
         partition);
   }
 
