@@ -198,7 +198,7 @@
     <pluginManagement>
       <plugins>
         <plugin>
-          <!-- A module that names this plugin gets target/lib and target/classpath, for ./weir. -->
+          <!-- A module that names this plugin gets target/lib and target/classpath, for bin/weir. -->
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
           <executions>

@@ -10,6 +10,7 @@ FROM eclipse-temurin:17-jre AS base
 RUN useradd --system --uid 10001 weir && install -d -o weir /var/lib/weir
 WORKDIR /opt/weir
 COPY --from=build /src/weir ./
+COPY --from=build /src/bin bin/
 COPY --from=build /src/examples examples/
 COPY --from=build /src/cli/hot-code.json cli/
 COPY --from=build /src/cli/target/weir-cli.jar /src/cli/target/classpath cli/target/

@@ -19,7 +19,7 @@ What the compiler flags saved in compiling was spent interpreting, so they were 
 **Choice.** The launcher makes the archive whenever it builds, from the names in
 `cli/node-classes.txt`. That adds 6 to 10 s to a build. An archive made when a node exits would not
 help the first start, and one made at start would cost more than it saves. A tree that was built by
-Maven alone runs without one.
+Maven alone runs without one. (The list is now [made by the build](launcher.md).)
 
 (A node that joins others now [warms up on their input](warm-up.md).)
 

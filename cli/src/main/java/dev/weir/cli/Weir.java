@@ -35,6 +35,7 @@ public final class Weir {
         simulate    Run the engine's logic under seeded faults, without Kafka.
         faults      Run a real cluster under seeded faults, and check every promise.
         bench       Measure accuracy and cost.
+        prepare     Archive a node's classes for this Java, so that nodes start sooner.
         kafka-tool  Run one of Kafka's own tools, such as TopicCommand.
       """;
 

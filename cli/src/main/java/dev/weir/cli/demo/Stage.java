@@ -34,9 +34,7 @@ final class Stage implements AutoCloseable {
   private boolean closed;
 
   Stage() throws IOException {
-    // Not the system's temporary folder, which is often memory.
-    folder =
-        Files.createTempDirectory(Files.createDirectories(Home.path().resolve(".weir")), "demo-");
+    folder = Files.createTempDirectory(Home.scratch(), "demo-");
     will = LastWill.toDelete(folder);
     kafka =
         LocalKafka.in(folder)

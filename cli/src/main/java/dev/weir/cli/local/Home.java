@@ -7,25 +7,41 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The built tree that this process runs from, and the commands that start its programs. */
+/**
+ * The folder that this process runs from, which is an unpacked release or a built clone, and the
+ * commands that start its programs.
+ */
 public final class Home {
+
+  private static final String LAUNCHER = "bin/weir";
 
   private Home() {}
 
-  /** The folder of the launcher, which names it. Tests run in a folder beneath it. */
+  /** The launcher names this folder. Tests run in a folder beneath it. */
   public static Path path() {
     Path start = Path.of(System.getProperty("weir.home", "")).toAbsolutePath();
     for (Path folder = start; folder != null; folder = folder.getParent()) {
-      if (Files.isRegularFile(folder.resolve("weir"))) {
+      if (Files.isRegularFile(folder.resolve(LAUNCHER))) {
         return folder;
       }
     }
-    throw new SetupException("Cannot find Weir's folder. Start this through ./weir.");
+    throw new SetupException("Cannot find Weir's folder. Start this through bin/weir.");
   }
 
-  /** The command {@code ./weir ARGUMENTS}. */
+  /**
+   * A folder for large, short-lived files. It is in the user's cache if Weir is installed where the
+   * user cannot write, and never in the system's temporary folder, which is often memory.
+   */
+  public static Path scratch() throws IOException {
+    return Files.createDirectories(
+        Files.isWritable(path())
+            ? path().resolve(".weir")
+            : Path.of(System.getProperty("user.home"), ".cache", "weir"));
+  }
+
+  /** The command {@code bin/weir ARGUMENTS}, which builds nothing. */
   public static List<String> weir(Object... arguments) {
-    List<String> command = new ArrayList<>(List.of(path().resolve("weir").toString()));
+    List<String> command = new ArrayList<>(List.of(path().resolve(LAUNCHER).toString()));
     for (Object argument : arguments) {
       command.add(argument.toString());
     }
@@ -48,10 +64,11 @@ public final class Home {
   }
 
   private static String kafkaClasspath() {
-    Path target = path().resolve("broker/target");
+    boolean released = Files.isDirectory(path().resolve("lib"));
+    Path lib = path().resolve(released ? "lib" : "broker/target/lib");
+    Path jars = path().resolve(released ? "lib/broker.classpath" : "broker/target/classpath");
     try {
-      return Files.readString(target.resolve("classpath"))
-          .replace("@LIB@", target.resolve("lib").toString());
+      return Files.readString(jars).replace("@LIB@", lib.toString());
     } catch (IOException e) {
       throw new SetupException("Kafka's jars are missing. Run: mvn package -pl broker", e);
     }
