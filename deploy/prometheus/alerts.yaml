@@ -110,6 +110,12 @@ groups:
         annotations:
           summary: "Recounts show that {{ $labels.basis }} bounds of {{ $labels.query }} miss more often than chance allows."
 
+      - alert: WeirMeasureBoundsTooNarrow
+        expr: max by (job, query, measure, slice) (weir_audit_measure_alarm == 1)
+        labels: {severity: page}
+        annotations:
+          summary: "Recounts show that bounds on {{ $labels.measure }} of {{ $labels.query }} miss more often than chance allows ({{ $labels.slice }})."
+
       - alert: WeirExactAnswerDiffered
         expr: max by (job, query) (weir_audit_alarm{basis="exact"} == 1)
         labels: {severity: page}

@@ -1,8 +1,11 @@
 package dev.weir.gateway;
 
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Audit;
+import dev.weir.gateway.store.Audit.Score;
+import dev.weir.gateway.store.Audit.Slice;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
 import dev.weir.gateway.store.Window;
@@ -11,25 +14,36 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * The audit as metrics, over the last hour and the last day. A day of good bounds would hide a new
- * fault for hours, and an hour may be too short to show a slight one. They are gauges, read from
- * the day's sums, so a restart does not reset them and every gateway has the same.
+ * The audit as metrics, over the last few recounts, the last hour and the last day. A day of good
+ * bounds would hide a new fault for hours, and an hour may be too short to show a slight one. They
+ * are gauges, read from the day's sums, so a restart does not reset them and every gateway has the
+ * same.
  */
 final class AuditMeters implements MeterBinder {
 
   private static final Map<String, Long> RANGES_MS = Map.of("1h", 3_600_000L, "24h", 86_400_000L);
 
+  private record Figure(String name, String help, Function<Score, Double> value) {}
+
+  private static final List<Figure> FIGURES =
+      List.of(
+          new Figure("checked", "Bounds compared with a recount", Score::checked),
+          new Figure("held", "Those that held", Score::held),
+          new Figure("alarm", "1 if more missed than chance allows", s -> s.alarm() ? 1.0 : 0.0));
+
   private record Scope(Query query, long rangeMs) {}
 
   private final Store store;
 
-  // One scrape reads each audit a dozen times.
+  // One scrape reads each audit many times.
   private final Map<Scope, Optional<Audit>> audits = new HashMap<>();
   private long version = -1;
 
@@ -40,35 +54,52 @@ final class AuditMeters implements MeterBinder {
   @Override
   public void bindTo(MeterRegistry meters) {
     for (Query query : store.job().queries()) {
-      RANGES_MS.forEach((range, ms) -> bind(meters, new Scope(query, ms), range));
+      RANGES_MS.forEach(
+          (range, ms) -> {
+            Scope scope = new Scope(query, ms);
+            bindBases(meters, scope, range);
+            bindMeasures(meters, scope, range, Audit::byMeasure);
+          });
+      bindMeasures(meters, new Scope(query, RANGES_MS.get("24h")), "recent", Audit::recent);
     }
   }
 
-  private void bind(MeterRegistry meters, Scope scope, String range) {
+  private void bindBases(MeterRegistry meters, Scope scope, String range) {
     for (Basis basis : Basis.values()) {
-      String name = basis.name().toLowerCase(Locale.ROOT);
-      Tags tags = Tags.of("query", scope.query.name(), "range", range, "basis", name);
-      gauge("checked", "Bounds compared with a recount", scope, basis, s -> (double) s.checked())
-          .tags(tags)
-          .register(meters);
-      gauge("held", "Those that held", scope, basis, s -> (double) s.held())
-          .tags(tags)
-          .register(meters);
-      gauge("alarm", "1 if more missed than chance allows", scope, basis, s -> s.alarm() ? 1 : 0)
-          .tags(tags)
-          .register(meters);
+      Tags tags = Tags.of("query", scope.query.name(), "range", range, "basis", tag(basis));
+      bind(meters, "weir.audit.", tags, () -> audit(scope).map(a -> a.byBasis().get(basis)));
     }
   }
 
-  private Gauge.Builder<?> gauge(
-      String name, String help, Scope scope, Basis basis, ToDoubleFunction<Audit.Score> value) {
-    return Gauge.builder(
-            "weir.audit." + name,
-            () ->
-                audit(scope)
-                    .map(a -> value.applyAsDouble(a.byBasis().get(basis)))
-                    .orElse(Double.NaN))
-        .description(help);
+  private void bindMeasures(
+      MeterRegistry meters,
+      Scope scope,
+      String range,
+      Function<Audit, Map<String, Map<Slice, Score>>> part) {
+    for (Measure measure : scope.query.measures()) {
+      for (Slice slice : Slice.values()) {
+        bind(
+            meters,
+            "weir.audit.measure.",
+            Tags.of("query", scope.query.name(), "range", range)
+                .and("measure", measure.name(), "slice", tag(slice)),
+            () -> audit(scope).map(part).map(all -> all.get(measure.name()).get(slice)));
+      }
+    }
+  }
+
+  private static String tag(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void bind(
+      MeterRegistry meters, String prefix, Tags tags, Supplier<Optional<Score>> score) {
+    for (Figure figure : FIGURES) {
+      Gauge.builder(prefix + figure.name, () -> score.get().map(figure.value).orElse(Double.NaN))
+          .description(figure.help)
+          .tags(tags)
+          .register(meters);
+    }
   }
 
   /** Empty while the gateway is starting. */

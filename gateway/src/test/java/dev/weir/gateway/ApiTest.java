@@ -200,7 +200,9 @@ class ApiTest {
         .as("9 impressions, claimed to be exact, were 1,000")
         .isTrue();
     assertThat(served.get("/metrics").text())
-        .contains("weir_audit_alarm{basis=\"exact\",query=\"pacing\",range=\"1h\"} 1.0");
+        .contains("weir_audit_alarm{basis=\"exact\",query=\"pacing\",range=\"1h\"} 1.0")
+        .contains(
+            "weir_audit_measure_alarm{measure=\"spend\",query=\"pacing\",range=\"recent\",slice=\"amount\"} 0.0");
   }
 
   @Test

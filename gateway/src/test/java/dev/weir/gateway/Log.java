@@ -116,6 +116,14 @@ public final class Log {
           "unlisted", Map.of("spend", bound(0, 0, spend), "impressions", none, "clicks", none));
     }
 
+    /** Says that ranges were skipped, and how much spend the groups without a row may hide. */
+    public Draft skipping(Number worstCase, Number likely) {
+      var none = exact(0);
+      var spend = Map.of("low", 0, "high", worstCase, "likely", likely);
+      return with("events_unopened", 1)
+          .with("unlisted", Map.of("spend", spend, "impressions", none, "clicks", none));
+    }
+
     public Draft row(String campaign, String region, long spend) {
       return row(campaign, region, exact(spend), 1000, 10);
     }

@@ -166,6 +166,16 @@ public final class Extrapolation {
     return exposure;
   }
 
+  /** The group's mean event, drawn towards the typical one if it has few. */
+  public double eventWorth() {
+    return eventWorth;
+  }
+
+  /** What the block with the largest residual is worth. */
+  public double highestWorth() {
+    return highestWorth;
+  }
+
   /** The largest residual. */
   public double highest() {
     return highest;

@@ -109,8 +109,11 @@ public final class Answering {
 
   private Result.Answer answer(Doubts doubts, int number) {
     BitSet tooSmall = doubts.plannedTooSmall().get(number);
+    Optional<SkippedBounds> skipped = Optional.empty();
     if (sums.skipsAny()) {
-      addRows(new SkippedBounds(layout, output, sums, doubts.histories().get(number)), tooSmall);
+      skipped =
+          Optional.of(new SkippedBounds(layout, output, sums, doubts.histories().get(number)));
+      addRows(skipped.get(), tooSmall);
     } else if (output.breakdown()) {
       sums.breakdown(output).parts().forEach(part -> addRow(part.key(), part::bound, tooSmall));
     } else {
@@ -123,7 +126,7 @@ public final class Answering {
     for (Measure measure : query.measures()) {
       if (measure.denominator().isEmpty()) {
         int source = output.sourceOf().get(measure.numerator());
-        unlisted.put(measure.name(), unlisted(source, measure.factor()));
+        unlisted.put(measure.name(), unlisted(source, measure.factor(), skipped));
       }
     }
     return new Result.Answer(query, rows, unlisted, offTarget ? ofRowOffTarget : ofWindow);
@@ -139,14 +142,24 @@ public final class Answering {
     }
   }
 
-  private Result.Unlisted unlisted(int source, Scale scale) {
+  private Result.Unlisted unlisted(int source, Scale scale, Optional<SkippedBounds> skipped) {
     double together = unseen(source);
     double each = together;
     if (output.breakdown()) {
       together += sums.breakdown(output).unassigned(source);
       each += sums.breakdown(output).largestUnlisted(source);
     }
-    return new Result.Unlisted(scale.apply(together, 1), scale.apply(each, 1));
+    double likely = together;
+    if (skipped.isPresent() && !output.breakdown() && !hasUnflaggedWorstCase(source)) {
+      likely = Math.min(together, skipped.get().unlisted(source, alone) + worstCases[source]);
+    }
+    return new Result.Unlisted(
+        scale.apply(together, 1), scale.apply(each, 1), scale.apply(likely, 1));
+  }
+
+  /** Totals take {@code likely} to be a matter of luck alone, unless the window lacks input. */
+  private boolean hasUnflaggedWorstCase(int source) {
+    return worstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
   }
 
   /** A worst case, not an estimate, so it holds for all unlisted groups at once. */

@@ -100,7 +100,7 @@ final class Extrapolator {
    * A cautious guess at how many events come together, from the median group. Thin samples are left
    * out, since their variance is not in proportion to their amount.
    */
-  private static double runLength(List<Group> groups, int source) {
+  static double runLength(List<Group> groups, int source) {
     double[] dispersions =
         groups.stream()
             .map(group -> group.extrapolation(source))

@@ -49,8 +49,19 @@ public record Result(
   public record Answer(
       Query query, List<Row> rows, Map<String, Unlisted> unlisted, Set<Reason> reasons) {}
 
-  /** The most that the groups without a row can have: all together, and each alone. */
-  public record Unlisted(double together, double each) {}
+  /**
+   * The most that the groups without a row can have: all together, and each alone.
+   *
+   * @param likely what a total of any groups must allow for them, beyond its rows' bounds, to hold
+   *     at the query's confidence. It is no more than {@code together}.
+   */
+  public record Unlisted(double together, double each, double likely) {
+
+    /** With nothing known but the worst case. */
+    public Unlisted(double together, double each) {
+      this(together, each, together);
+    }
+  }
 
   /** A value, which may be null, for each GROUP BY field, and a bound for each measure. */
   public record Row(List<String> group, List<Bound> measures, Basis basis, Set<Reason> reasons) {}

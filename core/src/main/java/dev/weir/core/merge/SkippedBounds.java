@@ -21,10 +21,14 @@ import java.util.Optional;
  */
 final class SkippedBounds {
 
+  private static final double NEARLY_ALL = 0.99;
+  private static final double LONE_QUANTILE = 0.9;
+
   private final boolean learned;
 
   // By source.
   private final double[] mostSkipped;
+  private final double[] unlistedReaches;
 
   /** By source and group. */
   private final double[][] reaches;
@@ -33,13 +37,16 @@ final class SkippedBounds {
     learned = layout.job().bounds() == Job.Bounds.LEARNED;
     List<Group> groups = sums.groups(output);
     mostSkipped = new double[output.sources().size()];
+    unlistedReaches = new double[mostSkipped.length];
     reaches = new double[mostSkipped.length][groups.size()];
     for (int source = 0; source < mostSkipped.length; source++) {
       double cap = layout.cap(output.sources().get(source).channel());
       mostSkipped[source] = sums.unopened().events() * cap;
       if (learned) {
         learnReaches(groups, source, history, new Peers(output.query().confidence()));
+        unlistedReaches[source] = unlistedReach(groups, source, sums.samples().exposure());
       } else {
+        unlistedReaches[source] = sums.unopened().reach() * cap;
         Arrays.fill(reaches[source], sums.unopened().reach() * cap);
       }
     }
@@ -58,6 +65,37 @@ final class SkippedBounds {
       double ofPeers = peers.reach(skipped, group.estimate(source), isNew);
       reaches[source][group.number()] = Math.max(skipped.reach(), Math.max(ofPast, ofPeers));
     }
+  }
+
+  /**
+   * A group without a row may be in the partition that was read least. Its blocks are taken to be
+   * like a run of an average group's events, or like the larger of the groups that nearly had no
+   * row, whose worth was in a single block. With no group at all, nothing is known.
+   */
+  private static double unlistedReach(List<Group> groups, int source, double meanExposure) {
+    if (groups.isEmpty()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double exposure = meanExposure;
+    double eventWorth = 0;
+    double[] lone = new double[groups.size()];
+    int loners = 0;
+    for (Group group : groups) {
+      Extrapolation skipped = group.extrapolation(source);
+      exposure = Math.max(exposure, skipped.exposure());
+      eventWorth += skipped.eventWorth() / groups.size();
+      if (skipped.highestWorth() > NEARLY_ALL * group.tally(source).scannedEstimate()) {
+        lone[loners++] = skipped.highestWorth();
+      }
+    }
+    Arrays.sort(lone, 0, loners);
+    double run = eventWorth * Extrapolator.runLength(groups, source);
+    return exposure * Math.max(run, lone[(int) (LONE_QUANTILE * loners)]);
+  }
+
+  /** What a total must allow for the groups that were skipped altogether. */
+  double unlisted(int source, Confidence confidence) {
+    return confidence.arm(0, unlistedReaches[source]);
   }
 
   /** What one phantom block is worth to a group. */

@@ -159,6 +159,9 @@ public final class ResultJson {
       if (most.each() < most.together()) {
         field("each").number(most.each());
       }
+      if (most.likely() < most.together()) {
+        field("likely").number(most.likely());
+      }
       json.raw("}");
       comma = ",";
     }

@@ -19,6 +19,7 @@ import dev.weir.gateway.store.WindowCounts;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /** Results as JSON, with the names and meanings that they have on the results topic. */
@@ -153,12 +154,32 @@ final class JsonFormat {
       out.writeEndObject();
     }
     out.writeEndObject();
+    scores(out, "by_measure", audit.byMeasure());
+    scores(out, "recent", audit.recent());
+    out.writeEndObject();
+  }
+
+  private static void scores(
+      JsonGenerator out, String name, Map<String, Map<Audit.Slice, Audit.Score>> byMeasure)
+      throws IOException {
+    out.writeObjectFieldStart(name);
+    for (var measure : byMeasure.entrySet()) {
+      out.writeObjectFieldStart(measure.getKey());
+      for (var slice : measure.getValue().entrySet()) {
+        out.writeObjectFieldStart(slice.getKey().name().toLowerCase(Locale.ROOT));
+        score(out, slice.getValue());
+        out.writeEndObject();
+      }
+      out.writeEndObject();
+    }
     out.writeEndObject();
   }
 
   private static void score(JsonGenerator out, Audit.Score score) throws IOException {
-    out.writeNumberField("checked", score.checked());
-    out.writeNumberField("held", score.held());
+    out.writeFieldName("checked");
+    out.writeNumber(digits(score.checked()));
+    out.writeFieldName("held");
+    out.writeNumber(digits(score.held()));
     out.writeFieldName("share");
     out.writeNumber(digits(score.share()));
     out.writeBooleanField("alarm", score.alarm());

@@ -1,10 +1,13 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Basis;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * How often the bounds of some windows held, as their recounts showed.
@@ -18,62 +21,115 @@ import java.util.Map;
  * Waudby-Smith and Ramdas, "Estimating means of bounded random variables by betting" (2024), and
  * journal/self-audit.md.
  *
+ * <p>Each measure is judged apart as well, since good counts would hide bad sums. So are the last
+ * few windows, since a day of good bounds would hide a new fault.
+ *
  * @param windows how many have been checked
+ * @param byMeasure by name, in the query's order
+ * @param recent the same, for the last {@value #RECENT_WINDOWS} windows that were checked
  */
-public record Audit(int windows, Map<Basis, Score> byBasis) {
+public record Audit(
+    int windows,
+    Map<Basis, Score> byBasis,
+    Map<String, Map<Slice, Score>> byMeasure,
+    Map<String, Map<Slice, Score>> recent) {
+
+  /** Enough to find that a fifth of the bounds miss. */
+  public static final int RECENT_WINDOWS = 12;
 
   /** A bold bet finds a gross fault within a few windows, and a timid one a slight fault at all. */
   private static final double[] FRACTIONS = {0.03, 0.1, 0.3, 0.6, 0.9};
 
   private static final double ALARM_ODDS = 10_000;
 
+  /** Large sums miss more often, being large by surprise. They may miss twice the stated share. */
+  private static final double AMOUNT_LEEWAY = 2;
+
+  /** A way to count one measure's bounds. Only the last has windows that lack input. */
+  public enum Slice {
+    /** Each row counts once. */
+    ROWS,
+    /** Each row counts as much as its true value. It is empty for a ratio. */
+    AMOUNT,
+    /** The rows that were not degraded, which are the ones that people act on without looking. */
+    UNFLAGGED,
+    /** The rows of windows whose input was not all read. */
+    MISSING_INPUT
+  }
+
   /**
-   * The bounds of one basis, or of several.
+   * Some bounds, by their number or by their amounts.
    *
    * @param alarm too few held for chance to explain; for exact answers, any one differed
    */
-  public record Score(long checked, long held, boolean alarm) {
+  public record Score(double checked, double held, boolean alarm) {
 
     /** NaN if none has been checked. */
     public double share() {
-      return (double) held / (double) checked;
+      return held / checked;
     }
   }
 
-  static Audit of(List<Checks> windows, double confidence) {
+  /** Takes the windows in order of time. */
+  static Audit of(List<Checks> windows, Query query) {
+    double allowed = 1 - query.confidence();
     Map<Basis, Score> byBasis = new EnumMap<>(Basis.class);
     for (Basis basis : Basis.values()) {
-      long checked = windows.stream().mapToLong(window -> window.checked(basis)).sum();
-      long held = checked - windows.stream().mapToLong(window -> window.missed(basis)).sum();
-      boolean alarm =
-          basis == Basis.EXACT
-              ? held < checked
-              : held < confidence * (double) checked
-                  && wealth(windows, basis, 1 - confidence) >= ALARM_ODDS;
-      byBasis.put(basis, new Score(checked, held, alarm));
+      byBasis.put(basis, score(windows, Checks.cell(basis), basis == Basis.EXACT ? 0 : allowed));
     }
-    return new Audit(windows.size(), byBasis);
+    List<Checks> last =
+        windows.subList(Math.max(0, windows.size() - RECENT_WINDOWS), windows.size());
+    return new Audit(windows.size(), byBasis, byMeasure(windows, query), byMeasure(last, query));
+  }
+
+  private static Map<String, Map<Slice, Score>> byMeasure(List<Checks> windows, Query query) {
+    Map<String, Map<Slice, Score>> byMeasure = new LinkedHashMap<>();
+    for (int measure = 0; measure < query.measures().size(); measure++) {
+      Map<Slice, Score> scores = new EnumMap<>(Slice.class);
+      for (Slice slice : Slice.values()) {
+        double allowed = (1 - query.confidence()) * (slice == Slice.AMOUNT ? AMOUNT_LEEWAY : 1);
+        scores.put(slice, score(windows, Checks.cell(measure, slice), allowed));
+      }
+      byMeasure.put(query.measures().get(measure).name(), scores);
+    }
+    return byMeasure;
+  }
+
+  private static Score score(List<Checks> windows, int cell, double allowedShare) {
+    double checked = 0;
+    double missed = 0;
+    for (Checks window : windows) {
+      checked += window.checked(cell);
+      missed += window.missed(cell);
+    }
+    boolean alarm =
+        missed > allowedShare * checked
+            && (allowedShare == 0 || wealth(windows, cell, allowedShare) >= ALARM_ODDS);
+    return new Score(checked, checked - missed, alarm);
   }
 
   /** What a stake of 1, split evenly between the fractions, has become. */
-  private static double wealth(List<Checks> windows, Basis basis, double allowedShare) {
+  private static double wealth(List<Checks> windows, int cell, double allowedShare) {
     double[] logWealth = new double[FRACTIONS.length];
     for (Checks window : windows) {
-      if (window.checked(basis) > 0) {
-        double gain = (double) window.missed(basis) / window.checked(basis) / allowedShare - 1;
+      if (window.checked(cell) > 0) {
+        double gain = window.missed(cell) / window.checked(cell) / allowedShare - 1;
         Arrays.setAll(logWealth, bet -> logWealth[bet] + Math.log1p(FRACTIONS[bet] * gain));
       }
     }
     return Arrays.stream(logWealth).map(Math::exp).average().orElseThrow();
   }
 
-  /** The bounds that were not exact, and whether any basis has raised its alarm. */
+  /** The bounds that were not exact, and whether any score at all has raised its alarm. */
   public Score overall() {
     Score sampled = byBasis.get(Basis.SAMPLED);
     Score extrapolated = byBasis.get(Basis.EXTRAPOLATED);
+    Stream<Score> ofMeasures =
+        Stream.concat(byMeasure.values().stream(), recent.values().stream())
+            .flatMap(scores -> scores.values().stream());
     return new Score(
         sampled.checked + extrapolated.checked,
         sampled.held + extrapolated.held,
-        byBasis.values().stream().anyMatch(Score::alarm));
+        Stream.concat(byBasis.values().stream(), ofMeasures).anyMatch(Score::alarm));
   }
 }

@@ -118,13 +118,13 @@ public final class Breakdown {
       Map<Group, Siblings> families = new HashMap<>();
       double[] allUnlisted = ofParts.noCeilings();
       for (Result parts : pair.parts.shards()) {
-        Sums.addAll(allUnlisted, ofParts.unlisted(parts.summary()));
+        Sums.addAll(allUnlisted, ofParts.unlisted(parts.summary()).amounts());
         for (int row : parts.rows().select(filter)) {
           addPart(parts, row, families);
         }
       }
       for (Result wholes : pair.wholes.shards()) {
-        double[] unlisted = ofWholes.unlisted(wholes.summary());
+        double[] unlisted = ofWholes.unlisted(wholes.summary()).amounts();
         Sums.addAll(owedByUnlistedWholes, ofWholes.rearrange(unlisted, ofParts));
         for (int row : wholes.rows().select(wholeFilter)) {
           Group whole = wholes.rows().group(row);

@@ -5,6 +5,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
+import dev.weir.gateway.store.Audit.Slice;
 import java.util.Arrays;
 import java.util.List;
 
@@ -14,20 +15,35 @@ import java.util.List;
  * <p>Each measure of each row is one bound. One with {@code low == high} counts as exact whatever
  * its row's basis, so that the exact counts of a sampled row do not flatter its sums. Each sum's
  * {@code unlisted} is one more bound, on all the groups that have no row.
+ *
+ * <p>They are counted in <em>cells</em>: one for each basis, and then one for each {@link Slice} of
+ * each measure. The slices have only the bounds of rows that are not exact.
  */
 final class Checks {
 
   private static final List<Basis> BASES = List.of(Basis.values());
+  private static final List<Slice> SLICES = List.of(Slice.values());
 
-  static final Checks NONE = new Checks();
+  static final Checks NONE = new Checks(0);
 
-  private final int[] checked = new int[BASES.size()];
-  private final int[] missed = new int[BASES.size()];
+  private final double[] checked;
+  private final double[] missed;
 
-  private Checks() {}
+  private Checks(int cells) {
+    checked = new double[cells];
+    missed = new double[cells];
+  }
+
+  static int cell(Basis basis) {
+    return BASES.indexOf(basis);
+  }
+
+  static int cell(int measure, Slice slice) {
+    return BASES.size() + measure * SLICES.size() + SLICES.indexOf(slice);
+  }
 
   static Checks of(Query query, Result result, Result recount) {
-    Checks checks = new Checks();
+    Checks checks = new Checks(BASES.size() + query.measures().size() * SLICES.size());
     for (int measure = 0; measure < query.measures().size(); measure++) {
       checks.compare(query.measures().get(measure), measure, result, recount);
     }
@@ -51,60 +67,82 @@ final class Checks {
         largestUnlisted = Math.max(largestUnlisted, truths.bound(truth++, index).orZero().low());
       } else {
         Bound actual = order == 0 ? truths.bound(truth++, index) : Bound.UNDEFINED;
-        check(claims.bound(claim, index), isRatio ? actual : actual.orZero(), result.basis(claim));
-        claim++;
+        checkRow(result, claim++, index, isRatio ? actual : actual.orZero(), isRatio);
       }
     }
     if (!isRatio) {
       Basis basis = result.summary().hasUnseen() ? Basis.EXTRAPOLATED : Basis.SAMPLED;
       double ceiling = result.summary().eachUnlisted(measure.name());
-      check(new Bound(0, 0, ceiling), new Bound(0, largestUnlisted, largestUnlisted), basis);
+      count(cell(ceiling == 0 ? Basis.EXACT : basis), 1, largestUnlisted <= ceiling);
     }
   }
 
-  private void check(Bound claim, Bound actual, Basis ofRow) {
-    boolean held;
+  private void checkRow(Result result, int row, int measure, Bound actual, boolean isRatio) {
+    Bound claim = result.rows().bound(row, measure);
+    if (claim.isExact()) {
+      count(cell(Basis.EXACT), 1, actual.isNull() ? claim.isNull() : holds(claim, actual));
+      return;
+    }
     if (actual.isNull()) {
-      if (!claim.isExact()) {
-        return; // A ratio that turns out to be undefined is neither inside a bound nor outside.
-      }
-      held = claim.isNull();
-    } else {
-      // A recount is an interval too, where a sum is too large for a double.
-      Bound promised = claim.orZero();
-      held = promised.low() <= actual.high() && actual.low() <= promised.high();
+      return; // A ratio that turns out to be undefined is neither inside a bound nor outside.
     }
-    int basis = BASES.indexOf(claim.isExact() ? Basis.EXACT : ofRow);
-    checked[basis]++;
-    missed[basis] += held ? 0 : 1;
+    boolean held = holds(claim, actual);
+    count(cell(result.basis(row)), 1, held);
+    if (result.summary().reasons().contains(Totalling.MISSING_INPUT)) {
+      count(cell(measure, Slice.MISSING_INPUT), 1, held);
+      return;
+    }
+    count(cell(measure, Slice.ROWS), 1, held);
+    if (!isRatio) {
+      count(cell(measure, Slice.AMOUNT), Math.abs(actual.low()), held);
+    }
+    if (result.rows().reasons(row).isEmpty()) {
+      count(cell(measure, Slice.UNFLAGGED), 1, held);
+    }
   }
 
-  int checked(Basis basis) {
-    return checked[BASES.indexOf(basis)];
+  /** A recount is an interval too, where a sum is too large for a double. */
+  private static boolean holds(Bound claim, Bound actual) {
+    Bound promised = claim.orZero();
+    return promised.low() <= actual.high() && actual.low() <= promised.high();
   }
 
-  int missed(Basis basis) {
-    return missed[BASES.indexOf(basis)];
+  private void count(int cell, double weight, boolean held) {
+    checked[cell] += weight;
+    missed[cell] += held ? 0 : weight;
+  }
+
+  double checked(int cell) {
+    return cell < checked.length ? checked[cell] : 0;
+  }
+
+  double missed(int cell) {
+    return cell < missed.length ? missed[cell] : 0;
   }
 
   Checks plus(Checks more) {
-    Checks both = new Checks();
-    Arrays.setAll(both.checked, basis -> checked[basis] + more.checked[basis]);
-    Arrays.setAll(both.missed, basis -> missed[basis] + more.missed[basis]);
+    Checks both = new Checks(Math.max(checked.length, more.checked.length));
+    Arrays.setAll(both.checked, cell -> checked(cell) + more.checked(cell));
+    Arrays.setAll(both.missed, cell -> missed(cell) + more.missed(cell));
     return both;
   }
 
+  int bytes() {
+    return 2 * Double.BYTES * checked.length;
+  }
+
   void write(Out out) {
-    for (int basis = 0; basis < checked.length; basis++) {
-      out.number(checked[basis]).number(missed[basis]);
+    out.number(checked.length);
+    for (int cell = 0; cell < checked.length; cell++) {
+      out.real(checked[cell]).real(missed[cell]);
     }
   }
 
   static Checks read(In in) {
-    Checks checks = new Checks();
-    for (int basis = 0; basis < checks.checked.length; basis++) {
-      checks.checked[basis] = in.integer();
-      checks.missed[basis] = in.integer();
+    Checks checks = new Checks(in.count());
+    for (int cell = 0; cell < checks.checked.length; cell++) {
+      checks.checked[cell] = in.real();
+      checks.missed[cell] = in.real();
     }
     return checks;
   }

@@ -154,6 +154,6 @@ final class Periods {
             .filter(window -> window.stream().anyMatch(Entry::isRecounted))
             .map(window -> window.stream().map(Entry::checks).reduce(Checks.NONE, Checks::plus))
             .toList();
-    return Audit.of(checks, totalling.query().confidence());
+    return Audit.of(checks, totalling.query());
   }
 }

@@ -12,11 +12,11 @@ interface Piece {
   /** Adds a row to some {@link Sums}, and raises each peak to the row's busiest window. */
   void addRow(double[] sums, double[] peaks, int row);
 
-  /** For each additive measure, the most that all groups without a row can add up to. */
-  double[] unlisted();
+  /** What a total must allow for the groups without a row. */
+  Unlisted unlisted();
 
-  /** The part of {@link #unlisted} that a row's own bound does not allow for. */
-  double[] unlistedBeside(int row);
+  /** The part of {@link #unlisted} that the total of a row's group alone must allow for. */
+  Unlisted unlistedBeside(int row);
 
   /** Those of its windows. */
   Set<String> reasons();
@@ -47,13 +47,13 @@ interface Piece {
     }
 
     @Override
-    public double[] unlisted() {
+    public Unlisted unlisted() {
       return totalling.unlisted(result.summary());
     }
 
     @Override
-    public double[] unlistedBeside(int row) {
-      return totalling.rowsAllowForUnlisted() ? totalling.noCeilings() : unlisted();
+    public Unlisted unlistedBeside(int row) {
+      return totalling.rowsAllowForUnlisted() ? totalling.noneUnlisted() : unlisted();
     }
 
     @Override

@@ -17,7 +17,7 @@ final class Rollup implements Piece {
   private final Certainty certainty;
   private final Set<String> reasons;
   private final boolean hasUnseen;
-  private final double[] unlisted;
+  private final Unlisted unlisted;
 
   /** A row holds a group's {@link Sums}, then its peaks, then its {@link #unlistedBeside}. */
   private final Table table;
@@ -26,7 +26,7 @@ final class Rollup implements Piece {
   private final int besideColumn;
 
   Rollup(Totalling totalling, Certainty certainty) {
-    this(totalling, certainty, Set.of(), false, totalling.noCeilings(), Table.EMPTY);
+    this(totalling, certainty, Set.of(), false, totalling.noneUnlisted(), Table.EMPTY);
   }
 
   private Rollup(
@@ -34,7 +34,7 @@ final class Rollup implements Piece {
       Certainty certainty,
       Set<String> reasons,
       boolean hasUnseen,
-      double[] unlisted,
+      Unlisted unlisted,
       Table table) {
     this.totalling = totalling;
     this.certainty = certainty;
@@ -43,7 +43,7 @@ final class Rollup implements Piece {
     this.unlisted = unlisted;
     this.table = table;
     peaksColumn = totalling.zero().length;
-    besideColumn = peaksColumn + unlisted.length;
+    besideColumn = peaksColumn + totalling.slots();
   }
 
   /** A row while windows are being added to it. */
@@ -51,17 +51,22 @@ final class Rollup implements Piece {
     final Group group;
     final double[] sums = totalling.zero();
     final double[] peaks = totalling.noCeilings();
-    final double[] beside;
+    Unlisted beside;
 
-    Line(Group group, double[] beside) {
+    Line(Group group, Unlisted beside) {
       this.group = group;
       this.beside = beside;
     }
 
+    Line owing(Unlisted more) {
+      beside = beside.plus(more);
+      return this;
+    }
+
     double[] cells() {
-      double[] cells = Arrays.copyOf(sums, besideColumn + beside.length);
+      double[] cells = Arrays.copyOf(sums, besideColumn + beside.width());
       System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
-      System.arraycopy(beside, 0, cells, besideColumn, beside.length);
+      beside.copyTo(cells, besideColumn);
       return cells;
     }
   }
@@ -75,13 +80,13 @@ final class Rollup implements Piece {
     }
     Set<String> allReasons = new HashSet<>(reasons);
     boolean anyUnseen = hasUnseen;
-    double[] allUnlisted = unlisted();
+    Unlisted allUnlisted = unlisted();
     for (Result result : results) {
       Piece window = new Single(result, certainty, totalling);
       lines = merge(lines, allUnlisted, window);
       allReasons.addAll(window.reasons());
       anyUnseen |= window.hasUnseen();
-      Sums.addAll(allUnlisted, window.unlisted());
+      allUnlisted = allUnlisted.plus(window.unlisted());
     }
     Table packed =
         Table.of(
@@ -91,25 +96,22 @@ final class Rollup implements Piece {
   }
 
   /** Both are sorted by group, so one pass pairs them. */
-  private List<Line> merge(List<Line> lines, double[] unlistedSoFar, Piece window) {
-    double[] windowUnlisted = window.unlisted();
+  private List<Line> merge(List<Line> lines, Unlisted unlistedSoFar, Piece window) {
+    Unlisted windowUnlisted = window.unlisted();
     List<Line> merged = new ArrayList<>(lines.size());
     int old = 0;
     for (int row : window.select(Filter.ALL)) {
       Group group = window.group(row);
       for (; old < lines.size() && lines.get(old).group.compareTo(group) < 0; old++) {
-        Sums.addAll(lines.get(old).beside, windowUnlisted);
-        merged.add(lines.get(old));
+        merged.add(lines.get(old).owing(windowUnlisted));
       }
       boolean known = old < lines.size() && lines.get(old).group.compareTo(group) == 0;
-      Line line = known ? lines.get(old++) : new Line(group, unlistedSoFar.clone());
+      Line line = known ? lines.get(old++) : new Line(group, unlistedSoFar);
       window.addRow(line.sums, line.peaks, row);
-      Sums.addAll(line.beside, window.unlistedBeside(row));
-      merged.add(line);
+      merged.add(line.owing(window.unlistedBeside(row)));
     }
     for (; old < lines.size(); old++) {
-      Sums.addAll(lines.get(old).beside, windowUnlisted);
-      merged.add(lines.get(old));
+      merged.add(lines.get(old).owing(windowUnlisted));
     }
     return merged;
   }
@@ -133,15 +135,15 @@ final class Rollup implements Piece {
   }
 
   @Override
-  public double[] unlisted() {
-    return unlisted.clone();
+  public Unlisted unlisted() {
+    return unlisted;
   }
 
   @Override
-  public double[] unlistedBeside(int row) {
-    double[] beside = totalling.noCeilings();
-    Arrays.setAll(beside, slot -> table.get(row, besideColumn + slot));
-    return beside;
+  public Unlisted unlistedBeside(int row) {
+    return unlisted.isNone()
+        ? unlisted
+        : Unlisted.ofCells(totalling.slots(), cell -> table.get(row, besideColumn + cell));
   }
 
   @Override
@@ -167,7 +169,7 @@ final class Rollup implements Piece {
     out.number(reasons.size());
     reasons.forEach(out::text);
     out.flag(hasUnseen);
-    Arrays.stream(unlisted).forEach(out::real);
+    unlisted.write(out);
     table.write(out);
   }
 
@@ -178,10 +180,9 @@ final class Rollup implements Piece {
       theirReasons.add(Objects.requireNonNull(in.text()));
     }
     boolean theirUnseen = in.flag();
-    double[] theirUnlisted = totalling.noCeilings();
-    Arrays.setAll(theirUnlisted, slot -> in.real());
+    Unlisted theirUnlisted = Unlisted.read(in, totalling.slots());
     int fields = totalling.query().groupBy().size();
-    Table theirTable = Table.read(in, fields, besideColumn + unlisted.length, sharing);
+    Table theirTable = Table.read(in, fields, besideColumn + unlisted.width(), sharing);
     return new Rollup(totalling, certainty, theirReasons, theirUnseen, theirUnlisted, theirTable);
   }
 }

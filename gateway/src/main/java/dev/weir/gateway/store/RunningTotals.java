@@ -1,19 +1,18 @@
 package dev.weir.gateway.store;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Adds up spans: each group over time first, and then the groups, as {@link Sums} requires.
  *
- * <p>Nothing says which groups went unlisted, so any total may be owed all that they had. But a
- * row's bound already allows for the events that were not seen: as if they were all its own or, if
- * it is extrapolated, by standing for groups that were skipped as well as for itself. So a window's
- * {@code unlisted} is added only to the totals that have no row in it.
+ * <p>Nothing says which groups went unlisted, so a total that can have several groups must always
+ * allow for them, whatever rows it has. The total of a single group need do so only for the windows
+ * in which that group has no row.
  *
  * <p>Not thread safe, but what it hands out is immutable.
  */
@@ -24,11 +23,11 @@ public final class RunningTotals {
   private final int[] by;
   private final Map<Group, Parts> byGroup = new HashMap<>();
 
-  /** For each total, its ceilings for unlisted groups. */
-  private final Map<Group, double[]> owed = new HashMap<>();
+  /** Whether the filter and the kept fields leave each total just one group. */
+  private final boolean isByGroup;
 
-  /** The same for a total that has had no row yet. */
-  private final double[] owedWithoutRows;
+  /** What a total owes to unlisted groups, unless it is that of one group which has had a row. */
+  private Unlisted unlisted;
 
   private final Set<String> reasons = new HashSet<>();
   private boolean hasUnseen;
@@ -40,6 +39,7 @@ public final class RunningTotals {
     final double[] bounded = totalling.zero();
     final double[] open = totalling.zero();
     final double[] peaks = totalling.noCeilings();
+    Unlisted owed = unlisted;
 
     Parts(Group key) {
       this.key = key;
@@ -50,10 +50,11 @@ public final class RunningTotals {
     this.totalling = totalling;
     this.filter = filter;
     this.by = by;
-    owedWithoutRows = totalling.noCeilings();
-    if (by.length == 0) {
-      owed.put(new Group(), totalling.noCeilings());
-    }
+    unlisted = totalling.noneUnlisted();
+    isByGroup =
+        IntStream.range(0, totalling.query().groupBy().size())
+            .filter(position -> IntStream.of(by).noneMatch(kept -> kept == position))
+            .allMatch(position -> filter.allowedAt(position).map(Set::size).orElse(0) == 1);
   }
 
   RunningTotals copy() {
@@ -64,9 +65,9 @@ public final class RunningTotals {
           Sums.addAll(same.bounded, parts.bounded);
           Sums.addAll(same.open, parts.open);
           Sums.addAll(same.peaks, parts.peaks);
+          same.owed = parts.owed;
         });
-    owed.forEach((key, ceilings) -> copy.owed.put(key, ceilings.clone()));
-    Sums.addAll(copy.owedWithoutRows, owedWithoutRows);
+    copy.unlisted = unlisted;
     copy.reasons.addAll(reasons);
     copy.hasUnseen = hasUnseen;
     copy.counts = counts;
@@ -80,8 +81,8 @@ public final class RunningTotals {
   /** Adds a span of the same query that shares no window with those so far. */
   public void add(Span span) {
     counts = counts.plus(span.counts());
-    span.doubts().forEach(pieces -> pieces.forEach(this::addRows));
-    span.doubts().forEach(this::addUnlisted);
+    span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
+    span.stretches().forEach(this::addUnlisted);
   }
 
   private void addRows(Piece piece) {
@@ -99,24 +100,43 @@ public final class RunningTotals {
     if (parts == null) {
       parts = new Parts(group.project(by));
       byGroup.put(group, parts);
-      owed.computeIfAbsent(parts.key, key -> owedWithoutRows.clone());
     }
     return parts;
   }
 
-  private void addUnlisted(List<Piece> pieces) {
-    double[] unlisted = pieces.get(0).unlisted();
-    if (Arrays.equals(unlisted, totalling.noCeilings())) {
+  private void addUnlisted(List<Piece> shards) {
+    Unlisted more = unlistedIn(shards);
+    if (more.isNone()) {
       return;
     }
-    Map<Group, double[]> beside = new HashMap<>();
-    for (Piece piece : pieces) {
-      for (int row : piece.select(filter)) {
-        beside.merge(partsOf(piece.group(row)).key, piece.unlistedBeside(row), Sums::least);
+    unlisted = unlisted.plus(more);
+    if (isByGroup) {
+      Map<Group, Unlisted> beside = new HashMap<>();
+      for (Piece piece : shards) {
+        for (int row : piece.select(filter)) {
+          beside.put(piece.group(row), piece.unlistedBeside(row));
+        }
       }
+      byGroup.forEach((group, its) -> its.owed = its.owed.plus(beside.getOrDefault(group, more)));
     }
-    owed.forEach((key, ceilings) -> Sums.addAll(ceilings, beside.getOrDefault(key, unlisted)));
-    Sums.addAll(owedWithoutRows, unlisted);
+  }
+
+  /**
+   * A skipped range is unseen by every shard alike, but input can go missing for one shard alone. A
+   * single group is in only one shard.
+   */
+  private Unlisted unlistedIn(List<Piece> shards) {
+    Unlisted first = shards.get(0).unlisted();
+    boolean alike =
+        shards.stream()
+            .allMatch(
+                piece ->
+                    piece.unlisted().hasCeilingsOf(first)
+                        && !piece.reasons().contains(Totalling.MISSING_INPUT));
+    return shards.stream()
+        .map(Piece::unlisted)
+        .reduce(alike || isByGroup ? Unlisted::max : Unlisted::plus)
+        .orElseThrow();
   }
 
   public WindowCounts counts() {
@@ -126,9 +146,12 @@ public final class RunningTotals {
   /** In no order. With no fields to keep apart there is exactly one. */
   public List<Total> totals() {
     Map<Group, Parts> byKey = new HashMap<>();
-    owed.keySet().forEach(key -> byKey.put(key, new Parts(key)));
+    if (by.length == 0) {
+      byKey.put(new Group(), new Parts(new Group()));
+    }
     for (Parts group : byGroup.values()) {
-      Parts total = byKey.get(group.key);
+      Parts total = byKey.computeIfAbsent(group.key, Parts::new);
+      total.owed = isByGroup ? group.owed : unlisted;
       Sums.addGroup(total.bounded, group.bounded);
       Sums.addGroup(total.open, group.open);
       Sums.addAll(total.peaks, group.peaks);
@@ -144,8 +167,10 @@ public final class RunningTotals {
   private Total finish(Parts parts) {
     double[] sums = parts.bounded.clone();
     Sums.addAll(sums, parts.open);
-    totalling.addCeilings(sums, owed.getOrDefault(parts.key, owedWithoutRows));
+    parts.owed.addTo(sums);
     Total total = totalling.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
-    return totalling.withPace(total, parts.bounded, parts.open, parts.peaks, counts.open());
+    double[] bounded = parts.bounded.clone();
+    parts.owed.addAllowancesTo(bounded);
+    return totalling.withPace(total, bounded, parts.open, parts.peaks, counts.open());
   }
 }

@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
  */
 public final class ShardSums {
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** Names one. */
   public record Key(String query, int shard, long periodMs) {}
@@ -154,7 +154,7 @@ public final class ShardSums {
   }
 
   long bytes() {
-    long entryBytes = (long) Entry.BYTES * entries.size();
+    long entryBytes = entries.stream().mapToLong(e -> Entry.BYTES + e.checks().bytes()).sum();
     return entryBytes + rollups.values().stream().mapToLong(Rollup::bytes).sum();
   }
 

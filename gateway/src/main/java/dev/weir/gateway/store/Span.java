@@ -1,7 +1,6 @@
 package dev.weir.gateway.store;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,8 +11,8 @@ public final class Span {
 
   private final Totalling totalling;
 
-  /** The pieces in each list are in doubt about the same unseen events. */
-  private final List<List<Piece>> doubts = new ArrayList<>();
+  /** Each list has the shards of one window or period. */
+  private final List<List<Piece>> stretches = new ArrayList<>();
 
   private WindowCounts counts = WindowCounts.NONE;
 
@@ -25,24 +24,13 @@ public final class Span {
 
   /** Adds the shards of one window or period. */
   void add(List<? extends Piece> shards) {
-    if (shards.isEmpty()) {
-      return;
-    }
-    // A skipped block is unseen by every shard alike. Input can go missing for one shard alone.
-    double[] first = shards.get(0).unlisted();
-    if (shards.stream()
-        .allMatch(
-            piece ->
-                Arrays.equals(piece.unlisted(), first)
-                    && !piece.reasons().contains(Totalling.MISSING_INPUT))) {
-      doubts.add(List.copyOf(shards));
-    } else {
-      shards.forEach(piece -> doubts.add(List.of(piece)));
+    if (!shards.isEmpty()) {
+      stretches.add(List.copyOf(shards));
     }
   }
 
   void addAll(Span other) {
-    doubts.addAll(other.doubts);
+    stretches.addAll(other.stretches);
     count(other.counts);
   }
 
@@ -67,8 +55,8 @@ public final class Span {
     return counts;
   }
 
-  List<List<Piece>> doubts() {
-    return doubts;
+  List<List<Piece>> stretches() {
+    return stretches;
   }
 
   /**

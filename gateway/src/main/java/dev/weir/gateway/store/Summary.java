@@ -5,6 +5,7 @@ import dev.weir.core.job.Job;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 
 /**
  * A {@code window} record of the results topic: what one shard says about one query's window.
@@ -31,8 +32,9 @@ public record Summary(
    *
    * @param high all together; null if there is no such limit
    * @param each any one of them; null if that is no less
+   * @param likely what a total should allow for them, at the query's confidence; may be null
    */
-  public record Ceiling(Double high, Double each) {}
+  public record Ceiling(Double high, Double each, Double likely) {}
 
   /** Whether it is whole, and about a window that a shard of this job could have published. */
   public boolean fits(Job job, int expectedShard) {
@@ -44,6 +46,7 @@ public record Summary(
         && endMs == startMs + job.windowMs()
         && unlisted != null
         && unlisted.keySet().stream().allMatch(measure -> unlisted(measure) >= 0)
+        && unlisted.keySet().stream().allMatch(measure -> likelyUnlisted(measure).orElse(0) >= 0)
         && reasons != null
         && reasons.stream().allMatch(Objects::nonNull);
   }
@@ -58,6 +61,13 @@ public record Summary(
   double eachUnlisted(String measure) {
     Ceiling ceiling = unlisted.get(measure);
     return ceiling == null || ceiling.each() == null ? unlisted(measure) : ceiling.each();
+  }
+
+  OptionalDouble likelyUnlisted(String measure) {
+    Ceiling ceiling = unlisted.get(measure);
+    return ceiling == null || ceiling.likely() == null
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(ceiling.likely());
   }
 
   /** Whether some of the window's events were skipped, or are missing. */

@@ -5,10 +5,12 @@ import java.util.Arrays;
 /**
  * Adds up bounds, for a fixed number of measures at once. This is the rule for totals.
  *
- * <p>A term's arms are its distances from its estimate to its low and its high. There are three
+ * <p>A term's arms are its distances from its estimate to its low and its high. There are four
  * kinds of term:
  *
  * <ul>
+ *   <li>An <em>exact</em> term has no arms. A total is exact only if every term is. The others are
+ *       counted, so that no rounding can hide one.
  *   <li>A <em>worst case</em> may err wholly and always in one direction, so its arms add linearly.
  *   <li>An <em>independent</em> term is a sampling error that tends to cancel with others, so its
  *       arm adds in squares. The wider arm is used on both sides, because the narrower may have
@@ -41,9 +43,12 @@ final class Sums {
   private static final int SHARED_SQUARES = 6;
   private static final int VALUES = 7;
   private static final int NULLS = 8;
-  private static final int WIDTH = 9;
+  private static final int INEXACT = 9;
+  private static final int ALLOWANCE = 10;
+  private static final int WIDTH = 11;
 
   enum Kind {
+    EXACT,
     WORST_CASE,
     INDEPENDENT,
     SHARED
@@ -64,6 +69,7 @@ final class Sums {
       return;
     }
     sums[at + VALUES]++;
+    sums[at + INEXACT] += kind == Kind.EXACT ? 0 : 1;
     double below = term.estimate() - term.low();
     double above = term.high() - term.estimate();
     sums[at + ESTIMATE] += term.estimate();
@@ -84,6 +90,14 @@ final class Sums {
   static void addCeiling(double[] sums, int measure, double ceiling) {
     sums[WIDTH * measure + ABOVE] += ceiling;
     sums[WIDTH * measure + WORST_ABOVE] += ceiling;
+    sums[WIDTH * measure + INEXACT] += ceiling > 0 ? 1 : 0;
+  }
+
+  /** Allows for an amount that only bad luck could hide, so it adds to other luck in squares. */
+  static void addAllowance(double[] sums, int measure, double allowance) {
+    sums[WIDTH * measure + ABOVE] += allowance;
+    sums[WIDTH * measure + ALLOWANCE] += allowance;
+    sums[WIDTH * measure + INEXACT] += allowance > 0 ? 1 : 0;
   }
 
   static void addAll(double[] sums, double[] more) {
@@ -120,16 +134,19 @@ final class Sums {
     double estimate = sums[at + ESTIMATE];
     double spread = Math.sqrt(sums[at + SQUARES] + sums[at + SHARED_SQUARES]);
     double below = Math.min(sums[at + BELOW], sums[at + WORST_BELOW] + spread);
-    double above = Math.min(sums[at + ABOVE], sums[at + WORST_ABOVE] + spread);
+    double luckAbove = Math.hypot(spread, sums[at + ALLOWANCE]);
+    double above = Math.min(sums[at + ABOVE], sums[at + WORST_ABOVE] + luckAbove);
+    boolean exact = sums[at + INEXACT] == 0;
     if (sums[at + VALUES] == 0 && sums[at + NULLS] > 0) {
-      return above == 0 ? Bound.UNDEFINED : new Bound(Double.NaN, 0, tidy(above));
+      return exact ? Bound.UNDEFINED : new Bound(Double.NaN, 0, Math.max(1, tidy(above)));
     }
     double low = Math.max(0, estimate - below);
     double high = estimate + above;
-    return new Bound(
-        tidy(estimate),
-        tidy(estimate < exactBelow ? low : low * (1 - ROUNDING)),
-        tidy(high < exactBelow ? high : high * (1 + ROUNDING)));
+    low = tidy(estimate < exactBelow ? low : low * (1 - ROUNDING));
+    high = tidy(high < exactBelow ? high : high * (1 + ROUNDING));
+    return exact || low < high
+        ? new Bound(tidy(estimate), low, high)
+        : new Bound(tidy(estimate), Math.max(0, low - 1), high + 1);
   }
 
   /**

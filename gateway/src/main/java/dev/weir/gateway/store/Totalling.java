@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
@@ -58,7 +59,7 @@ public final class Totalling {
       return Certainty.OPEN;
     }
     Rows rows = result.rows();
-    boolean exact = Arrays.equals(unlisted(result.summary()), noCeilings());
+    boolean exact = unlisted(result.summary()).isNone();
     for (int row = 0; row < rows.size(); row++) {
       for (int measure : measureOfSlot) {
         double width = rows.bound(row, measure).orZero().width();
@@ -78,7 +79,8 @@ public final class Totalling {
   void addRow(double[] sums, Result result, int row) {
     Sums.Kind kind = kind(result, row);
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
-      Sums.add(sums, slot, term(result.rows(), row, slot), kind);
+      boolean exact = result.rows().bound(row, measureOfSlot[slot]).isExact();
+      Sums.add(sums, slot, term(result.rows(), row, slot), exact ? Sums.Kind.EXACT : kind);
     }
   }
 
@@ -116,8 +118,26 @@ public final class Totalling {
     return new double[measureOfSlot.length];
   }
 
-  double[] unlisted(Summary summary) {
-    return bySlot(slot -> unscaled(summary.unlisted(measure(slot).name()), slot));
+  int slots() {
+    return measureOfSlot.length;
+  }
+
+  Unlisted noneUnlisted() {
+    return Unlisted.none(slots());
+  }
+
+  /** Takes a window's learned figures where it gives them, and else its worst cases. */
+  Unlisted unlisted(Summary summary) {
+    double[] ceilings = noCeilings();
+    double[] allowances = noCeilings();
+    boolean drawn = !summary.reasons().contains(MISSING_INPUT);
+    for (int slot = 0; slot < ceilings.length; slot++) {
+      String name = measure(slot).name();
+      OptionalDouble likely = summary.likelyUnlisted(name);
+      double amount = unscaled(likely.orElse(summary.unlisted(name)), slot);
+      (drawn && likely.isPresent() ? allowances : ceilings)[slot] = amount;
+    }
+    return Unlisted.of(ceilings, allowances);
   }
 
   double[] highs(Rows rows, int row) {

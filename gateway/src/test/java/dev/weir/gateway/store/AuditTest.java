@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.store.Audit.Slice;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -44,5 +47,75 @@ class AuditTest {
     for (int nth = 1; nth <= 9; nth++) {
       assertThat(recountAWindowWith(GROUPS / 5).alarm()).isEqualTo(nth == 9);
     }
+  }
+
+  /** A window of 100 groups whose counts all hold, and in which one group's spend may miss. */
+  private Audit recountAWindowWhereOneGroupSpent(long spend, String... reasonsOfTheRest) {
+    Log.Draft result = log.window(windows, 0).basis("extrapolated");
+    Log.Draft recount = log.window(windows++, 0);
+    result.row("odd", "east", bound(100, 90, 110), 1000, 10);
+    recount.row("odd", "east", spend);
+    for (int group = 1; group < 100; group++) {
+      result.row("c" + group, "east", bound(100, 90, 110), 1000, 10, reasonsOfTheRest);
+      recount.row("c" + group, "east", 100);
+    }
+    store.add(result.commit());
+    store.addRecount(recount.recount());
+    return store.audit(PACING, START, Long.MAX_VALUE);
+  }
+
+  private static List<Slice> alarms(Map<Slice, Audit.Score> scores) {
+    return scores.keySet().stream().filter(slice -> scores.get(slice).alarm()).toList();
+  }
+
+  @Test
+  void aFewMissesThatHoldMuchOfTheAmountRaiseTheAlarm() {
+    Audit audit = null;
+    for (int nth = 0; nth < 10; nth++) {
+      audit = recountAWindowWhereOneGroupSpent(9900);
+    }
+
+    assertThat(audit.overall().alarm()).isTrue();
+    assertThat(audit.byMeasure().get("spend").get(Slice.ROWS).share()).isEqualTo(0.99);
+    assertThat(audit.byMeasure().get("spend").get(Slice.AMOUNT).share()).isEqualTo(0.5);
+    assertThat(alarms(audit.byMeasure().get("spend"))).containsExactly(Slice.AMOUNT);
+    assertThat(alarms(audit.byMeasure().get("clicks"))).isEmpty();
+  }
+
+  @Test
+  void flaggedRowsThatHoldDoNotHideUnflaggedOnesThatMiss() {
+    Audit audit = null;
+    for (int nth = 0; nth < 5; nth++) {
+      audit = recountAWindowWhereOneGroupSpent(111, "accuracy");
+    }
+
+    assertThat(audit.overall().alarm()).isTrue();
+    assertThat(alarms(audit.byMeasure().get("spend"))).containsExactly(Slice.UNFLAGGED);
+  }
+
+  @Test
+  void manyGoodWindowsDoNotHideANewFault() {
+    for (int nth = 0; nth < 200; nth++) {
+      recountAWindowWith(0);
+    }
+    for (int nth = 0; nth < Audit.RECENT_WINDOWS; nth++) {
+      recountAWindowWith(GROUPS / 5);
+    }
+    Audit audit = store.audit(PACING, START, Long.MAX_VALUE);
+
+    assertThat(audit.overall().alarm()).isTrue();
+    assertThat(alarms(audit.byMeasure().get("spend"))).isEmpty();
+    assertThat(alarms(audit.recent().get("spend"))).contains(Slice.ROWS);
+  }
+
+  @Test
+  void rowsOfWindowsThatLackedInputAreCountedApart() {
+    Log.Draft result = log.window(0, 0).basis("extrapolated").missingInput();
+    store.add(result.row("c1", "east", bound(100, 90, 110), 1000, 10, "missing_input").commit());
+    store.addRecount(log.window(0, 0).row("c1", "east", 111).recount());
+    var spend = store.audit(PACING, START, Long.MAX_VALUE).byMeasure().get("spend");
+
+    assertThat(spend.get(Slice.MISSING_INPUT)).isEqualTo(new Audit.Score(1, 0, false));
+    assertThat(spend.get(Slice.ROWS).checked()).isZero();
   }
 }

@@ -219,40 +219,6 @@ class StoreTest {
   }
 
   @Test
-  void whatUnlistedGroupsMayHaveHadIsOwedToATotalOnlyInWindowsWhereItHasNoRow() {
-    Log log = new Log(2);
-    Store store = log.store(Long.MAX_VALUE);
-    for (int nth = 0; nth < 100; nth++) {
-      Log.Draft draft = log.window(nth, 0).unlisted(7).row("other", "east", 1);
-      if (nth % 5 > 0) {
-        draft.row("c1", "east", bound(10, 10, 12), 1, 0, "accuracy");
-      }
-      store.add(draft.commit());
-      store.add(log.window(nth, 1).unlisted(7).commit());
-    }
-
-    Span span = store.span(PACING, START, START + 100 * WINDOW);
-
-    assertThat(span.totals(Filter.ALL.and(0, List.of("c1"))).get(0).bounds().get(0))
-        .isEqualTo(new Bound(800, 800, 80 * 12 + 20 * 7));
-    assertThat(span.totals(Filter.ALL.and(0, List.of("never"))).get(0).bounds().get(0))
-        .isEqualTo(new Bound(0, 0, 700));
-  }
-
-  @Test
-  void aRowOfOneShardDoesNotAllowForInputThatAnotherMissed() {
-    Log log = new Log(2);
-    Store store = log.store(Long.MAX_VALUE);
-    List<String> missing = List.of("missing_input");
-    Log.Draft listed = log.window(0, 0).unlisted(7).with("reasons", missing);
-    store.add(listed.row("c1", "east", bound(10, 10, 17), 1, 0, "missing_input").commit());
-    store.add(log.window(0, 1).unlisted(7).with("reasons", missing).commit());
-
-    assertThat(spend(store, 0, 1).high()).isEqualTo(24);
-    assertThat(total(store, 0, 1).reasons()).containsExactly("accuracy", "missing_input");
-  }
-
-  @Test
   void oneOpenBoundOrOneMissingShardOpensATotal() {
     Log log = new Log(2);
     Store store = log.store(Long.MAX_VALUE);
