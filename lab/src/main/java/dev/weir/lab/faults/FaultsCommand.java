@@ -32,6 +32,7 @@ import picocli.CommandLine.Spec;
 /** {@code weir faults}. */
 @Command(
     name = "faults",
+    subcommands = PowerCutsCommand.class,
     description = {
       "Break a real cluster under load on a seeded schedule, and check every promise.",
       "Exits with 0 if the promises and the profile's goals hold, and with 1 if not."

@@ -1,5 +1,6 @@
 package dev.weir.lab.faults.rig;
 
+import java.nio.file.Files;
 import dev.weir.cli.local.Child;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,6 +122,11 @@ public final class Host {
 
   public void resume() {
     process.signal("CONT");
+  }
+
+  /** Whether a broker has a copy of a partition. */
+  public boolean holds(TopicPartition partition) {
+    return Files.isDirectory(dataDir.resolve(partition.toString()));
   }
 
   /** Has a broker that is not running lose its copy of a partition from an offset on. */

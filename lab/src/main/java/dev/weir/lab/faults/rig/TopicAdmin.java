@@ -1,5 +1,7 @@
 package dev.weir.lab.faults.rig;
 
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import java.util.Set;
 import static dev.weir.engine.kafka.Replies.await;
 import static java.util.stream.Collectors.toMap;
 
@@ -45,6 +47,11 @@ public final class TopicAdmin implements AutoCloseable {
 
   public Uuid id(String topic) {
     return describe(topic).topicId();
+  }
+
+  /** All of them, including Kafka's own. */
+  public Set<String> topics() {
+    return await(admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
   }
 
   public boolean exists(String topic) {
