@@ -135,9 +135,9 @@ public final class Node implements AutoCloseable {
 
   /**
    * It retries for ever, and so must not be idempotent. A broker that has lost power has forgotten
-   * the producer's sequence numbers, and may accept a later batch first. It then refuses the earlier
-   * one at every retry (KAFKA-14359), and all of a lane's partials would wait behind that. Whoever
-   * reads these records tolerates repeats.
+   * the producer's sequence numbers, and may accept a later batch first. It then refuses the
+   * earlier one at every retry (KAFKA-14359), and all of a lane's partials would wait behind that.
+   * Whoever reads these records tolerates repeats.
    */
   private static Producer<byte[], byte[]> producer(KafkaSettings kafka) {
     return kafka.producer(

@@ -15,6 +15,14 @@ public record Extent(long from, long to, boolean closed) {
   public static final long UNKNOWN_START = -1;
   public static final Extent UNKNOWN = new Extent(UNKNOWN_START, 0, false);
 
+  /** That of every window before a partition was added. */
+  public static final Extent BEFORE_FIRST_OFFSET = new Extent(0, 0, true);
+
+  /** False if the next window is known to begin elsewhere than where this one ends. */
+  public boolean adjoins(Extent next) {
+    return next.from == UNKNOWN_START || (closed ? next.from == to : next.from >= to);
+  }
+
   /** What two mergers know of the same window between them. */
   public Extent with(Extent other) {
     return new Extent(Math.max(from, other.from), Math.max(to, other.to), closed || other.closed);

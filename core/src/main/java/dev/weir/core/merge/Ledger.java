@@ -16,12 +16,17 @@ import java.util.TreeMap;
  *     first run begins at 0. There is more than one only while a backlog is being worked off.
  * @param resumeOffset no partial before this offset is of a window that is still unpublished
  * @param outliers what those windows taught the bounds on later ones
+ * @param boundaries where the runs end in the input
  */
 public record Ledger(
-    NavigableMap<Long, Long> published, long resumeOffset, OutlierMemory outliers) {
+    NavigableMap<Long, Long> published,
+    long resumeOffset,
+    OutlierMemory outliers,
+    Boundaries boundaries) {
 
   public static Ledger startingAt(long firstWindowMs) {
-    return new Ledger(new TreeMap<>(Map.of(0L, firstWindowMs)), 0, OutlierMemory.EMPTY);
+    return new Ledger(
+        new TreeMap<>(Map.of(0L, firstWindowMs)), 0, OutlierMemory.EMPTY, Boundaries.NONE);
   }
 
   public boolean has(long windowMs) {
@@ -45,18 +50,27 @@ public record Ledger(
     Map.Entry<Long, Long> before = runs.floorEntry(windowMs);
     long start = before.getValue() == windowMs ? before.getKey() : windowMs;
     runs.put(start, endOfNext != null ? endOfNext : windowEndMs);
-    return new Ledger(runs, newResumeOffset, outliers);
+    return new Ledger(runs, newResumeOffset, outliers, boundaries);
   }
 
   Ledger remembering(OutlierMemory learned) {
-    return new Ledger(published, resumeOffset, learned);
+    return new Ledger(published, resumeOffset, learned, boundaries);
+  }
+
+  /** Notes the extents of a window that it has, by partition. */
+  Ledger reaching(long windowEndMs, List<Extent> extents) {
+    return new Ledger(
+        published,
+        resumeOffset,
+        outliers,
+        boundaries.plus(windowEndMs, extents, published.values()));
   }
 
   /** This one with every window before a time, and these later ones. */
   public Ledger including(long beforeMs, List<Long> windowsMs, long windowLengthMs) {
     NavigableMap<Long, Long> runs = new TreeMap<>(published.tailMap(beforeMs, false));
     runs.put(0L, Math.max(beforeMs, published.floorEntry(beforeMs).getValue()));
-    Ledger all = new Ledger(runs, resumeOffset, outliers);
+    Ledger all = new Ledger(runs, resumeOffset, outliers, boundaries);
     for (long windowMs : windowsMs) {
       all = all.has(windowMs) ? all : all.plus(windowMs, windowMs + windowLengthMs, resumeOffset);
     }
@@ -67,9 +81,8 @@ public record Ledger(
     Out out = new Out().number(published.size());
     published.forEach((start, end) -> out.number(start).number(end));
     out.number(resumeOffset);
-    if (!outliers.residuals().isEmpty()) {
-      outliers.write(out);
-    }
+    outliers.write(out);
+    boundaries.write(out);
     return out.seal();
   }
 
@@ -84,8 +97,13 @@ public record Ledger(
       runs.put(in.number(), in.number());
     }
     long resumeOffset = in.number();
-    boolean remembers = in.remaining() > Integer.BYTES; // More than the checksum is left.
-    return in.last(
-        new Ledger(runs, resumeOffset, remembers ? OutlierMemory.read(in) : OutlierMemory.EMPTY));
+    OutlierMemory outliers = hasMore(in) ? OutlierMemory.read(in) : OutlierMemory.EMPTY;
+    Boundaries boundaries = hasMore(in) ? Boundaries.read(in) : Boundaries.NONE;
+    return in.last(new Ledger(runs, resumeOffset, outliers, boundaries));
+  }
+
+  /** Whether more than the checksum is left. Earlier versions wrote fewer parts. */
+  private static boolean hasMore(In in) {
+    return in.remaining() > Integer.BYTES;
   }
 }

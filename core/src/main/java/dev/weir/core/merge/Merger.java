@@ -231,10 +231,7 @@ public final class Merger {
     Pending window = pending(windowMs);
     if (window.draft == null) {
       List<Tiling> tilings =
-          IntStream.range(0, partitions)
-              .mapToObj(window::tiling)
-              .map(each -> windowMs > replacedMs ? each : Tiling.chosen(each.partials(), true))
-              .toList();
+          IntStream.range(0, partitions).mapToObj(p -> judged(windowMs, p)).toList();
       RunningSums all = addUp(windowMs, tilings);
       WindowSums sums = all.sums();
       Doubts doubts = planner.doubts(sums, ledger.outliers());
@@ -253,6 +250,19 @@ public final class Merger {
               window.isFinished(partitions));
     }
     return window.draft;
+  }
+
+  /** A partition's tiling, which is lossy if it does not carry on from the last window's. */
+  private Tiling judged(long windowMs, int partition) {
+    Tiling tiling = pending(windowMs).tiling(partition);
+    Pending unpublished = pending.get(windowMs - schedule.windowMs());
+    Extent before =
+        unpublished == null
+            ? ledger.boundaries().before(windowMs, partition)
+            : unpublished.tiling(partition).trustedExtent();
+    return windowMs > replacedMs && before.adjoins(tiling.extent())
+        ? tiling
+        : Tiling.chosen(tiling.partials(), true);
   }
 
   /** Carries on from what was added ahead, unless a later partial has overturned some of that. */
@@ -289,8 +299,14 @@ public final class Merger {
     }
     Draft draft = pending(windowMs).draft;
     OutlierMemory outliers = ledger.outliers();
+    List<Extent> extents =
+        IntStream.range(0, partitions)
+            .mapToObj(p -> windowMs > replacedMs ? pending(windowMs).tiling(p) : Tiling.EMPTY)
+            .map(Tiling::trustedExtent)
+            .toList();
     return ledger
         .plus(windowMs, schedule.endMs(windowMs), resume)
+        .reaching(schedule.endMs(windowMs), extents)
         .remembering(draft == null ? outliers : outliers.after(layout, draft.sums()));
   }
 
@@ -307,6 +323,8 @@ public final class Merger {
           plan = planner.learn(window.draft.sums());
           rowsKeptShare = window.draft.sums().rowsKeptShare();
         }
+      } else if (committed.boundaries().byTime().containsKey(windowMs)) {
+        pending.get(windowMs).draft = null; // It may not have known where the last one ends.
       }
     }
   }

@@ -65,7 +65,7 @@ public record Tiling(List<Partial> partials, long gaps, boolean bounded, boolean
   /** Describes partials that are already chosen and in order. */
   public static Tiling chosen(List<Partial> chain, boolean lossy) {
     if (chain.isEmpty()) {
-      return EMPTY;
+      return new Tiling(List.of(), 0, false, lossy);
     }
     long gaps = 0;
     for (int i = 1; i < chain.size(); i++) {
@@ -92,6 +92,11 @@ public record Tiling(List<Partial> partials, long gaps, boolean bounded, boolean
     Span last = partials.get(partials.size() - 1).span();
     return new Extent(
         first.opens() ? first.from() : Extent.UNKNOWN_START, last.to(), last.closes());
+  }
+
+  /** The offsets of a partition that lost input may be those of another log. */
+  Extent trustedExtent() {
+    return lossy ? Extent.UNKNOWN : extent();
   }
 
   /** Whether waiting could add nothing. */

@@ -67,7 +67,7 @@ public final class Cursor {
   /** Where the log was last cut back to. Blocks before that say nothing of when the loss ended. */
   private long cutAt;
 
-  /** Whether this window's start came from {@link #provenEnd}, so no older block should follow. */
+  /** Whether the last window was closed at this one's start, so no older block should follow. */
   private boolean startWasProven;
 
   private long visibleEnd = -1;
@@ -93,7 +93,7 @@ public final class Cursor {
     position = enteredAt = at.offset();
     topicId = at.topicId();
     lastEpoch = at.lastEpoch();
-    startWasProven = false;
+    startWasProven = isLocated() && at.opens();
     vouched = Vouched.NOTHING;
     beginSpan(at.opens());
   }
@@ -235,7 +235,7 @@ public final class Cursor {
         parkedUntilMs = nowMs + windowLengthMs;
         return false;
       }
-      close(false);
+      close();
     }
     return !isDone();
   }
@@ -346,7 +346,7 @@ public final class Cursor {
    */
   public void provenEnd(long offset, long clockMs) {
     while (position == offset && windowEndMs() <= clockMs && !isDone()) {
-      close(true);
+      close();
     }
   }
 
@@ -394,11 +394,11 @@ public final class Cursor {
     finish(new Span(owner.newSpanId(), windowMs, partition, 0, 0, true, true, true), true);
   }
 
-  private void close(boolean byProof) {
+  private void close() {
     Span span = span(true);
 
     windowMs += windowLengthMs;
-    startWasProven = byProof;
+    startWasProven = true;
     finish(span, true);
   }
 
@@ -437,9 +437,9 @@ public final class Cursor {
     owner.begin(scanner, windowMs, position);
   }
 
-  /** Where the span in hand began. A successor must discover a loss for itself. */
+  /** Where the span in hand began. A successor must find a loss, or the window, for itself. */
   Checkpoint checkpoint(long owedFromMs) {
-    return windowMs <= blindUntilMs
+    return windowMs <= blindUntilMs || (isAtStart() && !startWasProven)
         ? new Checkpoint(windowMs, Checkpoint.UNLOCATED, true, owedFromMs)
         : new Checkpoint(windowMs, from, opens, owedFromMs, topicId, epochBeforeFrom);
   }

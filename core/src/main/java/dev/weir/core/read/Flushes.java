@@ -47,6 +47,14 @@ final class Flushes {
     return scanner.eventsOpened() < scanner.events() && isOlder(cursor, periodMs, nowMs);
   }
 
+  /**
+   * Whether a cursor's leader has fallen silent. It may come back without some of what was read,
+   * and only a partial can tell a later recount that the window had reached so far.
+   */
+  static boolean isCutOff(Cursor cursor, long nowMs) {
+    return cursor.heardMs() > 0 && nowMs - cursor.heardMs() > LoadMeter.SILENT_MS;
+  }
+
   private boolean isOlder(Cursor cursor, long extraMs, long nowMs) {
     Scanner scanner = cursor.scanner();
     long worthwhile =

@@ -371,7 +371,7 @@ public final class Reader {
     }
     rescues.expire(nowMs, settledBeforeMs);
     Stream.concat(live.values().stream(), late.values().stream())
-        .filter(cursor -> flushes.isDue(cursor, tickedMs, nowMs))
+        .filter(cursor -> flushes.isDue(cursor, tickedMs, nowMs) || Flushes.isCutOff(cursor, nowMs))
         .forEach(Cursor::flush);
     long cpuNs = setup.cpuNs().getAsLong();
     double usedCores = (cpuNs - tickedCpuNs) / 1e6 / Math.max(TICK_MS, nowMs - tickedMs);

@@ -268,6 +268,53 @@ class MergerTest {
     assertThat(result(999).eventsMissing()).as("a window whose partial was dropped").isEmpty();
   }
 
+  @Test
+  void eventsThatCameForAPublishedWindowFlagTheNextEvenAfterATakeover() {
+    sendWhole(0);
+    merger.draft(window(0));
+    Ledger saved = Ledger.parse(merger.ledgerWith(window(0)).toBytes()).orElseThrow();
+    merger = merger(false, saved, window(1));
+    sendWhole(3);
+    publish(window(3));
+    send(1, 0, 10, 20, true, true);
+    send(1, 1, 13, 20, true, true);
+    sendWhole(2);
+
+    assertThat(result(1).eventsMissing()).isEmpty();
+    assertThat(merger.draft(window(1)).decision().used())
+        .filteredOn(Decision.Used::lossy)
+        .extracting(Decision.Used::partition)
+        .containsExactly(1);
+    assertThat(result(2).eventsMissing()).as("the window after that").hasValue(0);
+  }
+
+  @Test
+  void aNewPartitionWithEventsOfPublishedWindowsFlagsTheNext() {
+    sendWhole(0);
+    publish(window(0));
+    sendWhole(1);
+    send(1, 2, 7, 9, true, true);
+
+    assertThat(result(1).eventsMissing()).isEmpty();
+  }
+
+  @Test
+  void aWindowThatStartsBeforeOffsetsOfTheLastIsInALogThatWasCutBack() {
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 15, true, false);
+    publish(window(0));
+    sendWhole(1);
+
+    assertThat(result(1).eventsMissing()).isEmpty();
+  }
+
+  @Test
+  void aReplacedInputIsRecordedAsLostEvenIfNoReaderReported() {
+    merger.inputWasReplaced(window(1), 2);
+
+    assertThat(merger.draft(window(0)).decision().used()).allMatch(Decision.Used::lossy);
+  }
+
   private static Merger merger(boolean waitsForAll, Ledger ledger, long nowMs) {
     return new Merger(
         Toy.LAYOUT, new Merger.Settings(0, waitsForAll, 10, MAX_BYTES), ledger, 2, nowMs);
@@ -278,8 +325,8 @@ class MergerTest {
   }
 
   private void sendWhole(int window) {
-    send(window, 0, 0, 10, true, true);
-    send(window, 1, 0, 10, true, true);
+    send(window, 0, 10L * window, 10L * window + 10, true, true);
+    send(window, 1, 10L * window, 10L * window + 10, true, true);
   }
 
   private void send(int n, int partition, long from, long to, boolean opens, boolean closes) {
@@ -289,6 +336,7 @@ class MergerTest {
   }
 
   private void publish(long windowMs) {
+    merger.draft(windowMs);
     merger.settle(merger.ledgerWith(windowMs), windowMs + Toy.WINDOW_MS);
   }
 

@@ -121,6 +121,40 @@ class ReaderTest {
   }
 
   @Test
+  void aSuccessorStillCountsEventsStampedInsideAProvenWindow() {
+    read(block(0, 5, window(0)));
+    live().provenEnd(5, window(1));
+    takeOverFrom(checkpoints.size() - 1);
+    read(block(5, 8, window(1) - 1), block(8, 9, window(1)));
+
+    assertThat(reader.stats().stragglers()).isEqualTo(3);
+  }
+
+  @Test
+  void aCursorThatIsHandedOverWhileItSeeksItsWindowFindsNoStragglers() {
+    Block[] log = {block(0, 5, window(0) - 2), block(5, 8, window(0) - 1), block(8, 9, window(0))};
+    read(log[0]);
+    reader = reader(Toy.LAYOUT, reader.release(0).orElseThrow());
+    read(log);
+
+    assertThat(reader.stats().stragglers()).isZero();
+  }
+
+  /** Otherwise a recount could not tell that the log had come back without those events. */
+  @Test
+  void allThatWasReadIsReportedSoonAfterTheLeaderFallsSilent() {
+    nowMs = window(1) - 100;
+    reader.tick(nowMs, 1);
+    read(block(0, 600, nowMs));
+    live().sawEnd(600, nowMs);
+    for (; nowMs < window(1) + 800; nowMs += Reader.TICK_MS) {
+      reader.tick(nowMs, 1);
+    }
+
+    assertThat(partials).extracting(partial -> partial.span().to()).containsExactly(600L);
+  }
+
+  @Test
   void aWindowWhoseStartMayBeDeletedIsNotExact() {
     nowMs = window(5);
     live().located(100, 100, nowMs);

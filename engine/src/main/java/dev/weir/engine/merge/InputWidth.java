@@ -113,6 +113,11 @@ public final class InputWidth {
     confirmedWindowMs = Math.max(confirmedWindowMs, windowMs);
   }
 
+  /** Kafka's id for the topic. Only once it {@link #isCurrent}. */
+  synchronized String topicId() {
+    return topicId;
+  }
+
   public synchronized int partitions() {
     return partitions;
   }

@@ -188,7 +188,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public Reply write(Result result, Decision decision, Ledger ledger) {
     render(result, decision);
-    return Reply.of(publisher.write(rendered.records(), decision, ledger));
+    return Reply.of(
+        publisher.write(rendered.records(), decision.withInputId(width.topicId()), ledger));
   }
 
   @Override

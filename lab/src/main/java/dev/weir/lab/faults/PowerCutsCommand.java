@@ -110,19 +110,21 @@ final class PowerCutsCommand implements Callable<Integer> {
       long tookMs = exactMs.orElse(Long.MAX_VALUE) - backMs;
       recovered += tookMs <= ALLOWED_WINDOWS * job.windowMs() ? 1 : 0;
       say(
-          "Cut %d lost %s, with %d events. %s".formatted(
-          cut,
-          keepsSome ? "the last seconds" : "all that was not flushed",
-          lost,
-          exactMs.isEmpty()
-              ? "NO EXACT ANSWER in %d s".formatted(PATIENCE.toSeconds())
-              : "An exact answer came %.1f s after Kafka's return".formatted(tookMs / 1e3)));
+          "Cut %d lost %s, with %d events. %s"
+              .formatted(
+                  cut,
+                  keepsSome ? "the last seconds" : "all that was not flushed",
+                  lost,
+                  exactMs.isEmpty()
+                      ? "NO EXACT ANSWER in %d s".formatted(PATIENCE.toSeconds())
+                      : "An exact answer came %.1f s after Kafka's return"
+                          .formatted(tookMs / 1e3)));
     }
     long lastMs = heard.lastKey();
     Wait.until(PATIENCE, () -> absentUpTo(lastMs) == 0);
     say(
-        "Exact again within %d windows after %d of %d cuts. Windows with no result: %d; with two: %d".formatted(
-        ALLOWED_WINDOWS, recovered, cuts, absentUpTo(lastMs), repeated.get()));
+        "Exact again within %d windows after %d of %d cuts. Windows with no result: %d; with two: %d"
+            .formatted(ALLOWED_WINDOWS, recovered, cuts, absentUpTo(lastMs), repeated.get()));
     return recovered == cuts && absentUpTo(lastMs) == 0 && repeated.get() == 0;
   }
 

@@ -1,7 +1,7 @@
 package dev.weir.lab.faults.rig;
 
-import java.nio.file.Files;
 import dev.weir.cli.local.Child;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;

@@ -1,7 +1,5 @@
 package dev.weir.lab.faults.rig;
 
-import org.apache.kafka.clients.admin.ListTopicsOptions;
-import java.util.Set;
 import static dev.weir.engine.kafka.Replies.await;
 import static java.util.stream.Collectors.toMap;
 
@@ -12,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;

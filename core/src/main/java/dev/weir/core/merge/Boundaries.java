@@ -1,0 +1,65 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Where the last published window ended in each partition. The next window must begin there. If it
+ * does not, events came for a window that was already final, or the log was cut back, and the next
+ * result is the only one that can still say so. Immutable.
+ *
+ * @param byTime for the end of each run of published windows, its last window's extents
+ */
+public record Boundaries(NavigableMap<Long, List<Extent>> byTime) {
+
+  static final Boundaries NONE = new Boundaries(new TreeMap<>());
+
+  /** There is more than one run only while a backlog is worked off, and seldom more than two. */
+  private static final int MOST_RUNS = 8;
+
+  /** The extent of the window that ends at a time. A partition that was added since was empty. */
+  Extent before(long timeMs, int partition) {
+    List<Extent> extents = byTime.get(timeMs);
+    if (extents == null) {
+      return Extent.UNKNOWN;
+    }
+    return partition < extents.size() ? extents.get(partition) : Extent.BEFORE_FIRST_OFFSET;
+  }
+
+  /** With one more window's extents, and without those that no longer end a run. */
+  Boundaries plus(long windowEndMs, List<Extent> extents, Collection<Long> runEndsMs) {
+    NavigableMap<Long, List<Extent>> next = new TreeMap<>(byTime);
+    next.put(windowEndMs, extents);
+    next.keySet().retainAll(runEndsMs);
+    while (next.size() > MOST_RUNS) {
+      next.remove(next.higherKey(next.firstKey()));
+    }
+    return new Boundaries(next);
+  }
+
+  void write(Out out) {
+    out.number(byTime.size());
+    byTime.forEach(
+        (timeMs, extents) -> {
+          out.number(timeMs).number(extents.size());
+          extents.forEach(extent -> extent.write(out));
+        });
+  }
+
+  static Boundaries read(In in) {
+    NavigableMap<Long, List<Extent>> byTime = new TreeMap<>();
+    for (int times = in.count(); times > 0; times--) {
+      List<Extent> extents = new ArrayList<>();
+      byTime.put(in.number(), extents);
+      for (int partitions = in.count(); partitions > 0; partitions--) {
+        extents.add(Extent.read(in));
+      }
+    }
+    return new Boundaries(byTime);
+  }
+}
