@@ -66,6 +66,11 @@ public record Ledger(
         boundaries.plus(windowEndMs, extents, published.values()));
   }
 
+  /** This one, for windows that may begin at any offset. */
+  public Ledger withoutBoundaries() {
+    return new Ledger(published, resumeOffset, outliers, Boundaries.NONE);
+  }
+
   /** This one with every window before a time, and these later ones. */
   public Ledger including(long beforeMs, List<Long> windowsMs, long windowLengthMs) {
     NavigableMap<Long, Long> runs = new TreeMap<>(published.tailMap(beforeMs, false));

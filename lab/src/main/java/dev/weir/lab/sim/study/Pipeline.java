@@ -71,7 +71,8 @@ final class Pipeline {
       scan(window, partition, budgets, allocation);
     }
     Merger.Draft draft = merger.draft(window.windowMs());
-    merger.settle(merger.ledgerWith(window.windowMs()), 0);
+    // Each window of a study numbers its offsets from 0, so it does not carry on from the last.
+    merger.settle(merger.ledgerWith(window.windowMs()).withoutBoundaries(), 0);
     plans = plans.with(0, merger.plan());
     return draft;
   }
