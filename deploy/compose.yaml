@@ -1,9 +1,8 @@
 # One broker, a generator, two nodes and a gateway. See README.md in this folder.
-name: weir
 
 x-weir: &weir
-  image: weir-lab
-  build: {context: .., dockerfile: deploy/Dockerfile, target: lab}
+  image: weir
+  build: {context: .., dockerfile: deploy/Dockerfile}
   restart: on-failure
 
 x-after-kafka: &after-kafka
@@ -33,8 +32,18 @@ services:
       resources:
         limits: {cpus: "1", memory: 1536M}
 
+  # Made inside a volume, since a private file of the host's could not be read by the image's user.
+  make-secret:
+    <<: *weir
+    entrypoint: [bash, -c]
+    command: ["cd /var/lib/weir; umask 077; test -s jwt-secret || head -c 32 /dev/urandom | base64 >jwt-secret"]
+    volumes: ["auth:/var/lib/weir"]
+
   gateway:
-    <<: [*weir, *after-kafka]
+    <<: *weir
+    depends_on:
+      kafka: {condition: service_healthy}
+      make-secret: {condition: service_completed_successfully}
     command:
       - run
       - --bootstrap=kafka:9092
@@ -42,12 +51,10 @@ services:
       - --roles=gateway
       - --http-host=0.0.0.0
       - --http-port=8080
-      - --jwt-secret-file=/run/secrets/jwt-secret
+      - --jwt-secret-file=/etc/weir/auth/jwt-secret
     ports: ["127.0.0.1:8080:8080"]
-    secrets: [jwt-secret]
-
-secrets:
-  jwt-secret: {file: jwt-secret}
+    volumes: ["auth:/etc/weir/auth:ro"]
 
 volumes:
+  auth:
   kafka:

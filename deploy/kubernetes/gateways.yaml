@@ -30,41 +30,47 @@ spec:
             - run
             - --roles=gateway
             - --bootstrap=$(KAFKA_BOOTSTRAP)
-            - --kafka-config=/etc/weir/secrets/kafka.properties
+            - --kafka-config=/etc/weir/kafka/kafka.properties
             - --job=/etc/weir/job/job.yaml
             - --data-dir=/var/lib/weir
+            - --monitoring-host=0.0.0.0
+            - --monitoring-port=9404
             - --http-host=0.0.0.0
             - --http-port=8080
-            - --jwt-secret-file=/etc/weir/secrets/jwt-secret
+            - --jwt-secret-file=/etc/weir/auth/jwt-secret
           envFrom:
             - configMapRef: {name: weir-kafka}
           ports:
+            - {name: monitoring, containerPort: 9404}
             - {name: http, containerPort: 8080}
           resources:
             requests: {cpu: "2", memory: 1536Mi}
             limits: {cpu: "2", memory: 1536Mi}
           startupProbe:
-            httpGet: {path: /healthz, port: http}
+            httpGet: {path: /healthz, port: monitoring}
             periodSeconds: 2
             failureThreshold: 60
           livenessProbe:
-            httpGet: {path: /healthz, port: http}
+            httpGet: {path: /healthz, port: monitoring}
             timeoutSeconds: 5
           readinessProbe:
-            httpGet: {path: /readyz, port: http}
+            httpGet: {path: /readyz, port: monitoring}
             periodSeconds: 2
+            timeoutSeconds: 2
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: job, mountPath: /etc/weir/job, readOnly: true}
-            - {name: secrets, mountPath: /etc/weir/secrets, readOnly: true}
+            - {name: kafka, mountPath: /etc/weir/kafka, readOnly: true}
+            - {name: auth, mountPath: /etc/weir/auth, readOnly: true}
             - {name: cache, mountPath: /var/lib/weir}
             - {name: tmp, mountPath: /tmp} # Kafka's codecs unpack their native code here.
       volumes:
         - {name: job, configMap: {name: weir-job}}
-        - {name: secrets, secret: {secretName: weir}}
+        - {name: kafka, secret: {secretName: weir-kafka, defaultMode: 0440}} # Read through fsGroup.
+        - {name: auth, secret: {secretName: weir-auth, defaultMode: 0440}}
         - {name: cache, emptyDir: {}}
         - {name: tmp, emptyDir: {}}
 ---

@@ -1,4 +1,4 @@
-resources: [nodes.yaml, gateways.yaml]
+resources: [nodes.yaml, gateways.yaml, monitoring.yaml]
 
 images:
   - {name: weir, newName: weir, newTag: 0.1.0} # Where you pushed the image.

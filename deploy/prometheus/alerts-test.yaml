@@ -14,6 +14,19 @@ tests:
           - exp_labels: {job: pacing, severity: page}
             exp_annotations: {summary: 50% of results are missing their deadline.}
 
+  - name: one gateway is enough, and none pages
+    interval: 1m
+    input_series:
+      - {series: 'weir_gateway_current{job="pacing",instance="a"}', values: "1x2 0x15"}
+      - {series: 'weir_gateway_current{job="pacing",instance="b"}', values: "1x8 stale"}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: WeirNoGateways, exp_alerts: []}
+      - eval_time: 12m
+        alertname: WeirNoGateways
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No gateway is serving results, or none can be scraped."}
+
   - name: a standby that takes over is no outage, and silence from all is one
     interval: 1m
     input_series:

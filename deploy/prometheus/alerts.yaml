@@ -18,6 +18,13 @@ groups:
         annotations:
           summary: No merger can be scraped.
 
+      - alert: WeirNoGateways
+        expr: absent(weir_gateway_current == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No gateway is serving results, or none can be scraped.
+
       - alert: WeirResultsLate
         # One late window is what a broker's failure may cost. Several mean that something lasts.
         expr: |

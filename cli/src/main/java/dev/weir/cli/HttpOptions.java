@@ -4,6 +4,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.gateway.Gateway;
 import dev.weir.gateway.auth.Tokens;
 import dev.weir.gateway.http.Listener;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Currency;
@@ -26,6 +27,18 @@ public final class HttpOptions {
       paramLabel = "ADDRESS",
       description = "Where to listen. Anything but loopback needs tokens. Default: 127.0.0.1.")
   private String host = "127.0.0.1";
+
+  @Option(
+      names = "--monitoring-port",
+      paramLabel = "N",
+      description = "Also serve /healthz, /readyz and /metrics here, without tokens.")
+  private Integer monitoringPort;
+
+  @Option(
+      names = "--monitoring-host",
+      paramLabel = "ADDRESS",
+      description = "Where the monitoring port listens. Default: 127.0.0.1.")
+  private String monitoringHost = "127.0.0.1";
 
   @Option(
       names = "--tls-keystore",
@@ -71,7 +84,19 @@ public final class HttpOptions {
       description = "Show fields named *_micros as millionths of this currency, such as USD.")
   private Currency currency;
 
-  public Gateway.Options options() {
+  /** Opens the ports. */
+  public Gateway listen(PrometheusMeterRegistry meters) {
+    Gateway gateway = Gateway.start(options(), meters);
+    if (monitoringPort != null) {
+      gateway.openMonitoringPort(monitoringHost, monitoringPort);
+    }
+    return gateway;
+  }
+
+  private Gateway.Options options() {
+    require(
+        monitoringPort == null || (monitoringPort > 0 && monitoringPort <= 65_535),
+        "Make --monitoring-port 1 to 65535.");
     require(port == null || (port >= 0 && port <= 65_535), "Make --http-port 0 to 65535.");
     require(historyMb == null || historyMb > 0, "Make --history-mb at least 1.");
     require(rebuildCpus > 0, "Make --rebuild-cpus more than 0.");

@@ -109,7 +109,7 @@ final class RunCommand implements Callable<Integer> {
 
   /** A thread of the engine that dies ends the process. Any other fails the health check. */
   private Gateway listen(PrometheusMeterRegistry meters) {
-    Gateway gateway = Gateway.start(http.options(), meters);
+    Gateway gateway = http.listen(meters);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
     return gateway;
   }

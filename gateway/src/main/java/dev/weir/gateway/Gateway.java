@@ -6,6 +6,7 @@ import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.gateway.auth.Tokens;
 import dev.weir.gateway.http.Listener;
+import dev.weir.gateway.http.MonitoringPort;
 import dev.weir.gateway.http.Router;
 import dev.weir.gateway.http.Source;
 import dev.weir.gateway.log.Follower;
@@ -79,6 +80,7 @@ public final class Gateway implements AutoCloseable {
   private final PrometheusMeterRegistry meters;
   private final Router router;
   private final Listener listener;
+  private volatile Listener monitoring;
   private final String urlHost;
   private volatile Follower follower;
 
@@ -93,7 +95,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Listens at once, before Kafka or the job is known. */
   public static Gateway start(Options options, PrometheusMeterRegistry meters) {
-    InetAddress address = resolve(options.host());
+    InetAddress address = resolve(options.host(), "--http-host");
     if (!address.isLoopbackAddress()) {
       if (options.tokens().isEmpty()) {
         throw new SetupException(
@@ -108,11 +110,17 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(options, address, meters);
   }
 
-  private static InetAddress resolve(String host) {
+  /** Also serves health and metrics, without tokens, on a second port. Returns its number. */
+  public int openMonitoringPort(String host, int port) {
+    monitoring = MonitoringPort.open(resolve(host, "--monitoring-host"), port, router);
+    return monitoring.port();
+  }
+
+  private static InetAddress resolve(String host, String flag) {
     try {
       return InetAddress.getByName(host);
     } catch (UnknownHostException e) {
-      throw new SetupException("Unknown address " + host + ". Check --http-host.", e);
+      throw new SetupException("Unknown address " + host + ". Check " + flag + ".", e);
     }
   }
 
@@ -176,6 +184,9 @@ public final class Gateway implements AutoCloseable {
 
   @Override
   public void close() {
+    if (monitoring != null) {
+      monitoring.close();
+    }
     listener.close();
     if (follower != null) {
       follower.close();

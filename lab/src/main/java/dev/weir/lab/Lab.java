@@ -1,5 +1,6 @@
 package dev.weir.lab;
 
+import dev.weir.cli.Version;
 import dev.weir.cli.Weir;
 import dev.weir.lab.bench.BenchCommand;
 import dev.weir.lab.faults.FaultsCommand;
@@ -14,6 +15,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "weir",
     description = "Load, check and measure Weir from the outside.",
+    versionProvider = Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,

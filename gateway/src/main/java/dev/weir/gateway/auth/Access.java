@@ -23,6 +23,9 @@ public record Access(
   /** Everyone's access on a gateway without authentication, which listens only on loopback. */
   public static final Access FULL = new Access(true, Map.of(), true, Long.MAX_VALUE);
 
+  /** What Prometheus has on the monitoring port: the metrics, and no results. */
+  public static final Access MONITOR = new Access(false, Map.of(), true, Long.MAX_VALUE);
+
   public Access(boolean reader, Map<String, Set<String>> only, boolean operator, long expiresMs) {
     this(reader, only, operator, expiresMs, Optional.empty());
   }

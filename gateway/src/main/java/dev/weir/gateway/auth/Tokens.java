@@ -20,6 +20,7 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.weir.core.job.SetupException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
@@ -145,6 +146,11 @@ public final class Tokens {
     byte[] secret;
     try {
       secret = Files.readString(file).strip().getBytes(StandardCharsets.UTF_8);
+    } catch (AccessDeniedException e) {
+      throw new SetupException(
+          "The user %s may not read %s. Change the file's owner, group or mode."
+              .formatted(System.getProperty("user.name"), file),
+          e);
     } catch (IOException e) {
       throw new SetupException(
           "Cannot read text from " + file + ". Check the path in --jwt-secret-file.", e);

@@ -17,6 +17,9 @@ record Guard(Optional<Tokens> tokens) {
           Pattern.CASE_INSENSITIVE);
 
   Access identify(Request request) {
+    if (MonitoringPort.carried(request)) {
+      return Access.MONITOR;
+    }
     if (tokens.isEmpty()) {
       // Any web page can point its own name at 127.0.0.1, and would then be allowed to read us.
       if (!LOOPBACK.matcher(Request.getServerName(request)).matches()) {

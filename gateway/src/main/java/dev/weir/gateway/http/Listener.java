@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -75,6 +76,16 @@ public final class Listener implements AutoCloseable {
 
   /** Listens on a port or, without one, on the first that is free from 8080. */
   public Listener(InetAddress address, OptionalInt port, Optional<Tls> tls, Router router) {
+    this(address, port, tls, router, router.connections(), "--http-port");
+  }
+
+  Listener(
+      InetAddress address,
+      OptionalInt port,
+      Optional<Tls> tls,
+      Handler handler,
+      Connections connections,
+      String portFlag) {
     QueuedThreadPool threads = new QueuedThreadPool(7, 3);
     threads.setName("weir-http");
     threads.setReservedThreads(0);
@@ -88,7 +99,7 @@ public final class Listener implements AutoCloseable {
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
     FewHeaders requests = new FewHeaders(http);
-    requests.addEventListener(router.connections());
+    requests.addEventListener(connections);
     var protocols =
         AbstractConnectionFactory.getFactories(tls.map(Listener::keys).orElse(null), requests);
     // With no thread of its own to accept, the selector would do nothing else during a flood.
@@ -100,13 +111,13 @@ public final class Listener implements AutoCloseable {
     // When another gateway dies, all of its subscribers arrive at once.
     connector.setAcceptQueueSize(Streams.MOST_SUBSCRIBERS);
     server.addConnector(connector);
-    server.setHandler(router);
+    server.setHandler(handler);
     server.setErrorHandler(Listener::explain);
-    bind(port);
+    bind(port, portFlag);
     LifeCycle.start(server);
   }
 
-  private void bind(OptionalInt asked) {
+  private void bind(OptionalInt asked, String flag) {
     int first = asked.orElse(FIRST_PORT);
     int last = asked.orElse(FIRST_PORT + PORTS_TO_TRY - 1);
     for (int port = first; ; port++) {
@@ -117,8 +128,8 @@ public final class Listener implements AutoCloseable {
       } catch (IOException e) {
         if (port == last) {
           throw new SetupException(
-              "Cannot listen on %s port %d. Choose a free one with --http-port."
-                  .formatted(connector.getHost(), first),
+              "Cannot listen on %s port %d. Choose a free one with %s."
+                  .formatted(connector.getHost(), first, flag),
               e);
         }
       }

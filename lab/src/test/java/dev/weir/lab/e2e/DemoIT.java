@@ -23,14 +23,18 @@ class DemoIT {
   @TempDir private Path folder;
 
   @Test
-  void theDemoSurvivesItsButtonsVerifiesItselfAndLeavesNothingBehind() throws Exception {
-    List<String> command = Home.weir("demo", "--duration", 40, "--scale", 0.001);
+  void theDemoOfAReleaseSurvivesItsButtonsVerifiesItselfAndLeavesNothingBehind() throws Exception {
+    Path launcher = unpackRelease();
+    List<String> command = List.of(launcher.toString(), "demo", "--duration=40", "--scale=0.001");
     try (Child demo = Child.start(command, folder.resolve("demo.log"))) {
       URI dashboard = URI.create(awaitText(demo, "Dashboard: (\\S+)"));
       Path files = Path.of(awaitText(demo, "deletes (.+)"));
       awaitText(demo, "(pacing) ");
       List<ProcessHandle> processes =
           ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
+      assertThat(processes)
+          .as("processes that use the clone")
+          .noneMatch(p -> p.info().commandLine().orElse("").contains("/target/lib/"));
 
       assertThat(press(dashboard, "kill-node")).isEqualTo(200);
       assertThat(press(dashboard, "kill-node")).isEqualTo(409);
@@ -41,6 +45,19 @@ class DemoIT {
           .atMost(Site.PATIENCE)
           .until(() -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
       assertThat(Files.exists(files)).isFalse();
+    }
+  }
+
+  /** The folder's name has a space, as a user's may. */
+  private Path unpackRelease() throws Exception {
+    Path place = folder.resolve("my downloads");
+    String script = "archive=$(\"$0\" \"$1\") && tar -xzf \"$archive\" -C \"$1\"";
+    String release = Home.path().resolve("scripts/release").toString();
+    List<String> command = List.of("bash", "-c", script, release, place.toString());
+    Child child = Child.start(command, folder.resolve("release.log"));
+    assertThat(child.awaitExit(Duration.ofMinutes(2))).as(child::output).isZero();
+    try (var made = Files.newDirectoryStream(place, "weir-[0-9]*.tar.gz")) {
+      return Path.of(made.iterator().next().toString().replace(".tar.gz", "/bin/weir"));
     }
   }
 
