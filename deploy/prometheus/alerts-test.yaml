@@ -61,3 +61,32 @@ tests:
         exp_alerts:
           - exp_labels: {job: pacing, query: q, severity: page}
             exp_annotations: {summary: An exact answer of q differed from its recount.}
+
+  - name: a dead broker, a Kafka outage, silent producers and a burst are told apart
+    interval: 1m
+    input_series:
+      - {series: 'weir_trouble{job="pacing",cause="overload",severity="notice",subject=""}', values: "1x20"}
+      - {series: 'weir_trouble{job="pacing",cause="node",severity="none",subject=""}', values: "0x20"}
+      - {series: 'weir_kafka_broker_up{job="pacing",broker="1"}', values: "1 1 0x18"}
+      - {series: 'weir_trouble{job="pacing",cause="no_input",severity="alarm",subject="topic impressions"}', values: "_x6 1x2 stale"}
+      - {series: 'weir_trouble{job="pacing",cause="kafka",severity="alarm",subject="broker 1, broker 2"}', values: "_x12 1x8"}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: WeirKafkaInTrouble, exp_alerts: []}
+      - {eval_time: 15m, alertname: WeirNodeInTrouble, exp_alerts: []}
+      - {eval_time: 15m, alertname: WeirNoInput, exp_alerts: []}
+      - eval_time: 5m
+        alertname: WeirBrokerDown
+        exp_alerts:
+          - exp_labels: {job: pacing, broker: "1", severity: ticket}
+            exp_annotations: {summary: Kafka broker 1 is down. Restart it before another fails.}
+      - eval_time: 8m
+        alertname: WeirNoInput
+        exp_alerts:
+          - exp_labels: {job: pacing, subject: topic impressions, severity: page}
+            exp_annotations: {summary: Nothing is being written to topic impressions. Check the producers.}
+      - eval_time: 15m
+        alertname: WeirKafkaInTrouble
+        exp_alerts:
+          - exp_labels: {job: pacing, subject: "broker 1, broker 2", severity: page}
+            exp_annotations:
+              summary: "Kafka is failing pacing: broker 1, broker 2. Mend Kafka, and leave Weir's nodes alone."

@@ -3,6 +3,52 @@
 groups:
   - name: weir
     rules:
+      # These name a cause, as the dashboard does. Gateways work it out, so scrape at least one.
+      - alert: WeirKafkaInTrouble
+        expr: max by (job, subject) (weir_trouble{cause="kafka",severity="alarm"})
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Kafka is failing {{ $labels.job }}: {{ $labels.subject }}. Mend Kafka, and leave Weir's nodes alone."
+
+      - alert: WeirBrokerDown
+        # Only if no gateway reaches it.
+        expr: max by (job, broker) (weir_kafka_broker_up) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Kafka broker {{ $labels.broker }} is down. Restart it before another fails."
+
+      - alert: WeirNodeInTrouble
+        expr: max by (job, subject) (weir_trouble{cause="node",subject!="this gateway"}) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Weir is short of a working node: {{ $labels.subject }}. Kafka is well. Restart or replace it."
+
+      - alert: WeirNoInput
+        # Lengthen this for a topic that is often quiet.
+        expr: max by (job, subject) (weir_trouble{cause="no_input"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Nothing is being written to {{ $labels.subject }}. Check the producers."
+
+      - alert: WeirInputHeldBack
+        expr: max by (job, subject) (weir_trouble{cause="bad_input",severity="alarm"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A producer's open transaction holds back {{ $labels.subject }}. End or abort it."
+
+      - alert: WeirInvalidInput
+        expr: max by (job, subject) (max_over_time(weir_trouble{cause="bad_input",severity="warning"}[5m]))
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A producer keeps writing invalid events: {{ $labels.subject }}. The dead-letter topic says where."
+
+      # These say what clients see, whatever the cause.
       - alert: WeirNoResults
         # This suits windows of up to a minute. Widen the range for longer ones.
         expr: sum by (job) (increase(weir_results_total[2m])) == 0
@@ -95,13 +141,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps being given new assignments."
-
-      - alert: WeirInvalidInput
-        expr: sum by (job) (rate(weir_events_invalid_total[5m])) > 0
-        for: 15m
-        labels: {severity: ticket}
-        annotations:
-          summary: A producer keeps writing invalid events. The dead-letter topic says where and why.
 
       - alert: WeirGatewayBehind
         expr: weir_gateway_current == 0

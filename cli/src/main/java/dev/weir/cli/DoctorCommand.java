@@ -8,6 +8,9 @@ import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.TopicSpec;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.gateway.health.KafkaProbe;
+import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.Triage;
 import dev.weir.query.JobFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +23,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "doctor",
-    description = "Name the Kafka settings that cost time or safety. Exits 1 if Weir cannot run.",
+    description =
+        "Name dead brokers, and the Kafka settings that cost time or safety. Exits 1 if Weir cannot run.",
     sortOptions = false)
 final class DoctorCommand implements Callable<Integer> {
 
@@ -40,6 +44,16 @@ final class DoctorCommand implements Callable<Integer> {
   public Integer call() {
     KafkaSettings kafka = kafkaOptions.connect();
     Topics topics = jobOptions.topics();
+    String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
+    KafkaState state = KafkaProbe.look(kafka, topics, Optional.of(likelyInput));
+    List<Finding> findings = new ArrayList<>();
+    if (!state.brokers().isEmpty()) { // Else none of the topics exists yet.
+      Triage.ofBrokers(state).map(Finding::of).ifPresent(findings::add);
+    }
+    if (!state.stuck().isEmpty()) {
+      print(findings, "Settings were not checked. Run this again when Kafka is back.");
+      return 1;
+    }
     Optional<Charter> charter = Charter.read(kafka, topics);
     String jobText = charter.map(Charter::jobFile).orElseGet(JobFile::defaultText);
     String input = topic == null ? JobFile.parse(jobText).topic() : topic;
@@ -50,22 +64,27 @@ final class DoctorCommand implements Callable<Integer> {
     try (Admin admin = kafka.admin()) {
       survey = Survey.take(admin, names);
     }
-    List<Finding> findings = Diagnosis.of(survey, input, own);
+    findings.addAll(Diagnosis.of(survey, input, own));
+    String survival =
+        survey.topics().stream()
+            .filter(found -> found.name().equals(input))
+            .findAny()
+            .map(Diagnosis::survivalOf)
+            .orElse("The input topic '" + input + "' does not exist yet.");
+    print(
+        findings,
+        "%s%n%s finding(s) on %s broker(s) and %s topic(s)."
+            .formatted(survival, findings.size(), survey.brokers().size(), survey.topics().size()));
+    return findings.stream().anyMatch(finding -> finding.cost() == Finding.Cost.FATAL) ? 1 : 0;
+  }
+
+  private void print(List<Finding> findings, String summary) {
     if (json) {
       System.out.writeBytes(Json.write(findings));
       System.out.println();
     } else {
       findings.forEach(finding -> System.out.println(finding.text() + "\n"));
-      System.out.println(
-          survey.topics().stream()
-              .filter(found -> found.name().equals(input))
-              .findAny()
-              .map(Diagnosis::survivalOf)
-              .orElse("The input topic '" + input + "' does not exist yet."));
-      System.out.printf(
-          "%s finding(s) on %s broker(s) and %s topic(s).%n",
-          findings.size(), survey.brokers().size(), survey.topics().size());
+      System.out.println(summary);
     }
-    return findings.stream().anyMatch(finding -> finding.cost() == Finding.Cost.FATAL) ? 1 : 0;
   }
 }

@@ -2,12 +2,17 @@ package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
+import dev.weir.engine.Worker;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
+import java.time.Duration;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** Names a job that is running or has run. Its definition is read from Kafka. */
 final class JobOptions {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @Option(
       names = "--namespace",
@@ -17,6 +22,27 @@ final class JobOptions {
 
   Topics topics() {
     return new Topics(namespace);
+  }
+
+  /** Gives a node that was started at the same time a while to begin the job. */
+  Charter awaitCharter(KafkaSettings kafka) {
+    long startNs = System.nanoTime();
+    for (int tries = 0;
+        !hasBegun(kafka) && System.nanoTime() - startNs < PATIENCE.toNanos();
+        tries++) {
+      if (tries == 0) {
+        System.err.printf("Waiting for a job to begin in the namespace '%s'.%n", namespace);
+      }
+      Worker.rest(500);
+    }
+    return charter(kafka);
+  }
+
+  /** The results topic is made after the job's definition is written. */
+  private boolean hasBegun(KafkaSettings kafka) {
+    try (var consumer = kafka.consumer(Map.of())) {
+      return !consumer.partitionsFor(topics().results()).isEmpty();
+    }
   }
 
   Charter charter(KafkaSettings kafka) {

@@ -4,7 +4,10 @@ import dev.weir.cli.watch.ClusterStatus;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.gateway.health.KafkaProbe;
+import dev.weir.gateway.health.KafkaState;
 import dev.weir.query.JobFile;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,7 +15,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Show a job's nodes and its latest window. Exits 1 if it needs attention.",
+    description =
+        "Show a job's nodes, its latest window and its troubles. Exits 1 if Weir or Kafka is in trouble.",
     sortOptions = false)
 final class StatusCommand implements Callable<Integer> {
 
@@ -24,11 +28,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    KafkaSettings kafka = kafkaOptions.connect();
-    Charter charter = jobOptions.charter(kafka);
-    ClusterStatus status =
-        ClusterStatus.read(
-            kafka, JobFile.parse(charter.jobFile()), charter.shards(), System.currentTimeMillis());
+    ClusterStatus status = read(kafkaOptions.connect());
     if (json) {
       System.out.writeBytes(Json.write(status));
       System.out.println();
@@ -36,5 +36,14 @@ final class StatusCommand implements Callable<Integer> {
       status.lines().forEach(System.out::println);
     }
     return status.problems().isEmpty() ? 0 : 1;
+  }
+
+  private ClusterStatus read(KafkaSettings kafka) {
+    KafkaState state = KafkaProbe.look(kafka, jobOptions.topics(), Optional.empty());
+    if (!state.stuck().isEmpty()) {
+      return ClusterStatus.ofOutage(jobOptions.topics().namespace(), state);
+    }
+    Charter charter = jobOptions.charter(kafka);
+    return ClusterStatus.read(kafka, JobFile.parse(charter.jobFile()), charter);
   }
 }

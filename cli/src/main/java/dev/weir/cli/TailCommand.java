@@ -54,7 +54,7 @@ final class TailCommand implements Runnable {
   @Override
   public void run() {
     KafkaSettings kafka = kafkaOptions.connect();
-    Job job = JobFile.parse(jobOptions.charter(kafka).jobFile());
+    Job job = JobFile.parse(jobOptions.awaitCharter(kafka).jobFile());
     Query query = choose(job);
     rows |= !where.isEmpty();
     if (!json && !rows) {

@@ -71,6 +71,7 @@ public final class Node implements AutoCloseable {
   private final Job job;
   private Charter charter;
   private LogClock clock;
+  private NoteSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
   private Node(Job job) {
@@ -110,6 +111,8 @@ public final class Node implements AutoCloseable {
     }
     charter = founding.agree(producer, options, clock);
     founding.createShardedTopics(charter);
+    notes = new NoteSender(options.name(), producer, topics.status());
+    closers.push(new Worker("notes", notes, failure)::close);
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
       founding.requireRecordOfResults(charter);
       InputWatch input = new InputWatch(kafka, admin, job.topic(), charter, clock);
@@ -221,6 +224,11 @@ public final class Node implements AutoCloseable {
     return clock.nowMs();
   }
 
+  /** Tells whoever watches the job of a line in this node's log. It never waits. */
+  public void note(NodeNote.Kind kind, String text) {
+    notes.offer(kind, text);
+  }
+
   public Job job() {
     return job;
   }
@@ -237,6 +245,9 @@ public final class Node implements AutoCloseable {
   /** Hands its work over to the other nodes. */
   @Override
   public synchronized void close() {
+    if (notes != null && !failure.isDone()) {
+      notes.markStoppedInOrder();
+    }
     while (!closers.isEmpty()) {
       closers.pop().run();
     }

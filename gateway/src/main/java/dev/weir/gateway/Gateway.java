@@ -5,12 +5,13 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.health.Cluster;
 import dev.weir.gateway.http.Listener;
 import dev.weir.gateway.http.MonitoringPort;
 import dev.weir.gateway.http.Router;
 import dev.weir.gateway.http.Source;
 import dev.weir.gateway.log.Follower;
-import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.log.HealthFollower;
 import dev.weir.gateway.store.Store;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -83,6 +84,7 @@ public final class Gateway implements AutoCloseable {
   private volatile Listener monitoring;
   private final String urlHost;
   private volatile Follower follower;
+  private volatile HealthFollower healthFollower;
 
   private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
     this.options = options;
@@ -138,6 +140,8 @@ public final class Gateway implements AutoCloseable {
     follower = new Follower(kafka, store, cluster, cpus, router::wake);
     serve(new Source(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
+    healthFollower = new HealthFollower(kafka, job, cluster, clock);
+    healthFollower.start();
   }
 
   void serve(Source source, Duration patience) {
@@ -190,6 +194,9 @@ public final class Gateway implements AutoCloseable {
     listener.close();
     if (follower != null) {
       follower.close();
+    }
+    if (healthFollower != null) {
+      healthFollower.close();
     }
   }
 }

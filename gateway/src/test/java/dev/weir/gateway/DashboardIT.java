@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -140,18 +141,82 @@ class DashboardIT {
   }
 
   @Test
-  void theHeadlineIsRedWhileAnswersAreOffTargetThoughEveryNodeIsUp() {
+  void eachTroubleHasItsOwnHeadlineAndAdvice() throws Exception {
     served.serve(scene.log);
     browser.get(served.gateway.url() + "/#view=cluster");
-    see(".verdict.alarm", "No node is reporting");
+    for (Incident incident : Incident.values()) {
+      incident.stage(served, scene.log);
+      see(".verdict." + incident.tone + " h1", incident.headline);
+      see(".verdict", incident.words);
+      assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
+          .isEqualTo(true);
+      assertThat(served.get("/metrics").text()).contains(incident.metric);
+      picture("trouble-" + incident.name().toLowerCase(Locale.ROOT));
+    }
+  }
 
-    served.cluster.add(Scene.status(0, System.currentTimeMillis() + 60_000, true));
-    var wide = Log.bound(5, 1, 9);
-    served.add(scene.log.window(40, 0).row("c1", "east", wide, 1, 0, "accuracy").commit());
-    see(".verdict.alarm", "100% of answers off target");
+  @Test
+  void anotherCampaignsMalformedEventDoesNotDegradeATotal() {
+    served.serve(scene.log);
+    Log.Draft window = scene.log.window(0, 0).with("reasons", List.of("invalid_input"));
+    served.add(window.row("c0001", "east", Log.exact(5_000_000), 10, 1, "invalid_input").commit());
+    browser.get(served.gateway.url());
 
-    scene.publish(served, 41);
-    see(".verdict.good", "On time and on target");
+    see(".range", "Exact", "Every event was counted", "Some events in the stream were malformed");
+    assertThat(count(".running .degraded, .title .degraded, td .degraded, .strip .degraded"))
+        .isZero();
+  }
+
+  @Test
+  void aHardBurstShowsNoAbsurdFigureAndSaysWhenTheTotalWillBeExact() throws Exception {
+    served.serve(scene.log);
+    Map<String, ?> measures =
+        Map.of(
+            "spend", Log.bound(3e7, 1.5e7, 9e7),
+            "impressions", Log.bound(900.4, 2, 4000),
+            "clicks", Log.bound(144.9, 1, 260),
+            "ctr", Log.bound(0.16, 0, 54.46));
+    for (int nth = 0; nth < 3; nth++) {
+      Log.Draft window = scene.log.window(nth, 0).basis("extrapolated").with("events_unopened", 9);
+      served.add(
+          window.row(Map.of("campaign_id", "c1", "region", "east"), measures, "accuracy").commit());
+    }
+    browser.get(served.gateway.url() + "/#period=1h");
+
+    see(".running", "Not known yet", "Plan on $", "It will be exact once Weir has spare capacity");
+    see("td", "145", "Not known yet");
+    see(".off-chart", "runs off the chart");
+    assertThat(text("main")).doesNotContain("144.9", "5,446");
+    picture("manager-burst");
+
+    served.recount(scene.log.window(0, 0).row("c1", "east", 9).recount());
+    served.recount(scene.log.window(1, 0).row("c1", "east", 9).recount());
+    served.add(scene.log.window(3, 0).commit());
+    see(".outlook", "should be exact by");
+  }
+
+  @Test
+  void theListOfCampaignsStaysAfterAQuietMinuteAndCanBeSorted() {
+    served.serve(scene.log);
+    served.add(
+        scene
+            .log
+            .window(0, 0)
+            .row("b", "east", 3)
+            .row("a", "east", 2)
+            .row("c", "east", 1)
+            .commit());
+    for (int nth = 1; nth < 10; nth++) {
+      served.add(scene.log.window(nth, 0).commit());
+    }
+    browser.get(served.gateway.url() + "/#period=1h");
+    see(".leaders td a", "b,a,c");
+
+    eventually(() -> browser.findElement(By.cssSelector("button[title='Sort by spend']")).click());
+    see(".leaders td a", "c,a,b");
+    eventually(
+        () -> browser.findElement(By.cssSelector("button[title='Sort by campaign']")).click());
+    see(".leaders td a", "a,b,c");
   }
 
   @Test
@@ -169,7 +234,7 @@ class DashboardIT {
   void anOperatorSeesLoadAndNodesAndCanPressTheDemoButtons() throws Exception {
     play("/#view=cluster");
     see("main", "Input against capacity", "1 of 24 windows past 2 s", "node-1", "Silent", "0–2, 5");
-    see(".verdict.alarm", "1 of 2 nodes down");
+    see(".verdict.alarm", "Weir node node-1 is down");
     picture("operator");
 
     browser.findElement(By.id("burst")).click();

@@ -91,6 +91,11 @@ final class Scene implements AutoCloseable {
   }
 
   static NodeStatus status(int node, long timeMs, boolean burst) {
+    return status(node, timeMs, burst ? 1e6 : 2e5, burst ? 0.2 : 1, 0.7);
+  }
+
+  static NodeStatus status(
+      int node, long timeMs, double eventsPerSecond, double readShare, double cpusUsed) {
     return new NodeStatus(
         "node-" + node,
         timeMs,
@@ -99,12 +104,12 @@ final class Scene implements AutoCloseable {
         List.of(0),
         node == 0 ? List.of(0) : List.of(),
         1,
-        0.7,
-        burst ? 1e6 : 2e5,
+        cpusUsed,
+        eventsPerSecond,
         6e5,
         1.8e6,
-        1,
-        burst ? 0.2 : 1,
+        readShare,
+        readShare,
         0.1,
         40,
         1);

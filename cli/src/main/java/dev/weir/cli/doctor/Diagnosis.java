@@ -137,7 +137,11 @@ public final class Diagnosis {
   }
 
   private void checkBrokers() {
-    int brokers = survey.brokers().size();
+    // A broker that is down is not listed, but a topic's replicas show that it belongs.
+    int brokers =
+        survey.topics().stream()
+            .mapToInt(Topic::replicas)
+            .reduce(survey.brokers().size(), Math::max);
     WHEN_A_NODE_FAILS.forEach(ceiling -> check(TIME, ceiling));
     if (brokers > 1) {
       WHEN_A_BROKER_FAILS.forEach(ceiling -> check(TIME, ceiling));

@@ -1,7 +1,9 @@
 package dev.weir.cli.doctor;
 
+import dev.weir.gateway.health.Trouble;
+
 /**
- * One setting that is worth changing.
+ * One setting that is worth changing, or an outage.
  *
  * @param subject the topic or the brokers that have it
  */
@@ -9,12 +11,18 @@ public record Finding(Cost cost, String subject, String setting, String why, Str
 
   /** What it costs to leave the setting as it is, the worst first. */
   public enum Cost {
+    /** A broker is down now. No setting mends that. */
+    OUTAGE,
     /** Weir cannot run. */
     FATAL,
     /** Events or results can be lost. */
     SAFETY,
     /** Results stay right, but a fault makes more of them late. */
     TIME
+  }
+
+  public static Finding of(Trouble outage) {
+    return new Finding(Cost.OUTAGE, "cluster", outage.headline(), outage.detail(), outage.advice());
   }
 
   public String text() {

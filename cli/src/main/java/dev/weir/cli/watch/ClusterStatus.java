@@ -1,21 +1,35 @@
 package dev.weir.cli.watch;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
+import dev.weir.engine.Charter;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.gateway.health.Cluster;
+import dev.weir.gateway.health.DeadLetter;
+import dev.weir.gateway.health.Evidence;
+import dev.weir.gateway.health.KafkaProbe;
+import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.Triage;
+import dev.weir.gateway.health.Trouble;
+import dev.weir.gateway.health.WindowHealth;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 
 /**
  * A job as Kafka shows it now.
  *
  * @param nodes the readers and mergers that have reported lately
  * @param windows each query's latest window, if it is a recent one
- * @param problems what an operator should look at; none if the job is well
+ * @param troubles what an operator should know, the headline first
  */
 public record ClusterStatus(
     String namespace,
@@ -23,37 +37,87 @@ public record ClusterStatus(
     int shards,
     List<NodeStatus> nodes,
     List<WindowSummary> windows,
-    List<String> problems) {
+    List<KafkaState.Broker> brokers,
+    List<Trouble> troubles) {
 
   /** Three of a node's reports. */
   private static final long SILENCE_MS = 6000;
 
   private static final String COLUMNS = "%-20s  %-21s  %10s  %9s  %11s  %10s  %6s  %7s  %8s";
 
-  public static ClusterStatus read(KafkaSettings kafka, Job job, int shards, long nowMs) {
+  /** How far back results and dead letters are read. */
+  private static final long RECENT_MS = 60_000;
+
+  /** Reads the job's topics, which takes a Kafka that works. */
+  public static ClusterStatus read(KafkaSettings kafka, Job job, Charter charter) {
     Topics topics = new Topics(job.namespace());
-    List<NodeStatus> nodes = nodes(kafka, topics, nowMs);
-    List<WindowSummary> windows =
-        latestWindows(kafka, topics, nowMs - 2 * job.windowMs() - job.deadlineMs());
-    List<String> problems = new ArrayList<>();
-    if (nodes.isEmpty()) {
-      problems.add("No node has reported in the last " + SILENCE_MS / 1000 + " s.");
-    }
-    if (windows.isEmpty()) {
-      problems.add("No result has been published for two windows.");
-    }
-    if (windows.stream().anyMatch(WindowSummary::late)) {
-      problems.add("The latest window was late.");
-    }
-    if (windows.stream().anyMatch(window -> window.reasons().contains("missing_input"))) {
-      problems.add("The latest window is missing input.");
-    }
-    return new ClusterStatus(job.namespace(), job.topic(), shards, nodes, windows, problems);
+    KafkaState state = KafkaProbe.look(kafka, topics, Optional.of(job.topic()));
+    long nowMs = System.currentTimeMillis();
+    Cluster cluster = new Cluster();
+    readAll(
+        kafka,
+        topics.status(),
+        nowMs - Cluster.TIMELINE_MS,
+        (json, ms) -> Optional.of(cluster.offer(json, ms)));
+    readAll(
+        kafka,
+        topics.deadLetters(),
+        nowMs - RECENT_MS,
+        (json, ms) -> {
+          DeadLetter.parse(json).ifPresent(letter -> cluster.add(letter, ms));
+          return Optional.empty();
+        });
+    long sinceMs = nowMs - Math.max(RECENT_MS, 2 * job.windowMs() + job.deadlineMs());
+    List<WindowSummary> windows = windows(kafka, topics, sinceMs);
+    List<Cluster.Member> members = cluster.members(nowMs);
+    Evidence evidence =
+        new Evidence(
+            nowMs,
+            charter.firstWindowMs(),
+            true,
+            state,
+            members,
+            windows.stream()
+                .filter(window -> window.query().equals(job.queries().get(0).name()))
+                .map(ClusterStatus::health)
+                .toList(),
+            cluster.deadLetters().recent(nowMs),
+            false);
+    Map<String, WindowSummary> latest = new TreeMap<>();
+    windows.forEach(window -> latest.merge(window.query(), window, ClusterStatus::newer));
+    return new ClusterStatus(
+        job.namespace(),
+        job.topic(),
+        charter.shards(),
+        members.stream().filter(node -> !node.silent()).map(Cluster.Member::status).toList(),
+        List.copyOf(latest.values()),
+        state.brokers(),
+        Triage.of(job, evidence));
+  }
+
+  /** All that can be said while Kafka is too broken for the job's topics to be read. */
+  public static ClusterStatus ofOutage(String namespace, KafkaState state) {
+    List<Trouble> troubles = Triage.ofBrokers(state).stream().toList();
+    return new ClusterStatus(namespace, null, 0, List.of(), List.of(), state.brokers(), troubles);
+  }
+
+  /** The headlines of what is wrong with Weir or Kafka. Sampling and producers' faults are not. */
+  @JsonProperty
+  public List<String> problems() {
+    Set<Trouble.Cause> own =
+        EnumSet.of(Trouble.Cause.KAFKA, Trouble.Cause.NODE, Trouble.Cause.RESULTS);
+    return troubles.stream()
+        .filter(each -> own.contains(each.cause()))
+        .map(Trouble::headline)
+        .toList();
   }
 
   public List<String> lines() {
     List<String> lines = new ArrayList<>();
-    lines.add("Job '%s' reads '%s' into %s shard(s).".formatted(namespace, topic, shards));
+    lines.add(
+        topic == null
+            ? "The job '%s' cannot be read.".formatted(namespace)
+            : "Job '%s' reads '%s' into %s shard(s).".formatted(namespace, topic, shards));
     if (!nodes.isEmpty()) {
       lines.add("");
       lines.add(
@@ -75,8 +139,15 @@ public record ClusterStatus(
       lines.add(WindowSummary.HEADING);
       windows.forEach(window -> lines.add(window.line()));
     }
-    lines.add("");
-    lines.addAll(problems.isEmpty() ? List.of("All is well.") : problems);
+    if (troubles.isEmpty()) {
+      lines.addAll(List.of("", "All is well."));
+    }
+    for (Trouble trouble : troubles) {
+      lines.add("");
+      lines.add("%-7s  %s".formatted(trouble.severity(), trouble.headline()));
+      lines.add("         " + trouble.detail());
+      lines.add("         What to do: " + trouble.advice());
+    }
     return lines;
   }
 
@@ -98,27 +169,44 @@ public record ClusterStatus(
   public static List<NodeStatus> nodes(KafkaSettings kafka, Topics topics, long nowMs) {
     long sinceMs = nowMs - SILENCE_MS;
     Map<String, NodeStatus> latest = new TreeMap<>();
-    try (Feed<NodeStatus> feed =
-        new Feed<>(kafka, topics.status(), sinceMs, (json, ms) -> NodeStatus.parse(json))) {
-      while (!feed.isCaughtUp()) {
-        feed.poll().forEach(status -> latest.put(status.node(), status));
-      }
-    }
+    readAll(kafka, topics.status(), sinceMs, (json, ms) -> NodeStatus.parse(json))
+        .forEach(status -> latest.put(status.node(), status));
     return List.copyOf(latest.values());
   }
 
-  private static List<WindowSummary> latestWindows(
-      KafkaSettings kafka, Topics topics, long sinceMs) {
-    Map<String, WindowSummary> latest = new TreeMap<>();
+  private static List<WindowSummary> windows(KafkaSettings kafka, Topics topics, long sinceMs) {
     Summaries summaries = new Summaries();
-    try (Feed<Result> feed = new Feed<>(kafka, topics.results(), sinceMs, Result::parse)) {
+    return readAll(
+        kafka,
+        topics.results(),
+        sinceMs,
+        (json, ms) -> Result.parse(json, ms).flatMap(summaries::add));
+  }
+
+  private static <T> List<T> readAll(
+      KafkaSettings kafka,
+      String topic,
+      long sinceMs,
+      BiFunction<byte[], Long, Optional<T>> parser) {
+    List<T> all = new ArrayList<>();
+    try (Feed<T> feed = new Feed<>(kafka, topic, sinceMs, parser)) {
       while (!feed.isCaughtUp()) {
-        feed.poll().stream()
-            .flatMap(result -> summaries.add(result).stream())
-            .forEach(window -> latest.merge(window.query(), window, ClusterStatus::newer));
+        all.addAll(feed.poll());
       }
     }
-    return List.copyOf(latest.values());
+    return all;
+  }
+
+  private static WindowHealth health(WindowSummary window) {
+    boolean onlyInvalid = window.reasons().equals(List.of("invalid_input"));
+    return new WindowHealth(
+        window.windowEnd(),
+        window.delayMs(),
+        window.late(),
+        window.events(),
+        window.rows(),
+        window.rows() - (onlyInvalid ? 0 : window.rowsDegraded()),
+        window.reasons());
   }
 
   private static WindowSummary newer(WindowSummary one, WindowSummary other) {

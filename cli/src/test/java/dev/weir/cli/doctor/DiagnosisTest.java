@@ -46,6 +46,13 @@ class DiagnosisTest {
   }
 
   @Test
+  void aBrokerThatIsDownIsNoReasonToReplicateLess() {
+    Map<String, String> threeCopies = Map.of("offsets.topic.replication.factor", "3");
+
+    assertThat(diagnose(2, threeCopies, 3, Map.of())).isEmpty();
+  }
+
+  @Test
   void oneBrokerCannotHoldThreeCopiesOfTheTransactionLog() {
     assertThat(diagnose(1, Map.of("transaction.state.log.replication.factor", "3"), 1, Map.of()))
         .extracting(Finding::cost, Finding::setting)

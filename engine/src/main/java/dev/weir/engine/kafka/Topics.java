@@ -88,7 +88,10 @@ public record Topics(String namespace) {
     return namespace + ".clock";
   }
 
-  /** A {@code NodeStatus} as JSON from every node, every two seconds, keyed by node. */
+  /**
+   * A {@code NodeStatus} as JSON from every node, every two seconds, and its {@code NodeNote}s,
+   * keyed by node.
+   */
   public String status() {
     return namespace + ".status";
   }

@@ -58,6 +58,11 @@ public final class Offsets {
     return new Offsets(brokers, brokers.topic(), IsolationLevel.READ_UNCOMMITTED);
   }
 
+  /** The same in another topic. */
+  public static Offsets ofUncommitted(Brokers brokers, String topicName) {
+    return new Offsets(brokers, topicName, IsolationLevel.READ_UNCOMMITTED);
+  }
+
   /** How far each partition can be read. */
   public void ends(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
     list(

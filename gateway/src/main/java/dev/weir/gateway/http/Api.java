@@ -38,7 +38,7 @@ record Api(
     if (path.equals("/api/cluster")) {
       Router.requireMethod(request, "GET");
       Guard.requireOperator(access);
-      return Reply.json(Overviews.cluster(store(), source.cluster(), System.currentTimeMillis()));
+      return Reply.json(Overviews.cluster(source));
     }
     throw Router.noSuchPath();
   }

@@ -72,7 +72,7 @@ public final class CsvFormat {
               csv.finish(
                   line,
                   total.bounds()::get,
-                  total.reasons(),
+                  total.degradedBy(),
                   totals.counts().late() > 0,
                   total.basis()));
         });

@@ -9,6 +9,7 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.store.Audit;
 import dev.weir.gateway.store.Group;
 import dev.weir.gateway.store.RunningTotals;
+import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.Totalling;
 import dev.weir.gateway.store.WindowCounts;
@@ -31,8 +32,8 @@ interface DashboardSummary {
   }
 
   static DashboardSummary of(
-      Job job, Query query, Range range, RunningTotals running, Audit audit) {
-    return new Ranking(job, query, range, running, audit);
+      Store store, Query query, Range range, RunningTotals running, Audit audit) {
+    return new Ranking(store, query, range, running, audit);
   }
 
   /** The totals by the first group field, largest first. Each is rendered once, if it is wanted. */
@@ -49,7 +50,8 @@ interface DashboardSummary {
     private final byte[] withoutRows;
     private final byte[][] rows;
 
-    private Ranking(Job job, Query query, Range range, RunningTotals running, Audit audit) {
+    private Ranking(Store store, Query query, Range range, RunningTotals running, Audit audit) {
+      Job job = store.job();
       by = Selection.fields(job, query).stream().limit(1).toList();
       measures = new Totalling(job, query).measures();
       counts = running.counts();
@@ -57,7 +59,11 @@ interface DashboardSummary {
       totals.forEach(total -> ranks.put(total.group(), ranks.size()));
       rows = new byte[totals.size()][];
       withoutRows = render(List.of(), running.withoutRows(new Group()));
-      heading = bytes(out -> JsonFormat.summaryHeading(out, query, range, counts, audit));
+      heading =
+          bytes(
+              out ->
+                  JsonFormat.summaryHeading(
+                      out, query, range, counts, audit, store.exactByMs(counts, range.toMs())));
     }
 
     @Override

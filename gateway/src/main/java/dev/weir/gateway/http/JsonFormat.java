@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** Results as JSON, with the names and meanings that they have on the results topic. */
@@ -102,12 +103,19 @@ final class JsonFormat {
 
   /** What every tab's summary of one period has in common. */
   static void summaryHeading(
-      JsonGenerator out, Query query, Range range, WindowCounts counts, Audit audit)
+      JsonGenerator out,
+      Query query,
+      Range range,
+      WindowCounts counts,
+      Audit audit,
+      Optional<Long> exactByMs)
       throws IOException {
     out.writeStartObject();
     range(out, query, range);
     counts(out, counts);
     out.writeNumberField("confidence", query.confidence());
+    out.writeFieldName("exact_by");
+    out.writeNumber(exactByMs.map(String::valueOf).orElse("null"));
     out.writeFieldName("audit");
     audit(out, query, range, audit);
     out.writeEndObject();
@@ -209,7 +217,8 @@ final class JsonFormat {
       out.writeEndObject();
     }
     out.writeStringField("basis", name(total.basis()));
-    marks(out, total.reasons(), counts.late() > 0);
+    marks(out, total.degradedBy(), counts.late() > 0);
+    out.writeBooleanField("invalid_input_seen", total.sawInvalidInput());
   }
 
   static String name(Basis basis) {

@@ -4,16 +4,22 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.engine.NodeNote;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.health.Cluster;
+import dev.weir.gateway.health.DeadLetter;
+import dev.weir.gateway.health.Evidence;
+import dev.weir.gateway.health.Health;
+import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.Repeats;
+import dev.weir.gateway.health.Trouble;
+import dev.weir.gateway.health.WindowHealth;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Totalling;
-import dev.weir.gateway.store.Window;
-import java.time.Duration;
 import java.util.Currency;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** What the job is and how its cluster is doing, as records that are sent as they stand. */
 final class Overviews {
@@ -28,6 +34,7 @@ final class Overviews {
       boolean operator,
       boolean demo,
       String currency,
+      String recounts,
       List<QueryView> queries) {}
 
   record QueryView(
@@ -46,18 +53,14 @@ final class Overviews {
       long now,
       long deadlineMs,
       boolean auditAlarm,
+      List<Trouble> troubles,
       List<Cluster.Member> nodes,
+      List<KafkaState.Broker> brokers,
       List<Cluster.Sample> timeline,
-      List<WindowHealth> windows) {}
-
-  record WindowHealth(
-      long windowEnd,
-      long delayMs,
-      boolean late,
-      long events,
-      long rows,
-      long rowsOnTarget,
-      List<String> reasons) {}
+      List<WindowHealth> windows,
+      Health.Backlog recounts,
+      List<Repeats.Entry<NodeNote>> errors,
+      List<Repeats.Entry<DeadLetter>> deadLetters) {}
 
   static JobView job(Store store, Access access, boolean demo, Optional<Currency> currency) {
     Job job = store.job();
@@ -69,6 +72,7 @@ final class Overviews {
         access.operator(),
         demo && access.operator(),
         currency.map(Currency::getCurrencyCode).orElse(null),
+        job.recounts().name().toLowerCase(Locale.ROOT),
         job.queries().stream()
             .filter(query -> Selection.mayRead(job, query, access))
             .map(query -> query(job, query, access))
@@ -103,35 +107,20 @@ final class Overviews {
         hasTotal);
   }
 
-  /** Windows are those of the job's first query; all queries are published together. */
-  static ClusterView cluster(Store store, Cluster cluster, long nowMs) {
-    Job job = store.job();
+  static ClusterView cluster(Source source) {
+    Health health = source.health();
+    Evidence evidence = health.evidence();
     return new ClusterView(
-        nowMs,
-        job.deadlineMs(),
-        store.ready() && job.queries().stream().anyMatch(query -> auditAlarm(store, query, nowMs)),
-        cluster.members(nowMs),
-        cluster.timeline(),
-        store.held(job.queries().get(0), nowMs - Cluster.TIMELINE_MS).stream()
-            .map(Overviews::health)
-            .toList());
-  }
-
-  /** Over the same ranges as the metrics. */
-  private static boolean auditAlarm(Store store, Query query, long nowMs) {
-    long toMs = store.latest(query).map(Window::endMs).orElse(nowMs);
-    return Stream.of(Duration.ofHours(1), Duration.ofDays(1))
-        .anyMatch(range -> store.audit(query, toMs - range.toMillis(), toMs).overall().alarm());
-  }
-
-  private static WindowHealth health(Window window) {
-    return new WindowHealth(
-        window.endMs(),
-        window.committedMs() - window.endMs(),
-        window.late(),
-        window.sum(result -> result.summary().events()),
-        window.sum(result -> result.rows().size()),
-        window.sum(result -> result.rows().size() - result.rows().degraded()),
-        window.reasons());
+        evidence.nowMs(),
+        source.store().job().deadlineMs(),
+        evidence.auditAlarm(),
+        health.troubles(evidence),
+        evidence.nodes(),
+        evidence.kafka().brokers(),
+        source.cluster().timeline(),
+        evidence.windows(),
+        health.backlog().orElse(null),
+        source.cluster().notes().recent(evidence.nowMs()),
+        evidence.deadLetters());
   }
 }

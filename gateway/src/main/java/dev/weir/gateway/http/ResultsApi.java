@@ -119,6 +119,7 @@ final class ResultsApi {
     boolean csv = wantsCsv();
     Range.Asked asked = Range.Asked.take(params);
     int top = params.count("top", MOST_TOTALS);
+    Optional<String> sort = params.one("sort");
     String search = params.one("search").orElse("").toLowerCase(Locale.ROOT);
     Selection selection = Selection.take(job, query, params, access);
     List<String> names = Selection.names(job, query);
@@ -128,12 +129,13 @@ final class ResultsApi {
     List<Measure> measures = totalled(query);
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
+    Comparator<Total> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
     Range range = resolve(asked, query);
     Sum sum = add(selection, range, positions);
     List<Total> all =
         sum.totals.stream()
             .filter(total -> search.isEmpty() || mentions(total.group(), search))
-            .sorted(LARGEST_FIRST)
+            .sorted(order)
             .toList();
     Totals totals =
         new Totals(
@@ -213,6 +215,29 @@ final class ResultsApi {
   private static double size(Total total) {
     double estimate = total.bounds().get(0).estimate();
     return Double.isNaN(estimate) ? Double.NEGATIVE_INFINITY : estimate;
+  }
+
+  /** By a field or a measure's estimate; descending if its name follows a minus sign. */
+  private static Comparator<Total> order(String key, List<String> by, List<Measure> measures) {
+    boolean descending = key.startsWith("-");
+    String name = key.substring(descending ? 1 : 0);
+    List<String> names = measures.stream().map(Measure::name).toList();
+    if (by.contains(name)) {
+      Comparator<String> values =
+          descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
+      return Comparator.comparing(
+              (Total total) -> total.group().value(by.indexOf(name)), Comparator.nullsLast(values))
+          .thenComparing(Total::group);
+    }
+    if (!names.contains(name)) {
+      throw Problem.badRequest(
+          "Choose 'sort' from 'by' or from: " + String.join(", ", names) + ".");
+    }
+    // An undefined estimate is NaN, which comes last with either sign.
+    return Comparator.comparingDouble(
+            (Total total) ->
+                (descending ? -1 : 1) * total.bounds().get(names.indexOf(name)).estimate())
+        .thenComparing(Total::group);
   }
 
   private static boolean mentions(Group group, String lowerCase) {

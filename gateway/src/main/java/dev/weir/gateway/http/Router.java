@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.gateway.auth.Access;
 import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.health.HealthMeters;
 import dev.weir.gateway.store.Unanswerable;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -54,6 +55,7 @@ public final class Router extends Handler.Abstract {
   private final Workers archive = new Workers("weir-archive", 1, 256);
 
   private volatile Api api;
+  private volatile HealthMeters healthMeters;
   private volatile boolean readyWithoutApi;
   private volatile String whyBroken;
   private volatile String whyNotStarted = "This node is starting.";
@@ -80,6 +82,7 @@ public final class Router extends Handler.Abstract {
    * @param patience how long a subscriber may take over one event
    */
   public void serve(Source source, Duration patience) {
+    healthMeters = new HealthMeters(source.health(), meters);
     api = new Api(source, new Streams(source, patience, workers, meters), demo, currency);
   }
 
@@ -149,6 +152,7 @@ public final class Router extends Handler.Abstract {
       }
       case "/metrics" -> {
         Guard.requireOperator(guard.identify(request));
+        Optional.ofNullable(healthMeters).ifPresent(HealthMeters::update);
         byte[] text = meters.scrape().getBytes(StandardCharsets.UTF_8);
         yield Reply.of("text/plain;version=0.0.4;charset=utf-8", text);
       }

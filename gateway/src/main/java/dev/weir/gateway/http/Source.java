@@ -1,6 +1,7 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.health.Cluster;
+import dev.weir.gateway.health.Health;
 import dev.weir.gateway.store.Store;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -12,6 +13,10 @@ import java.util.function.LongSupplier;
  * @param clock the time by the log's clock, in milliseconds
  */
 public record Source(Store store, Cluster cluster, BooleanSupplier current, LongSupplier clock) {
+
+  Health health() {
+    return new Health(store, cluster, current, clock);
+  }
 
   static Problem behind() {
     return Problem.catchingUp(

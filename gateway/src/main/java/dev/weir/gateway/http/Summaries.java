@@ -139,7 +139,7 @@ final class Summaries {
         runningToMs = Math.max(runningToMs, toMs);
         refreshLater();
         Range range = new Range(key.fromMs, runningToMs, key.clipped);
-        return DashboardSummary.of(store.job(), query, range, running, audit);
+        return DashboardSummary.of(store, query, range, running, audit);
       } catch (RuntimeException failure) {
         running = null;
         return DashboardSummary.refusing(explain(failure));

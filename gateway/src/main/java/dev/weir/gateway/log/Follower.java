@@ -2,7 +2,7 @@ package dev.weir.gateway.log;
 
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.health.Cluster;
 import dev.weir.gateway.store.Store;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;

@@ -4,7 +4,7 @@ import dev.weir.core.sample.Block;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.log.Batch;
-import dev.weir.gateway.store.Cluster;
+import dev.weir.gateway.health.Cluster;
 import dev.weir.gateway.store.Result;
 import dev.weir.gateway.store.Snapshot;
 import dev.weir.gateway.store.Store;

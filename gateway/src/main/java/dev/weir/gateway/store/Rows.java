@@ -19,22 +19,22 @@ public final class Rows {
 
   private final List<List<String>> reasons;
   private final long bytes;
-  private final int degraded;
+  private final int offTarget;
 
   private Rows(Builder builder) {
     table = Table.of(List.copyOf(builder.rows.keySet()), List.copyOf(builder.rows.values()));
     reasons = List.copyOf(builder.reasons);
     bytes = table.bytes() + builder.newGroupBytes;
-    degraded = builder.degraded;
+    offTarget = builder.offTarget;
   }
 
   public int size() {
     return table.size();
   }
 
-  /** How many rows are degraded. */
-  public int degraded() {
-    return degraded;
+  /** How many rows are degraded, other than by invalid events, which may be any group's. */
+  public int offTarget() {
+    return offTarget;
   }
 
   public int[] select(Filter filter) {
@@ -76,7 +76,7 @@ public final class Rows {
     private final SortedMap<Group, double[]> rows = new TreeMap<>();
     private final List<List<String>> reasons = new ArrayList<>();
     private long newGroupBytes;
-    private int degraded;
+    private int offTarget;
 
     /** Adds a row, with a bound for each of the query's measures in order, and any basis. */
     public Builder add(Group group, List<Bound> bounds, Basis basis, List<String> rowReasons) {
@@ -93,7 +93,7 @@ public final class Rows {
         cells[column++] = bound.high();
       }
       rows.put(group, cells);
-      degraded += rowReasons.isEmpty() ? 0 : 1;
+      offTarget += rowReasons.stream().allMatch(Total.INVALID_INPUT::equals) ? 0 : 1;
       return this;
     }
 

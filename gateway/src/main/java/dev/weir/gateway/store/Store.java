@@ -36,6 +36,7 @@ public final class Store {
   private final long firstWindowMs;
   private final long budgetBytes;
   private final EarlyTotals early = new EarlyTotals();
+  private final RecountPace recountPace = new RecountPace();
   private final Map<String, History> histories = new HashMap<>();
   private RowCache cache;
 
@@ -152,6 +153,9 @@ public final class Store {
     }
     changes.values().forEach(sums -> periods(sums.key().query()).put(sums));
     changes.keySet().forEach(cache::put);
+    if (all[0].summary().query().equals(job.queries().get(0).name())) {
+      recountPace.add(all[0].committedMs());
+    }
     version += changes.size();
     recounts += changes.size();
     for (Result each : all) {
@@ -168,6 +172,11 @@ public final class Store {
     Iterator<Result> others =
         cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
     return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();
+  }
+
+  /** When recounts will have made some windows exact, if they keep their present pace. */
+  public synchronized Optional<Long> exactByMs(WindowCounts counts, long nowMs) {
+    return recountPace.doneByMs(counts.estimated() + counts.open(), nowMs);
   }
 
   /** Grows with each result and recount. */

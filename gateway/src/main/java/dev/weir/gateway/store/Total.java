@@ -12,4 +12,20 @@ import java.util.Map;
  *     {@link Breakdown} has none.
  */
 public record Total(
-    Group group, List<Bound> bounds, Basis basis, List<String> reasons, Map<String, Double> pace) {}
+    Group group, List<Bound> bounds, Basis basis, List<String> reasons, Map<String, Double> pace) {
+
+  static final String INVALID_INPUT = "invalid_input";
+
+  /**
+   * Why it is degraded. An invalid event marks its whole window, whichever group sent it, and its
+   * worth is defined, so a total that has such a window is as good as its bounds say.
+   */
+  public List<String> degradedBy() {
+    return reasons.stream().filter(reason -> !reason.equals(INVALID_INPUT)).toList();
+  }
+
+  /** Whether any of its windows had an invalid event, in any group. */
+  public boolean sawInvalidInput() {
+    return reasons.contains(INVALID_INPUT);
+  }
+}

@@ -10,12 +10,12 @@ const greatest = values => values.filter(Number.isFinite).reduce((a, b) => Math.
  * Lines over time. A line is {name, color} with either `values` or, for a band, `bounds`; it may be
  * `dashed`. A null is a gap.
  *
- * A band that has no top, or one far above the lines, would bury them. It is drawn only below its
- * line, and a mark along the chart's upper edge says where that was done.
+ * A band that has no top, or one far above the lines, would flatten them. It runs off the top of
+ * the chart, and a mark along the upper edge says where.
  */
 export class Chart {
   #canvas = element('div');
-  #note = element('small.off-chart', { hidden: '' }, 'The upper limit there is unknown, or off the chart.');
+  #note = element('small.off-chart', { hidden: '' }, 'The band runs off the chart there: its upper limit is higher still, or unknown.');
   node = element('div.chart', null, this.#canvas, this.#note);
   #plot;
   #shape;
@@ -38,15 +38,16 @@ export class Chart {
     const highest = greatest(lines.flatMap(valuesOf));
     const limit = highest ? 1.5 * highest : Infinity;
     const fits = bound => bound?.low == null || (bound.high !== null && bound.high <= limit);
+    const fitting = lines.flatMap(line => line.bounds?.filter(fits).map(bound => bound?.high) ?? []);
+    this.#offChart = timesMs.map((ms, i) => lines.some(line => line.bounds && !fits(line.bounds[i])));
+    this.#top = greatest([highest, ...fitting, this.#offChart.includes(true) && limit]) || 1;
     const columns = lines.flatMap(line => (line.bounds
       ? [
         valuesOf(line),
-        line.bounds.map(bound => (bound?.low == null ? null : fits(bound) ? bound.high : bound.estimate)),
+        line.bounds.map(bound => (bound?.low == null ? null : fits(bound) ? bound.high : 2 * this.#top)),
         line.bounds.map(bound => bound?.low ?? null),
       ]
       : [line.values]));
-    this.#top = greatest(columns.flat()) || 1;
-    this.#offChart = timesMs.map((ms, i) => lines.some(line => line.bounds && !fits(line.bounds[i])));
     this.#note.hidden = !this.#offChart.includes(true);
     const data = [timesMs.map(ms => ms / 1000), ...columns];
     const shape = JSON.stringify(lines.map(line => [line.name, line.color]));

@@ -1,16 +1,14 @@
-// The operator's view: is the cluster keeping up, and what is it giving up to do so?
+// The operator's view: what is wrong and whose it is, and what the cluster gives up to keep up.
 import { get, pause } from './api.js';
 import { Chart, seriesColor } from './chart.js';
 import { card, cells, element, fill, showConnection, showTrouble, table, tile } from './dom.js';
-import { clock, compact, percent, seconds } from './words.js';
+import { clock, compact, percent, runs, seconds, whole } from './words.js';
 
-const REFRESH_MS = 2000;
+const REFRESH_MS = 1500;
 
-// Under this, a shed share is rounding and not shedding.
-const NONE = 1e-6;
-
-// A few small groups off target are worth knowing of. More than this is the job failing its users.
-const MOST_OFF_TARGET = 0.01;
+const CAUSES = { kafka: 'Kafka', node: 'Weir’s nodes', no_input: 'Producers', bad_input: 'Producers', overload: 'Load', results: 'Results' };
+const TONES = { alarm: 'alarm', warning: 'warning', notice: 'sampled' };
+const URGENCY = { alarm: 'act now', warning: 'needs mending', notice: 'nothing is broken' };
 
 export async function showCluster(root, job, signal) {
   const charts = {
@@ -19,31 +17,41 @@ export async function showCluster(root, job, signal) {
     delay: new Chart({ axis: seconds }, signal),
     onTarget: new Chart({ axis: percent }, signal),
   };
-  const headline = element('div');
+  const headline = element('div.troubles');
   const tiles = element('div.tiles');
-  const nodes = element('div.wordy');
+  const [nodes, brokers, errors, deadLetters] = Array.from({ length: 4 }, () => element('div.wordy'));
   fill(root, element('div.stack', null,
     headline,
     tiles,
+    element('div.split', null, card('Nodes', null, nodes), card('Kafka’s brokers', 'asked every second', brokers)),
     element('div.pairs', null,
       card('Input against capacity', 'events a second', charts.input.node),
       card('Shed at each stage', 'share of what reached the stage', charts.shed.node),
       card('Delay against the deadline', 'from a window’s end to its commit', charts.delay.node),
-      card('Groups on target', 'share of rows that are not degraded', charts.onTarget.node)),
-    card('Nodes', null, nodes)));
-  fill(headline, verdict('', 'Loading…'));
+      card('Groups on target', 'share of rows whose bounds meet the target', charts.onTarget.node),
+      card('Recent errors', 'what nodes logged in the last ten minutes', errors),
+      card('Dead letters', 'malformed events in the last ten minutes', deadLetters))));
+  fill(headline, verdict('', null, 'Loading…'));
+  let shown;
   while (!signal.aborted) {
     try {
       const cluster = await get('cluster', {}, signal);
       showConnection('live');
-      fill(headline, headlineOf(cluster, job));
-      fill(tiles, tilesOf(cluster));
-      fill(nodes, cluster.nodes.length ? nodeTable(cluster.nodes) : element('p.soft', null, 'None is reporting.'));
+      // Drawing it again would drop a selection, and its advice has commands to copy.
+      if (!headline.contains(getSelection().anchorNode) || getSelection().isCollapsed || shown !== cluster.troubles[0]?.headline) {
+        fill(headline, headlineOf(cluster));
+      }
+      shown = cluster.troubles[0]?.headline;
+      fill(tiles, tilesOf(cluster, job));
+      fill(nodes, nodeTable(cluster));
+      fill(brokers, brokerTable(cluster));
+      fill(errors, errorTable(cluster));
+      fill(deadLetters, deadLetterTable(cluster));
       draw(charts, cluster);
     } catch (problem) {
       if (signal.aborted) return;
       showTrouble(problem);
-      fill(headline, verdict('alarm', 'The cluster’s state is unknown', 'This gateway cannot say. Try another.'));
+      fill(headline, verdict('alarm', null, 'The cluster’s state is unknown', 'This gateway cannot say. Try another.'));
     }
     await pause(REFRESH_MS);
   }
@@ -51,67 +59,60 @@ export async function showCluster(root, job, signal) {
 
 const now = cluster => (cluster.nodes.some(node => !node.silent) ? cluster.timeline.at(-1) : undefined);
 const onTarget = window => (window.rows ? window.rows_on_target / window.rows : null);
+const has = (cluster, cause) => cluster.troubles.find(trouble => trouble.cause === cause);
+const rate = perSecond => compact(Math.round(perSecond));
 
-const offTarget = window => (window?.rows ? 1 - onTarget(window) : 0);
-const count = (n, noun) => `${n} ${noun}${n === 1 ? '' : 's'}`;
+/** Nodes report through Kafka, so their silence is held against them only if the gateway does so. */
+const isUnheard = (cluster, node) => node.silent && !node.replaced && !has(cluster, 'node');
 
-/** Nodes have no fixed list, so the most that were lately up together is how many there should be. */
-function nodeCounts(cluster) {
-  const up = cluster.nodes.filter(node => !node.silent).length;
-  return { up, expected: Math.max(up, ...cluster.timeline.map(sample => sample.nodes)) };
-}
-
-/** What is wrong, worst first, each as a tone, a few words and what they mean. */
-function troublesOf(cluster, job) {
-  const { up, expected } = nodeCounts(cluster);
-  const silent = cluster.nodes.filter(node => node.silent).map(node => node.status.node).join(', ');
-  const window = cluster.windows.at(-1);
-  const dueMs = (window?.window_end ?? job.first_window) + job.window_ms + cluster.deadline_ms;
-  const off = offTarget(window);
-  const offInWords = window && `${window.rows - window.rows_on_target} of ${window.rows} groups in the latest window.`;
+function headlineOf({ troubles, windows }) {
+  if (!troubles.length) {
+    return windows.length
+      ? verdict('good', null, 'On time and on target', 'Kafka, the nodes and the input are well, and nothing is shed.')
+      : verdict('', null, 'Waiting for the first window');
+  }
+  const [first, ...rest] = troubles;
+  const advice = trouble => element('p', null, element('b', null, 'What to do. '), trouble.advice);
   return [
-    !up && ['alarm', 'No node is reporting', 'No reader or merger has been heard from lately.'],
-    up > 0 && up < expected && ['alarm', `${expected - up} of ${count(expected, 'node')} down`,
-      silent ? `Silent: ${silent}.` : 'Stopped or died in the last ten minutes, and not replaced.'],
-    cluster.now > dueMs + REFRESH_MS && ['alarm', 'Results are overdue', `The next window was due at ${clock(dueMs)}.`],
-    cluster.audit_alarm && ['alarm', 'Bounds are failing their audit', 'Recent recounts found the truth outside them too often.'],
-    window?.reasons.includes('missing_input') && ['alarm', 'Input is missing', 'The latest window’s bounds allow for the worst.'],
-    off > MOST_OFF_TARGET && ['alarm', `${percent(off)} of answers off target`,
-      offInWords + (window.reasons.includes('invalid_input') ? ' Some events are malformed: see the dead letters.' : '')],
-    window?.late && ['alarm', 'The latest window was late', `It took ${seconds(window.delay_ms)}.`],
-    off > 0 && off <= MOST_OFF_TARGET && ['warning', 'A few answers are off target', offInWords],
-    silent && up === expected && ['warning', 'A node was replaced', `Silent: ${silent}.`],
-  ].filter(Boolean);
+    verdict(TONES[first.severity], `${CAUSES[first.cause]} · ${URGENCY[first.severity]}`, first.headline, first.detail, advice(first)),
+    rest.map(trouble => element(`section.also.${TONES[trouble.severity]}`, null,
+      element('b', null, `${trouble.headline}. `), `${trouble.detail} ${trouble.advice}`)),
+  ];
 }
 
-function headlineOf(cluster, job) {
-  const troubles = troublesOf(cluster, job);
-  const sample = now(cluster);
-  const shedding = sample && (sample.opened_share < 1 - NONE ? `To keep up, the nodes skip ${percent(1 - sample.opened_share)} of the input unseen, and extrapolate.`
-    : sample.decoded_share < 1 - NONE ? 'To keep up, the nodes count every event and decode a sample.'
-      : 'The nodes decode every event. Nothing is shed.');
-  if (!troubles.length) return cluster.windows.length ? verdict('good', 'On time and on target', shedding) : verdict('', 'Waiting for the first window', shedding);
-  return verdict(troubles[0][0], troubles.map(([, title]) => title).join(' · '), [...troubles.map(([, , text]) => text), shedding].join(' '));
-}
+const verdict = (tone, kicker, title, text, ...more) =>
+  element(`section.verdict${tone ? `.${tone}` : ''}`, null,
+    kicker && element('small', null, kicker), element('h1', null, title), element('p', null, text), more);
 
-const verdict = (tone, title, text) =>
-  element(`section.verdict${tone ? `.${tone}` : ''}`, null, element('h1', null, title), element('p', null, text));
-
-function tilesOf(cluster) {
+function tilesOf(cluster, job) {
   const sample = now(cluster);
   const window = cluster.windows.at(-1);
   const late = cluster.windows.filter(each => each.late).length;
-  const { up, expected } = nodeCounts(cluster);
-  const off = offTarget(window);
+  const answering = cluster.brokers.filter(broker => broker.up).length;
+  const expected = cluster.nodes.filter(node => !node.replaced).length;
+  const up = cluster.nodes.filter(node => !node.silent).length;
+  const idle = has(cluster, 'no_input');
   return [
-    tile('Nodes up', (!up || up < expected) && 'alarm', `${up} of ${expected}`, 'readers and mergers'),
-    tile('Events a second', null, sample ? compact(sample.events_per_second) : '–', sample && `exact up to ${compact(sample.exact_capacity)}`),
-    tile('Decoded', null, sample ? percent(sample.decoded_share) : '–', 'of all events'),
+    tile('Brokers up', answering < cluster.brokers.length && has(cluster, 'kafka')?.severity, `${answering} of ${cluster.brokers.length}`, 'Kafka'),
+    cluster.nodes.some(node => isUnheard(cluster, node))
+      ? tile('Nodes up', null, '?', 'they report through Kafka')
+      : tile('Nodes up', (!up || up < expected) && 'alarm', `${up} of ${expected}`, 'readers and mergers'),
+    tile('Events a second', idle?.severity, idle ? '0' : sample ? rate(sample.events_per_second) : '–',
+      sample?.exact_capacity > 0 && `exact up to about ${rate(sample.exact_capacity)}`),
+    tile('Decoded', null, sample && !idle ? percent(sample.decoded_share) : '–', 'of all events'),
     tile('Latest delay', window?.late ? 'alarm' : late > 0 && 'warning', window ? seconds(window.delay_ms) : '–',
       `${late} of ${cluster.windows.length} windows past ${seconds(cluster.deadline_ms)}`),
-    tile('Groups on target', off > MOST_OFF_TARGET ? 'alarm' : off > 0 && 'warning', window?.rows ? percent(onTarget(window)) : '–',
-      window && `${window.rows_on_target} of ${window.rows}`),
+    tile('Groups on target', null, window?.rows ? percent(onTarget(window)) : '–', window && `${window.rows_on_target} of ${window.rows}`),
+    backlogTile(cluster.recounts, job),
   ];
+}
+
+function backlogTile(recounts, job) {
+  if (job.recounts === 'off' || !recounts) return tile('Awaiting a recount', null, '–', job.recounts === 'off' && 'recounts are off');
+  const waiting = recounts.estimated + recounts.open;
+  return tile(job.recounts === 'all' ? 'Awaiting a recount' : 'Not recounted', recounts.open > 0 && 'warning', whole(waiting),
+    [waiting === 1 ? 'window' : 'windows', recounts.open && `${recounts.open} open`, recounts.exact_by && `done by about ${clock(recounts.exact_by)}`]
+      .filter(Boolean).join(', '));
 }
 
 function draw(charts, { timeline, windows, deadline_ms: deadlineMs }) {
@@ -135,29 +136,37 @@ function draw(charts, { timeline, windows, deadline_ms: deadlineMs }) {
   charts.onTarget.draw(ends, [line('On target', 2, windows, onTarget)]);
 }
 
-function nodeTable(nodes) {
-  return table(['Node', 'State', 'Events/s', 'Decoded', 'CPU', 'Behind', 'Partitions', 'Publishes', 'Stands by for'],
-    nodes.map(({ status, silent }) => element('tr', null, cells(
-      status.node,
-      element(`span.badge.${silent ? 'late' : 'exact'}.plain`, null, silent ? 'Silent' : 'Up'),
+const state = (tone, text) => element(`span.badge.${tone}.plain`, null, text);
+const tableOr = (none, headings, rows) =>
+  (rows.length ? table(headings, rows.map(row => element('tr', null, cells(...row)))) : element('p.soft', null, none));
+
+function nodeTable(cluster) {
+  const stateOf = node => (!node.silent ? state('exact', 'Up') : node.replaced ? state('unheard', 'Replaced')
+    : isUnheard(cluster, node) ? state('unheard', 'Unknown') : state('late', 'Silent'));
+  return tableOr('None is reporting.', ['Node', 'State', 'Events/s', 'Decoded', 'CPU', 'Behind', 'Partitions', 'Publishes', 'Stands by for'],
+    cluster.nodes.map(node => [
+      node.status.node,
+      stateOf(node),
       ...[
-        compact(status.events_per_second),
-        percent(status.decoded_share),
-        `${status.cpus_used.toFixed(2)} of ${compact(status.cpus)}`,
-        seconds(status.backlog_ms),
-        runs(status.partitions),
-        runs(status.publishing, 'shard '),
-        runs(status.shards.filter(shard => !status.publishing.includes(shard)), 'shard '),
-      ].map(text => (silent ? '–' : text))))));
+        rate(node.status.events_per_second),
+        percent(node.status.decoded_share),
+        `${node.status.cpus_used.toFixed(2)} of ${compact(node.status.cpus)}`,
+        seconds(node.status.backlog_ms),
+        runs(node.status.partitions),
+        runs(node.status.publishing, 'shard '),
+        runs(node.status.shards.filter(shard => !node.status.publishing.includes(shard)), 'shard '),
+      ].map(text => (node.silent ? '–' : text)),
+    ]));
 }
 
-/** Writes 0, 1, 2, 5 as "0–2, 5". */
-function runs(numbers, prefix = '') {
-  const all = new Set(numbers);
-  const parts = [...all].sort((a, b) => a - b).filter(first => !all.has(first - 1)).map(first => {
-    let last = first;
-    while (all.has(last + 1)) last++;
-    return last === first ? first : `${first}–${last}`;
-  });
-  return parts.length ? prefix + parts.join(', ') : '–';
-}
+const brokerTable = cluster =>
+  tableOr('None is known yet.', ['Broker', 'State', 'Address', 'Leads input partitions'], cluster.brokers.map(broker =>
+    [String(broker.id), broker.up ? state('exact', 'Up') : state('late', 'Down'), broker.address || '–', runs(broker.leads)]));
+
+const errorTable = cluster =>
+  tableOr('None.', ['Last', 'Times', 'Node', 'Message'], cluster.errors.slice(0, 12).map(({ latest, count, last_ms: lastMs }) =>
+    [clock(lastMs), whole(count), latest.node, element('span.message', null, latest.kind === 'ERROR' && state('late', 'Error'), latest.text)]));
+
+const deadLetterTable = cluster =>
+  tableOr('None.', ['Last', 'At least', 'Reason', 'The latest is at'], cluster.dead_letters.slice(0, 12).map(({ latest, count, last_ms: lastMs }) =>
+    [clock(lastMs), whole(count), element('span.message', null, latest.reason), `partition ${latest.partition}, offset ${latest.offset}`]));

@@ -1,4 +1,4 @@
-// The table of the values of the first group field (campaigns) that the token covers, largest first.
+// The table of the values of the first group field (campaigns) that the token covers.
 import { get } from './api.js';
 import { cells, element, fill, link, table } from './dom.js';
 import * as words from './words.js';
@@ -6,8 +6,11 @@ import * as words from './words.js';
 const LISTED = 20;
 const TYPING_MS = 250;
 
-// Outlives the view, so that picking from a search does not clear it.
+const REFETCH_MS = 60_000;
+
+// These outlive the view, so that picking from the list does not reset it.
 let search = '';
+let sort = '';
 
 /** Totals by the first group field or, for a query that has no totals, the latest window's values. */
 export async function find(query, params, signal) {
@@ -24,12 +27,14 @@ export class Leaders {
   #list = element('div.found');
   #summary;
   #typing;
+  #fetchedMs = 0;
 
   constructor(view) {
     this.view = view;
     this.thing = words.noun(view.field);
     const [first, ...rest] = view.totalled;
     this.measures = [first, rest.find(measure => measure.kind === 'ratio') ?? rest[0]].filter(Boolean);
+    if (![view.field, ...this.measures.map(measure => measure.name)].includes(sort.replace(/^-/, ''))) sort = '';
     const input = element('input', {
       type: 'search', placeholder: `Find a ${this.thing}`, 'aria-label': `Find a ${this.thing}`, value: search,
       oninput: () => {
@@ -51,8 +56,8 @@ export class Leaders {
     if (summary.error) return;
     const first = !this.#summary;
     this.#summary = summary;
-    // A search is answered once, and says when.
-    if (!search || first) this.#refresh();
+    // The stream brings only the largest. Any other list costs a request, and says how old it is.
+    if ((!search && !sort) || first || Date.now() - this.#fetchedMs > REFETCH_MS) this.#refresh();
   }
 
   #range() {
@@ -60,13 +65,14 @@ export class Leaders {
   }
 
   async #refresh() {
-    const asked = search;
-    if (!asked && this.#summary) {
+    const asked = { search, sort };
+    if (!search && !sort && this.#summary) {
       const { groups, leaders } = this.#summary;
       return this.#draw(groups, leaders, words.period(this.view.period, this.#summary));
     }
-    const found = await find(this.view.query, { ...this.#range(), top: LISTED, search: asked }, this.view.signal).catch(problem => problem);
-    if (asked !== search) return;
+    this.#fetchedMs = Date.now();
+    const found = await find(this.view.query, { ...this.#range(), top: LISTED, search, ...(sort && { sort }) }, this.view.signal).catch(problem => problem);
+    if (asked.search !== search || asked.sort !== sort) return;
     if (found.rows) this.#draw(found.groups, found.rows, found.to && `as of ${words.clock(found.to)}`);
     else fill(this.#list, element('p.soft', null, found.message));
   }
@@ -74,16 +80,31 @@ export class Leaders {
   #draw(count, rows, when) {
     const { field, pick } = this.view;
     const size = row => row.measures?.[this.measures[0].name].estimate ?? 0;
-    const howMany = `${count > rows.length ? `the largest ${rows.length} of ` : ''}${count} ${count === 1 ? this.thing : words.plural(this.thing)}`;
+    const howMany = `${count > rows.length ? `the ${sort ? 'first' : 'largest'} ${rows.length} of ` : ''}${count} ${count === 1 ? this.thing : words.plural(this.thing)}`;
     fill(this.#note, [howMany, when].filter(Boolean).join(' · '));
     const lines = rows.map(row => {
       const value = row.group[field];
       return element(String(value ?? '') === pick ? 'tr.focused' : 'tr', null, cells(
         element('a', { href: link({ pick: value ?? '', focus: undefined }) }, words.valueName(value),
-          size(row) > 0 && element('span.bar', { style: { width: `${(100 * size(row)) / size(rows[0])}%` } })),
+          size(row) > 0 && element('span.bar', { style: { width: `${(100 * size(row)) / Math.max(...rows.map(size))}%` } })),
         ...this.measures.map(measure => words.figure(measure, row.measures[measure.name]))));
     });
-    const headings = [field, ...this.measures.map(measure => measure.name)].map(words.label);
-    fill(this.#list, lines.length ? table(headings, lines) : element('p.soft', null, `No ${this.thing} matches.`));
+    const headings = [field, ...this.measures.map(measure => measure.name)].map(name => this.#heading(name));
+    fill(this.#list, lines.length ? table(headings, lines) : element('p.soft', null, search ? `No ${this.thing} matches.` : 'None has events in this period.'));
+  }
+
+  /** Sorts all of the values, and not only those that are listed. A second press turns the order round. */
+  #heading(name) {
+    if (!this.measures.length) return words.label(name);
+    const usual = `-${this.measures[0].name}`;
+    const current = sort || usual;
+    const arrow = current === name ? ' ↑' : current === `-${name}` ? ' ↓' : '';
+    const onclick = () => {
+      const ascending = arrow ? current !== name : name === this.view.field;
+      sort = ascending ? name : `-${name}`;
+      if (sort === usual) sort = '';
+      this.#refresh();
+    };
+    return element('button.sort', { onclick, title: `Sort by ${words.noun(name)}` }, words.label(name) + arrow);
   }
 }

@@ -32,7 +32,7 @@ export class RecentWindows {
         element('h2', null, 'Window by window', element('small', null, ` each ${words.seconds(job.window_ms)}`)),
         choices('Time range', ranges, this.range, range => link({ range })),
         element('button', { id: 'csv', onclick: download }, 'CSV')),
-      element('div.columns', null, this.charts.map(({ measure, chart }) => card(words.label(measure.name) + by, null, chart.node))),
+      element('div.columns', null, this.charts.map(({ measure, chart }) => card(words.label(measure.name) + by, measure.kind === 'ratio' && 'a gap is a window in which it is not known', chart.node))),
       element('div.columns', null,
         card('Latest window', split && `choose a ${split} to see its band up close`, this.#table),
         card('How far to trust each window', 'oldest to newest', this.#strip, words.glossary(query))),
@@ -122,6 +122,7 @@ export class RecentWindows {
 /** A group without a row is at most what the window says of unlisted groups. */
 function boundIn(window, row, measure) {
   const unlisted = window?.unlisted[measure.name];
+  if (row && words.isUnknown(measure, row.measures[measure.name])) return null;
   return row ? row.measures[measure.name] : unlisted && { estimate: 0, ...unlisted };
 }
 

@@ -10,13 +10,15 @@ import * as words from './words.js';
 
 const PERIODS = new Map([['today', 'Today'], ['1h', '1 h'], ['6h', '6 h'], ['24h', '24 h']]);
 
+const zone = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
+
 export async function showResults(root, job, query, params, signal) {
   while (query.group_by.length && !params.has('pick') && !signal.aborted) {
     try {
-      const { rows } = await find(query, { last: '1m', top: 1 }, signal);
+      const rows = await largestLately(query, signal);
       showConnection('live');
       if (rows.length) return location.replace(link({ pick: rows[0].group[query.group_by[0]] ?? '' }));
-      fill(root, notice('No events yet', 'Windows are closing, but the recent ones were empty. Results appear here as soon as there are some.'));
+      fill(root, notice('No events yet', 'Windows are closing, but they have been empty. Results appear here as soon as there are some.'));
     } catch (problem) {
       if (signal.aborted) return;
       showConnection(problem.status ? 'waiting' : 'disconnected');
@@ -25,6 +27,15 @@ export async function showResults(root, job, query, params, signal) {
     await pause(1500);
   }
   if (!signal.aborted) show(root, new View(job, query, params, signal));
+}
+
+/** The shortest of these ranges that has events is the cheapest to ask about. */
+async function largestLately(query, signal) {
+  for (const last of ['1m', 'today', '24h']) {
+    const { rows } = await find(query, { last, tz: zone(), top: 1 }, signal);
+    if (rows.length) return rows;
+  }
+  return [];
 }
 
 /** What the address asks for, and how the parts of the page ask the gateway about it. */
@@ -89,8 +100,7 @@ function show(root, view) {
     if (!endMs) fill(subtitle, 'Waiting for the first window');
   };
   view.every(2000, showFreshness);
-  const tz = Intl.DateTimeFormat().resolvedOptions().timeZone;
-  follow(view.path('dashboard'), { ...(field && { pick }), last: view.period, tz }, view.signal, {
+  follow(view.path('dashboard'), { ...(field && { pick }), last: view.period, tz: zone() }, view.signal, {
     onOpen: () => {
       connected = true;
       showFreshness();

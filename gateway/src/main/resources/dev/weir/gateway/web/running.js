@@ -16,6 +16,7 @@ export class RunningTotal {
   #title = element('small');
   #figure = element('strong', null, '–');
   #range = element('p.range');
+  #outlook = element('p.range.outlook');
   #others = element('dl.figures');
   #makeUp = element('div.make-up');
   #audit = element('p.audit');
@@ -35,7 +36,7 @@ export class RunningTotal {
     fill(this.#title, words.label(this.measure.name));
     this.node = element('section.card.running', null,
       element('div.headline', null,
-        element('div', null, this.#title, this.#figure, this.#range),
+        element('div', null, this.#title, this.#figure, this.#range, this.#outlook),
         element('div.aside', null, this.#others, this.budgetKey && this.#budgetInput())),
       this.chart.node,
       this.#makeUp,
@@ -45,6 +46,7 @@ export class RunningTotal {
   receive(summary) {
     if (summary.error) {
       fill(this.#figure, '–');
+      fill(this.#outlook);
       fill(this.#range, summary.error === 'catching_up' ? 'Still loading that far back.' : summary.message);
       return;
     }
@@ -54,7 +56,12 @@ export class RunningTotal {
     const quality = words.qualityOfBound(bound, total, this.view.query.target);
     fill(this.#title, `${words.label(this.measure.name)} ${words.period(this.view.period, summary)}`);
     fill(this.#figure, words.estimate(this.measure, bound));
-    fill(this.#range, words.badge(quality, words.because([total])), this.#rangeInWords(bound, summary));
+    fill(this.#range, words.badge(quality), this.#rangeInWords(bound, summary));
+    const inexact = Object.values(total.measures).some(each => each.low !== each.high);
+    fill(this.#outlook, [
+      inexact && words.whenExact(this.view.job, summary),
+      total.invalid_input_seen && 'Some events in the stream were malformed, not necessarily these. They add nothing to sums.',
+    ].filter(Boolean).join(' '));
     fill(this.#others, this.otherMeasures.map(measure => element('div', null,
       element('dt', null, words.label(measure.name)), element('dd', null, words.figure(measure, total.measures[measure.name])))));
     fill(this.#makeUp, makeUp(summary));
@@ -68,8 +75,9 @@ export class RunningTotal {
     const { full } = this.unit;
     if (bound.low === bound.high) return 'Every event was counted.';
     const proviso = total.basis === 'extrapolated' ? ', if the events that were skipped were like the rest' : '';
-    if (bound.high !== null) return `Between ${full(bound.low)} and ${full(bound.high)} with ${words.percent(confidence)} confidence${proviso}.`;
     const pace = total.pace[this.measure.name];
+    const advice = pace && this.unit.money ? ` Plan on ${full(pace)}.` : '';
+    if (bound.high !== null) return `Between ${full(bound.low)} and ${full(bound.high)} with ${words.percent(confidence)} confidence${proviso}.${advice}`;
     return `At least ${full(bound.low ?? 0)}. Some input is unread, so there is no upper limit until it is recounted.`
       + (pace ? ` Plan on ${full(pace)}.` : '');
   }
@@ -98,8 +106,10 @@ export class RunningTotal {
 
   #draw() {
     const budget = this.#budget();
-    const spent = this.#summary?.total.measures[this.measure.name].estimate ?? 0;
-    fill(this.#budgetShare, budget > 0 && `${words.percent(spent / budget)} spent`).classList.toggle('alarm', spent > budget);
+    const least = this.#summary?.total.measures[this.measure.name].low ?? 0;
+    const spent = this.#summary?.total.pace?.[this.measure.name] ?? least;
+    const shares = new Set([least, spent].map(amount => words.percent(amount / budget)));
+    fill(this.#budgetShare, budget > 0 && `${[...shares].join(' to ')} spent`).classList.toggle('alarm', spent > budget);
     if (!this.#points.length) return;
     const bounds = this.#points.map(point => point.measures[this.measure.name]);
     const lines = [{ name: `${words.label(this.measure.name)} so far, with its range`, color: seriesColor(0), bounds }];

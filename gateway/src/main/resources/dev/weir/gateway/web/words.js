@@ -6,7 +6,7 @@ const ABBREVIATIONS = new Map([['ctr', 'click rate']]);
 const REASONS = new Map([
   ['accuracy', 'the range is wider than the target'],
   ['missing_input', 'some events could not be read in time, so the range allows for the worst'],
-  ['invalid_input', 'some events were malformed'],
+  ['invalid_input', 'some events in the stream were malformed, and add nothing to sums'],
 ]);
 
 export const noun = name => ABBREVIATIONS.get(name) ?? name.replace(/_id$/, '').replaceAll('_', ' ');
@@ -41,18 +41,33 @@ export function unitOf(measure) {
     return { full: finePercent, axis: percent };
   }
   if (measure.field?.endsWith('_micros') && measure.scale === 1) return money;
+  if (measure.kind === 'count' && measure.scale === 1) return { full: whole, axis: compact };
   return { full: value => (value < 1000 ? significant : whole)(value), axis: compact };
 }
 
-export const estimate = (measure, bound) => (bound?.estimate == null ? '–' : unitOf(measure).full(bound.estimate));
-
 const arm = bound => Math.max(bound.estimate - bound.low, (bound.high ?? Infinity) - bound.estimate);
+
+/** A ratio whose range reaches past twice its estimate says nothing that a reader could use. */
+export const isUnknown = (measure, bound) =>
+  measure.kind === 'ratio' && bound.low !== bound.high && !(arm(bound) <= bound.estimate);
+
+export const estimate = (measure, bound) =>
+  (isUnknown(measure, bound) ? 'Not known yet' : bound.estimate === null ? '–' : unitOf(measure).full(bound.estimate));
+
+/** When figures that are estimates now will be exact. */
+export function whenExact({ recounts }, { exact_by: exactBy }) {
+  if (recounts === 'off') return 'This job makes no recounts, so it will stay an estimate.';
+  if (recounts !== 'all') return 'It will narrow when its least certain windows are recounted.';
+  if (!exactBy) return 'It will be exact once Weir has spare capacity to recount, which is usually within minutes of a burst’s end.';
+  const minute = new Date(Math.ceil(exactBy / 60_000) * 60_000);
+  return `Weir is recounting, and it should be exact by ${minute.toLocaleTimeString([], { timeStyle: 'short', hourCycle: 'h23' })}.`;
+}
 
 /** The wider arm of a bound; nothing if it is exact. */
 function margin(measure, bound) {
   if (bound.low === bound.high) return '';
   if (bound.high === null) return bound.low ? `at least ${unitOf(measure).full(bound.low)}` : 'uncertain';
-  if (!bound.estimate) return `up to ${unitOf(measure).full(bound.high)}`;
+  if (!(arm(bound) <= bound.estimate)) return `up to ${unitOf(measure).full(bound.high)}`;
   return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(arm(bound) / bound.estimate)}`;
 }
 
@@ -62,9 +77,10 @@ const range = (measure, bound) =>
     : `From ${unitOf(measure).full(bound.low ?? 0)} to ${bound.high === null ? 'no limit' : unitOf(measure).full(bound.high)}`;
 
 /** An estimate with its margin. */
-export const figure = (measure, bound) =>
-  element('span', { title: range(measure, bound) },
-    estimate(measure, bound), margin(measure, bound) && element('small', null, margin(measure, bound)));
+export const figure = (measure, bound) => (isUnknown(measure, bound)
+  ? element('span.unknown', { title: 'Too few of its events have been read.' }, estimate(measure, bound))
+  : element('span', { title: range(measure, bound) },
+    estimate(measure, bound), margin(measure, bound) && element('small', null, margin(measure, bound))));
 
 /** Which stretch of time a summary covers, such as "today" or "since 14:15". */
 export function period(asked, { from, clipped }) {
@@ -89,8 +105,11 @@ export const because = rows =>
 
 const weakestBasis = rows => ['extrapolated', 'sampled'].find(basis => rows.some(row => row.basis === basis)) ?? 'exact';
 
+/** A malformed event marks every row of its window, whichever group sent it, and makes none less certain. */
+const isDegraded = row => row.reasons.some(reason => reason !== 'invalid_input');
+
 /** The worst that can be said of some rows: degraded, or else what their bounds rest on. */
-export const qualityOf = rows => (rows.some(row => row.degraded) ? 'degraded' : weakestBasis(rows));
+export const qualityOf = rows => (rows.some(isDegraded) ? 'degraded' : weakestBasis(rows));
 
 /** The quality of one measure of a row, whose other measures may be worse. */
 export function qualityOfBound(bound, row, target) {
@@ -102,16 +121,27 @@ export function qualityOfBound(bound, row, target) {
 export const badge = (quality, title) => element(`span.badge.${quality}`, { title }, label(quality));
 
 export const badges = rows =>
-  [badge(weakestBasis(rows)), rows.some(row => row.degraded) && badge('degraded'), rows.some(row => row.late) && badge('late')];
+  [badge(weakestBasis(rows)), rows.some(isDegraded) && badge('degraded'), rows.some(row => row.late) && badge('late')];
 
 export function glossary(query) {
   const meanings = {
     exact: 'Every event was counted. There is no error.',
     sampled: `Every event was seen, and a random sample was read in full. The truth is in the band at least ${percent(query.confidence)} of the time.`,
     extrapolated: `Some events were skipped unseen. The band makes the same promise, if they were like the ones that were read.`,
-    degraded: `The band is wider than ±${percent(query.target)}, or events were missing or malformed. Go by the band, not the line.`,
+    degraded: `The band is wider than ±${percent(query.target)}, or events were missing. Go by the band, not the line.`,
     late: `Published more than ${seconds(query.deadline_ms)} after its window ended. The numbers still hold.`,
   };
   return element('dl.glossary', null, Object.entries(meanings).map(([quality, meaning]) =>
     element('div', null, element('dt', null, badge(quality)), element('dd', null, meaning))));
+}
+
+/** Writes 0, 1, 2, 5 as "0–2, 5". */
+export function runs(numbers, prefix = '') {
+  const all = new Set(numbers);
+  const parts = [...all].sort((a, b) => a - b).filter(first => !all.has(first - 1)).map(first => {
+    let last = first;
+    while (all.has(last + 1)) last++;
+    return last === first ? first : `${first}–${last}`;
+  });
+  return parts.length ? prefix + parts.join(', ') : '–';
 }

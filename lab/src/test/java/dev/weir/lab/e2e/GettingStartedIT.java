@@ -22,10 +22,13 @@ class GettingStartedIT {
 
   /** The commands that keep their terminal, and what each prints when the reader may go on. */
   private static final Map<String, String> FOREGROUND =
-      Map.of("kafka", "Kafka is ready", "run", "is running", "tail", "");
+      Map.of(
+          "kafka", "Kafka is ready", "run", "is running", "tail", "", "bot", "2000 of 5000 spent");
 
   @TempDir private Path folder;
   private final Map<String, Child> terminals = new HashMap<>();
+
+  private final Map<String, Child> finished = new HashMap<>();
 
   @AfterEach
   void closeTerminals() {
@@ -48,10 +51,15 @@ class GettingStartedIT {
         .atMost(Site.PATIENCE)
         .untilAsserted(() -> assertThat(terminals.get("tail").output()).contains(shown));
     after.forEach(this::type);
+    assertThat(finished.get("curl").output())
+        .contains("\"shop\":\"lisbon\"", "\"low\":4200", "\"stale\":false");
+    assertThat(finished.get("recount").output()).contains("\"berlin\",2000", "\"lisbon\",4200");
   }
 
   private void type(String block) {
-    String command = block.split(" ", -1)[1];
+    String[] words = block.split(" ", -1);
+    String command =
+        words[0].equals("./weir") ? words[1] : words[0].endsWith("bot.py") ? "bot" : words[0];
     String script = "cd \"$0\" && exec " + block;
     Path log = folder.resolve("terminal-" + Integer.toHexString(block.hashCode()));
     Child terminal = Child.start(List.of("bash", "-c", script, Home.path().toString()), log);
@@ -62,6 +70,7 @@ class GettingStartedIT {
           .untilAsserted(() -> assertThat(terminal.output()).contains(FOREGROUND.get(command)));
     } else {
       Site.succeed(terminal);
+      finished.put(command, terminal);
     }
   }
 

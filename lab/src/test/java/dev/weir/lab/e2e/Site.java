@@ -10,6 +10,7 @@ import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.Summaries;
 import dev.weir.cli.watch.WindowSummary;
+import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.query.JobFile;
@@ -157,7 +158,8 @@ final class Site implements AutoCloseable {
   }
 
   ClusterStatus status() {
-    return ClusterStatus.read(kafka, JobFile.parse(jobText), 1, System.currentTimeMillis());
+    return ClusterStatus.read(
+        kafka, JobFile.parse(jobText), Charter.read(kafka, topics()).orElseThrow());
   }
 
   /** Every committed record of a topic of results. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.disjoint;
 
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,8 +47,10 @@ public final class Roles implements AutoCloseable {
   }
 
   private void hearStatus(ConsumerRecord<byte[], byte[]> record) {
-    NodeStatus status = Json.read(record.value(), NodeStatus.class);
-    statuses.put(hostOf(status.node()), new Heard(status, System.currentTimeMillis()));
+    NodeStatus.parse(record.value())
+        .ifPresent(
+            status ->
+                statuses.put(hostOf(status.node()), new Heard(status, System.currentTimeMillis())));
   }
 
   private void hearLedger(ConsumerRecord<byte[], byte[]> record) {

@@ -1,0 +1,60 @@
+package dev.weir.engine;
+
+import dev.weir.engine.kafka.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** Sends a node's notes to the status topic, a few a second at most. The rest are dropped. */
+final class NoteSender implements Worker.Task {
+
+  private static final long EVERY_MS = 250;
+
+  private final String node;
+  private final Producer<byte[], byte[]> producer;
+  private final String topic;
+  private final Queue<NodeNote> waiting = new ArrayBlockingQueue<>(32);
+  private volatile boolean stoppedInOrder;
+
+  NoteSender(String node, Producer<byte[], byte[]> producer, String topic) {
+    this.node = node;
+    this.producer = producer;
+    this.topic = topic;
+  }
+
+  /** For any thread. It never waits. */
+  void offer(NodeNote.Kind kind, String text) {
+    String start = text.substring(0, Math.min(text.length(), NodeNote.LONGEST_TEXT));
+    waiting.offer(new NodeNote(node, kind, start));
+  }
+
+  /** Makes the last note say that the node stopped on purpose. */
+  void markStoppedInOrder() {
+    stoppedInOrder = true;
+  }
+
+  @Override
+  public void step() {
+    Worker.rest(EVERY_MS);
+    NodeNote note = waiting.poll();
+    if (note != null) {
+      send(note);
+    }
+  }
+
+  @Override
+  public void finish() {
+    if (stoppedInOrder) {
+      send(new NodeNote(node, NodeNote.Kind.STOPPED, "Stopped on request."));
+    } else {
+      waiting.forEach(this::send); // These say why it failed.
+    }
+  }
+
+  private void send(NodeNote note) {
+    byte[] key = node.getBytes(StandardCharsets.UTF_8);
+    var unused = producer.send(new ProducerRecord<>(topic, key, Json.write(note)));
+  }
+}

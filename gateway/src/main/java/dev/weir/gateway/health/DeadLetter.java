@@ -1,0 +1,16 @@
+package dev.weir.gateway.health;
+
+import dev.weir.engine.kafka.Json;
+import java.util.Optional;
+
+/** A record of the dead-letter topic: where an invalid event is, and what is wrong with it. */
+public record DeadLetter(int partition, long offset, String reason) {
+
+  private static final int LONGEST_REASON = 300;
+
+  /** Empty for junk. */
+  public static Optional<DeadLetter> parse(byte[] json) {
+    return Json.parse(json, DeadLetter.class)
+        .filter(letter -> letter.reason != null && letter.reason.length() <= LONGEST_REASON);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.weir.gateway.health;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/**
+ * One thing that whoever is on call should know.
+ *
+ * @param subject the node, broker, topic or field that it is about; empty if it is the whole job
+ * @param detail what was seen, and what it means for results
+ * @param advice what to do
+ */
+public record Trouble(
+    Cause cause, Severity severity, String subject, String headline, String detail, String advice) {
+
+  /** Whose trouble it is, in the order in which one explains the next. */
+  public enum Cause {
+    KAFKA,
+    NODE,
+    NO_INPUT,
+    BAD_INPUT,
+    /** Weir is sampling, as it is designed to. */
+    OVERLOAD,
+    /** What clients see: results that are overdue, late, short of input or failing their audit. */
+    RESULTS;
+
+    @JsonValue
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The worst comes first. */
+  public enum Severity {
+    /** Act now. */
+    ALARM,
+    /** Results are still good, but somebody has something to mend. */
+    WARNING,
+    /** Nothing is broken. */
+    NOTICE;
+
+    @JsonValue
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}
