@@ -72,7 +72,7 @@ public final class KafkaProbe implements AutoCloseable {
   public static KafkaState look(KafkaSettings kafka, Topics own, Optional<String> inputTopic) {
     try (KafkaProbe probe = new KafkaProbe(kafka, own, inputTopic, System::currentTimeMillis)) {
       while (probe.contacts.isEmpty() && probe.rounds < MOST_SILENT_ROUNDS) {
-        probe.round(() -> probe.topics.stream().anyMatch(probe::isListed));
+        probe.step();
       }
       for (int left = MOST_SILENT_ROUNDS; left > 0 && !probe.hasHeardAll(); left--) {
         probe.round(probe::hasHeardAll);
@@ -81,9 +81,9 @@ public final class KafkaProbe implements AutoCloseable {
     }
   }
 
-  /** Asks, listens for a second, and says what it now knows. */
+  /** Asks, listens for a second or until it first learns of brokers, and says what it knows. */
   public KafkaState step() {
-    round(() -> false);
+    round(() -> contacts.isEmpty() && topics.stream().anyMatch(this::isListed));
     return state();
   }
 

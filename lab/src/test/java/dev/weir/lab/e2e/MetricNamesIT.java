@@ -1,6 +1,7 @@
 package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.Home;
 import dev.weir.cli.local.Ports;
@@ -30,8 +31,14 @@ class MetricNamesIT {
       site.startNodeOn(port);
       site.awaitWindows(windows -> !windows.isEmpty());
       var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"));
+      HttpClient client = HttpClient.newHttpClient();
+      // A series for each broker can appear only once the gateway has learned of the brokers.
       String served =
-          HttpClient.newHttpClient().send(request.build(), BodyHandlers.ofString()).body();
+          await()
+              .atMost(Site.PATIENCE)
+              .until(
+                  () -> client.send(request.build(), BodyHandlers.ofString()).body(),
+                  text -> text.contains("weir_kafka_broker_up"));
 
       for (String file :
           List.of(
