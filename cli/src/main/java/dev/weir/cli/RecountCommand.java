@@ -108,7 +108,7 @@ final class RecountCommand implements Callable<Integer> {
       String range, List<Field> fields, List<String> group, List<BigDecimal> values) {
     StringJoiner line = new StringJoiner(",", "", "\n").add(range);
     for (int i = 0; i < fields.size(); i++) {
-      line.add(CsvFormat.cell(fields.get(i), group.get(i)));
+      line.add(CsvFormat.cell(fields.get(i), fields.get(i).literal(group.get(i))));
     }
     values.forEach(
         value -> line.add(value == null ? "" : value.stripTrailingZeros().toPlainString()));

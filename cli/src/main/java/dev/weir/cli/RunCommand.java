@@ -116,11 +116,7 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private String jobText() {
-    try {
-      return job == null ? JobFile.defaultText() : Files.readString(job);
-    } catch (IOException e) {
-      throw new SetupException("Cannot read the job file " + job + ". Check the path in --job.", e);
-    }
+    return job == null ? JobFile.defaultText() : JobFile.read(job);
   }
 
   private OptionalLong startMs() {

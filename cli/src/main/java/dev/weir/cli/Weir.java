@@ -17,6 +17,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       DemoCommand.class,
+      InitCommand.class,
+      CheckCommand.class,
       RunCommand.class,
       ReplayCommand.class,
       RecountCommand.class,

@@ -14,6 +14,8 @@ import dev.weir.query.sql.SqlQuery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +32,6 @@ public final class JobFile {
   private static final String NAME_CHARACTERS = "A-Za-z0-9_.@$-";
 
   private static final Pattern NAME = Pattern.compile("[" + NAME_CHARACTERS + "]{1,100}");
-  private static final int MAX_FIELDS = 64;
 
   private JobFile() {}
 
@@ -40,6 +41,16 @@ public final class JobFile {
       return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The text of a job file. */
+  public static String read(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new SetupException(
+          "Cannot read the job file " + file + ". Check the path in --job.", e);
     }
   }
 
@@ -64,7 +75,8 @@ public final class JobFile {
         "recounts",
         "bounds");
     String topic = topicName(file.require("topic", "impressions"));
-    Schema schema = new Schema(topic, fields(file.require("fields", "{region: {type: text}}")));
+    Schema schema =
+        new Schema(topic, FieldSettings.read(file.require("fields", "{region: {type: text}}")));
 
     List<Query> queries = new ArrayList<>();
     long windowMs = 0;
@@ -102,6 +114,11 @@ public final class JobFile {
             "%s is both summed and part of the stratum. Give a `key` or `strata` without it.",
             schema.names().get(field));
       }
+      if (!job.peek() && !job.fields().get(field).hasMax()) {
+        throw file.wrong(
+            "with `peek: false` an event's size is its field's max, but %s has none. Give it one.",
+            job.fields().get(field).name());
+      }
     }
     return job;
   }
@@ -130,49 +147,16 @@ public final class JobFile {
     return setting.text();
   }
 
-  private static String name(Setting entry) {
-    if (!NAME.matcher(entry.name()).matches()) {
+  /** Whether a field, a member on its path or a query may have this name. */
+  public static boolean isName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  static String name(Setting entry) {
+    if (!isName(entry.name())) {
       throw entry.wrong("a name may use up to 100 ASCII letters, digits and the signs _ . @ $ -");
     }
     return entry.name();
-  }
-
-  private static List<Field> fields(Setting fields) {
-    if (fields.entries().size() > MAX_FIELDS) {
-      throw fields.wrong("a job reads at most %d. List only those that it needs.", MAX_FIELDS);
-    }
-    return fields.entries().stream().map(JobFile::field).toList();
-  }
-
-  private static Field field(Setting entry) {
-    if (entry.name().equals(Schema.LOG_TIME)) {
-      throw entry.wrong("%s names the log's clock, so no field can have that name.", entry.name());
-    }
-    entry.allowOnly("type", "optional", "values", "min", "max");
-    Setting type = entry.require("type", "text");
-    Field field =
-        switch (type.text()) {
-          case "text" -> textField(entry);
-          case "integer" -> integerField(entry);
-          default -> throw type.wrong("there is no type '%s'. Use text or integer.", type.text());
-        };
-    return entry.find("optional").map(Setting::flag).orElse(false) ? field.asOptional() : field;
-  }
-
-  private static Field textField(Setting entry) {
-    entry.allowOnly("type", "optional", "values");
-    List<Setting> values = entry.find("values").map(Setting::items).orElse(List.of());
-    return Field.text(name(entry), values.stream().map(Setting::text).toArray(String[]::new));
-  }
-
-  private static Field integerField(Setting entry) {
-    entry.allowOnly("type", "optional", "min", "max");
-    long min = entry.find("min").map(Setting::integer).orElse(Long.MIN_VALUE);
-    long max = entry.find("max").map(Setting::integer).orElse(Long.MAX_VALUE);
-    if (min > max) {
-      throw entry.wrong("min (%d) is above max (%d). Swap them.", min, max);
-    }
-    return Field.integer(name(entry), min, max);
   }
 
   private static SqlQuery sql(Setting entry, Schema schema) {
@@ -242,14 +226,18 @@ public final class JobFile {
     return List.copyOf(strata);
   }
 
-  /** The group and the text that its counts filter on, which makes those counts exact. */
+  /**
+   * The group, and the text and booleans that its counts filter on, which makes those counts exact.
+   */
   private static List<Integer> defaultStrata(Query query, List<Field> fields) {
     Stream<Integer> filtered =
         query.measures().stream()
             .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
             .filter(aggregate -> aggregate.field() == Aggregate.COUNT)
             .flatMap(count -> fieldsRead(count.filter()))
-            .filter(field -> fields.get(field).type() == Field.Type.TEXT);
+            .filter(
+                field ->
+                    fields.get(field).isText() || fields.get(field).type() == Field.Type.BOOLEAN);
     return Stream.concat(query.groupBy().stream(), filtered)
         .filter(field -> !fields.get(field).optional())
         .distinct()

@@ -33,10 +33,6 @@ public final class JsonDecoder implements Decoder {
   private final NameSearch sizeSearch;
   private final NameSearch sizeAndStratumSearch;
 
-  // Made in advance, so that a flood of invalid events allocates nothing either.
-  private final String[] missing;
-  private final String[] illegal;
-
   public JsonDecoder(Job job) {
     fields = job.fields();
     List<Integer> stratumFields = job.strata();
@@ -48,19 +44,20 @@ public final class JsonDecoder implements Decoder {
 
     List<FieldReader> keyParts = stratumFields.stream().map(field -> readers[field]).toList();
     keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
-    validator = new Validator(fields);
+    validator = new Validator(fields.stream().map(field -> field.path().get(0)).toList());
     sizeSearch = searchFor(IntStream.of(summed));
     sizeAndStratumSearch = searchFor(IntStream.concat(IntStream.of(summed), IntStream.of(strata)));
+  }
 
-    missing = fields.stream().map(field -> field.name() + " is missing").toArray(String[]::new);
-    illegal =
-        fields.stream()
-            .map(field -> field.name() + " is ill-formed or out of range")
-            .toArray(String[]::new);
+  /** Whether each of a job's fields is a top-level member of its own. */
+  static boolean canRead(Job job) {
+    List<Field> fields = job.fields();
+    return fields.stream().allMatch(field -> field.path().size() == 1)
+        && fields.stream().map(Field::path).distinct().count() == fields.size();
   }
 
   private NameSearch searchFor(IntStream wanted) {
-    return new NameSearch(wanted.mapToObj(field -> fields.get(field).name()).toList());
+    return new NameSearch(wanted.mapToObj(field -> fields.get(field).path().get(0)).toList());
   }
 
   @Override
@@ -114,7 +111,7 @@ public final class JsonDecoder implements Decoder {
       if (at == Validator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
         // The validator has passed the value, so only null begins with an n.
         if (!fields.get(field).optional() || (at != Validator.ABSENT && buffer[at] != 'n')) {
-          return at == Validator.ABSENT ? missing[field] : illegal[field];
+          return at == Validator.ABSENT ? readers[field].missing() : readers[field].illegal();
         }
         into.setNull(field);
       }

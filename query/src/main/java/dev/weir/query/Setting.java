@@ -27,6 +27,7 @@ record Setting(String path, String name, JsonNode node) {
       YAMLMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(YAMLParser.Feature.PARSE_BOOLEAN_LIKE_WORDS_AS_STRINGS) // NO is a country.
           .build();
 
@@ -109,16 +110,28 @@ record Setting(String path, String name, JsonNode node) {
     return node.booleanValue();
   }
 
-  long integer() {
-    if (!node.canConvertToExactIntegral() || !node.canConvertToLong()) {
-      throw expected("a whole number that fits in 64 bits");
+  /** A number, in units of its last digit. */
+  long units(int scale) {
+    try {
+      if (node.isNumber()) {
+        return node.decimalValue().scaleByPowerOfTen(scale).longValueExact();
+      }
+    } catch (ArithmeticException | NumberFormatException e) {
+      // It has too many digits, on one side of its point or the other.
     }
-    return node.longValue();
+    throw expected(
+        scale == 0
+            ? "a whole number that fits in 64 bits"
+            : "a number of up to 18 digits, at most " + scale + " of them after its point");
   }
 
   int count(int max) {
-    if (!node.isInt() || node.intValue() < 1 || node.intValue() > max) {
-      throw expected("a whole number from 1 to " + max);
+    return whole(1, max);
+  }
+
+  int whole(int min, int max) {
+    if (!node.isInt() || node.intValue() < min || node.intValue() > max) {
+      throw expected("a whole number from " + min + " to " + max);
     }
     return node.intValue();
   }

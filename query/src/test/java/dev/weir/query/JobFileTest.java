@@ -135,13 +135,14 @@ class JobFileTest {
           deadline: 2s       => deadline: 0s               => a duration from 100ms
           target: 1%         => target: 0.01               => a percentage, with its sign
           confidence: 95%    => confidence: 100%           => below 100%
-          type: integer      => type: float                => Use text or integer
+          type: integer      => type: float                => Use text, integer, decimal
           min: 0             => min: 2000000               => is above max
           min: 0             => min: 0.5                   => a whole number
           min: 0             => min: -1                    => a min of 0 or more
           min: 0             => values: [a]                => no setting 'values'
-          , max: 1000000     => ~~                         => known range
-          max: 1000000       => max: 1000000000001         => a max from 1 to 1000000000000
+          max: 1000000       => max: 0                     => no max or one above 0
+          type: integer      => type: decimal              => 'scale' is missing
+          region: {          => region: {path: a..b,       => join members' names with dots
           [impression, click] => []                        => a list such as
           region: {          => log_time: {                => log_time names the log's clock
           region: {          => re gion: {                 => a name may use
@@ -163,6 +164,7 @@ class JobFileTest {
         "  other: {sql: SELECT COUNT(*) n FROM impressions GROUP BY TUMBLE(INTERVAL '1' MINUTE)}";
 
     assertRefused(PACING + "strata: [region]", "Remove `strata` or `key`");
+    assertRefused(PACING.replace(", max: 1000000", "") + "peek: false", "Give it one");
     assertRefused(PACING + "shards: 0", "from 1 to");
     assertRefused(PACING + second, "share one window");
     assertRefused(PACING + "---\n" + PACING, "not one valid YAML document");

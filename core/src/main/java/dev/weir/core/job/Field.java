@@ -1,38 +1,142 @@
 package dev.weir.core.job;
 
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 
 /**
- * A top-level field of an event. Everywhere else a field is its index in {@link Job#fields()}.
+ * A value that a job reads from each event. Everywhere else a field is its index in {@link
+ * Job#fields()}.
  *
- * @param min the least legal value of an integer field
- * @param max the greatest legal value of an integer field: its cap
+ * <p>A value that is not text is held as a whole number of <i>units</i>: a decimal in units of its
+ * last digit, a boolean as 0 or 1, and a timestamp in milliseconds since the epoch. So sampling and
+ * merging know only text and integers, and {@link #literal} restores the type in a result.
+ *
+ * @param name what results call it
+ * @param path the names of the members that lead to it, from the top of the event
+ * @param scale the digits after a decimal's point; 0 for other types
+ * @param min the least legal value, in units
+ * @param max the greatest legal value, in units: its cap
  * @param values the legal values of a text field, or empty if any non-empty text is legal
  * @param optional whether it may be absent or null. An illegal value makes the event invalid either
  *     way.
  */
 public record Field(
-    String name, Type type, long min, long max, List<String> values, boolean optional) {
+    String name,
+    List<String> path,
+    Type type,
+    int scale,
+    long min,
+    long max,
+    List<String> values,
+    boolean optional) {
+
+  /** The first millisecond of the year 1, and the last of the year 9999, as in SQL. */
+  private static final long EARLIEST_MS = -62_135_596_800_000L;
+
+  private static final long LATEST_MS = 253_402_300_799_999L;
 
   /** What a field holds. */
   public enum Type {
     TEXT,
-    INTEGER
+    INTEGER,
+    DECIMAL,
+    BOOLEAN,
+    TIMESTAMP;
+
+    /** As a job file spells it. */
+    public String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   public Field {
+    path = List.copyOf(path);
     values = List.copyOf(values);
   }
 
   public static Field text(String name, String... values) {
-    return new Field(name, Type.TEXT, 0, 0, List.of(values), false);
+    return new Field(name, List.of(name), Type.TEXT, 0, 0, 0, List.of(values), false);
   }
 
   public static Field integer(String name, long min, long max) {
-    return new Field(name, Type.INTEGER, min, max, List.of(), false);
+    return ofUnits(name, Type.INTEGER, 0, min, max);
+  }
+
+  /** A decimal whose limits are in units of its last digit. */
+  public static Field decimal(String name, int scale, long min, long max) {
+    return ofUnits(name, Type.DECIMAL, scale, min, max);
+  }
+
+  public static Field bool(String name) {
+    return ofUnits(name, Type.BOOLEAN, 0, 0, 1);
+  }
+
+  public static Field timestamp(String name) {
+    return ofUnits(name, Type.TIMESTAMP, 0, EARLIEST_MS, LATEST_MS);
+  }
+
+  private static Field ofUnits(String name, Type type, int scale, long min, long max) {
+    return new Field(name, List.of(name), type, scale, min, max, List.of(), false);
   }
 
   public Field asOptional() {
-    return new Field(name, type, min, max, values, true);
+    return new Field(name, path, type, scale, min, max, values, true);
+  }
+
+  public Field at(List<String> otherPath) {
+    return new Field(name, otherPath, type, scale, min, max, values, optional);
+  }
+
+  public boolean isText() {
+    return type == Type.TEXT;
+  }
+
+  /** Whether it is an integer or a decimal. */
+  public boolean isNumeric() {
+    return type == Type.INTEGER || type == Type.DECIMAL;
+  }
+
+  /** False for a number that only its 64 bits limit from above. */
+  public boolean hasMax() {
+    return max != Long.MAX_VALUE;
+  }
+
+  /**
+   * A value as results give it: 12.50 for 1250 hundredths, and true for 1.
+   *
+   * @param held text, or units in decimal; may be null
+   */
+  public String literal(String held) {
+    if (held == null) {
+      return null;
+    }
+    return switch (type) {
+      case DECIMAL -> BigDecimal.valueOf(Long.parseLong(held), scale).toPlainString();
+      case BOOLEAN -> Boolean.toString(held.equals("1"));
+      default -> held;
+    };
+  }
+
+  /**
+   * The one spelling that results have for a value, such as 12.50 for 12.5.
+   *
+   * @throws NumberFormatException if it is no value of this type
+   */
+  public String canonical(String literal) {
+    if (isText() || (type == Type.BOOLEAN && (literal.equals("true") || literal.equals("false")))) {
+      return literal;
+    }
+    if (type == Type.BOOLEAN) {
+      throw new NumberFormatException(literal);
+    }
+    if (type != Type.DECIMAL) {
+      return Long.toString(Long.parseLong(literal));
+    }
+    try {
+      return literal("" + new BigDecimal(literal).scaleByPowerOfTen(scale).longValueExact());
+    } catch (ArithmeticException e) {
+      throw new NumberFormatException(literal);
+    }
   }
 }

@@ -92,7 +92,7 @@ public final class Stratum {
       while (name[end] != END) {
         end++;
       }
-      if (job.fields().get(field).type() == Field.Type.INTEGER) {
+      if (!job.fields().get(field).isText()) {
         event.setNumber(field, numberAt(start, end));
       } else {
         event.setText(field, name, start, end - start);

@@ -33,6 +33,11 @@ public final class ExactScan {
   /** Sums stay below this in one partial, where they are doubles, however long the range is. */
   private static final double MOST_SUM = 0x1p52;
 
+  /** A higher cap says little of the values. A sum that outgrows the guess is not called exact. */
+  private static final double LARGEST_USEFUL_CAP = 1e12;
+
+  private static final double LIKELY_VALUE = 0x1p32;
+
   private final Range range;
   private final long spanId;
   private final Scanner scanner;
@@ -62,7 +67,8 @@ public final class ExactScan {
     allocation = new Plans(setup.layout(), setup.shards());
     double largestValue = 1;
     for (int channel = 1; channel < setup.layout().channels(); channel++) {
-      largestValue = Math.max(largestValue, setup.layout().cap(channel));
+      double cap = setup.layout().cap(channel);
+      largestValue = Math.max(largestValue, cap > LARGEST_USEFUL_CAP ? LIKELY_VALUE : cap);
     }
     mostEvents = MOST_SUM / largestValue;
     position = range.known().from();

@@ -49,7 +49,7 @@ public final class ResultJson {
   private final byte[][] beforeMeasure;
   private final IdentityHashMap<Set<Result.Reason>, byte[]> rowEnds = new IdentityHashMap<>();
   private final Function<Set<Result.Reason>, byte[]> rowEnd = this::rowEnd;
-  private final boolean[] isInteger;
+  private final Field[] groupFields;
 
   private ResultJson(Job job, Result result, Query query, boolean late) {
     this.job = job;
@@ -58,11 +58,11 @@ public final class ResultJson {
     this.late = late;
     rowStart = start("row").raw(",\"group\":{").take();
     beforeField = new byte[query.groupBy().size()][];
-    isInteger = new boolean[beforeField.length];
+    groupFields = new Field[beforeField.length];
     for (int i = 0; i < beforeField.length; i++) {
       Field field = job.fields().get(query.groupBy().get(i));
       beforeField[i] = json.raw(i == 0 ? "" : ",").string(field.name()).raw(":").take();
-      isInteger[i] = field.type() == Field.Type.INTEGER;
+      groupFields[i] = field;
     }
     beforeMeasure = new byte[query.measures().size()][];
     for (int i = 0; i < beforeMeasure.length; i++) {
@@ -121,8 +121,8 @@ public final class ResultJson {
     for (int i = 0; i < beforeField.length; i++) {
       String value = row.group().get(i);
       json.raw(beforeField[i]);
-      if (value != null && isInteger[i]) {
-        json.raw(value);
+      if (value != null && !groupFields[i].isText()) {
+        json.raw(groupFields[i].literal(value));
       } else {
         json.string(value);
       }

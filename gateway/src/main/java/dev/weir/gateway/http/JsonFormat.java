@@ -260,8 +260,8 @@ final class JsonFormat {
     for (int position = 0; position < fields.size(); position++) {
       String value = group.value(position);
       out.writeFieldName(fields.get(position).name());
-      if (value != null && fields.get(position).type() == Field.Type.INTEGER) {
-        out.writeNumber(Long.parseLong(value));
+      if (value != null && !fields.get(position).isText()) {
+        out.writeRawValue(value);
       } else {
         out.writeString(value);
       }

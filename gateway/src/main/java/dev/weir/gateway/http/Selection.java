@@ -38,13 +38,25 @@ record Selection(Query query, List<Field> fields, Filter filter, Access access) 
       }
       if (!asked.isEmpty()) {
         // Text is never empty, so the empty value is free to mean an absent field.
-        filter = filter.and(position, asked.stream().map(v -> v.isEmpty() ? null : v).toList());
+        Field field = fields.get(position);
+        filter =
+            filter.and(
+                position, asked.stream().map(v -> v.isEmpty() ? null : spelt(field, v)).toList());
       } else if (granted != null) {
         filter = filter.and(position, granted);
       }
     }
     params.rejectRest();
     return new Selection(query, fields, filter, access);
+  }
+
+  /** A value as results spell it. One that is not of the field's type matches no group. */
+  private static String spelt(Field field, String value) {
+    try {
+      return field.canonical(value);
+    } catch (NumberFormatException e) {
+      return value;
+    }
   }
 
   static boolean mayRead(Job job, Query query, Access access) {

@@ -217,8 +217,8 @@ public final class ResultParser {
         in.skipValue();
       } else {
         fields[field] = in.text();
-        if (fields[field] != null && job.fields().get(field).type() == Field.Type.INTEGER) {
-          fields[field] = Long.toString(Long.parseLong(fields[field]));
+        if (fields[field] != null) {
+          fields[field] = job.fields().get(field).canonical(fields[field]);
         }
       }
     }

@@ -156,8 +156,7 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private Job job() {
-    return JobFile.parse(
-        jobFile == null ? JobFile.defaultText() : new String(read(jobFile), UTF_8));
+    return JobFile.parse(jobFile == null ? JobFile.defaultText() : JobFile.read(jobFile));
   }
 
   private Verifier.Options options() {

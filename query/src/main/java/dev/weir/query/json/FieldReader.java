@@ -14,6 +14,10 @@ public final class FieldReader {
   private final Field field;
   private final Literal[] values;
 
+  // Made in advance, so that a flood of invalid events allocates nothing either.
+  private final String missing;
+  private final String illegal;
+
   /** Holds text that is not plain ASCII. It grows to the longest such text and is then reused. */
   private byte[] unescaped = new byte[64];
 
@@ -21,6 +25,18 @@ public final class FieldReader {
     this.index = index;
     this.field = field;
     this.values = field.values().stream().map(Literal::new).toArray(Literal[]::new);
+    missing = field.name() + " is missing";
+    illegal = field.name() + " is ill-formed or out of range";
+  }
+
+  /** Why an event without this field is invalid. */
+  public String missing() {
+    return missing;
+  }
+
+  /** Why an event is invalid if this field cannot be read. */
+  public String illegal() {
+    return illegal;
   }
 
   /** Reads the JSON value that begins at a position, in an event that stops at {@code end}. */
@@ -28,9 +44,39 @@ public final class FieldReader {
     if (at >= end) {
       return false;
     }
-    return field.type() == Field.Type.TEXT
-        ? readString(buffer, at, end, into)
-        : readNumber(buffer, at, end, into);
+    if (field.type() == Field.Type.INTEGER) {
+      return readNumber(buffer, at, end, into);
+    }
+    return field.isText() ? readString(buffer, at, end, into) : readOther(buffer, at, end, into);
+  }
+
+  private boolean readOther(byte[] buffer, int at, int end, Event into) {
+    int after = Tokens.scalar(buffer, at, end);
+    if (after == Tokens.BAD) {
+      return false;
+    }
+    if (buffer[at] != '"') {
+      return setScalar(buffer, at, after, into);
+    }
+    if (field.type() != Field.Type.TIMESTAMP) {
+      return false;
+    }
+    int length = unescape(buffer, at + 1, after);
+    return setNumber(Timestamps.epochMs(unescaped, 0, length), into);
+  }
+
+  /** Reads a well-formed JSON number, true, false or null. */
+  private boolean setScalar(byte[] buffer, int start, int end, Event into) {
+    byte first = buffer[start];
+    if (field.type() == Field.Type.BOOLEAN) {
+      return (first == 't' || first == 'f') && setNumber(first == 't' ? 1 : 0, into);
+    }
+    if (field.type() == Field.Type.DECIMAL) {
+      long units =
+          first > '9' ? Decimals.ILLEGAL : Decimals.units(buffer, start, end, field.scale());
+      return units != Decimals.ILLEGAL && setNumber(units, into);
+    }
+    return Tokens.integer(buffer, start, end) == end && setInteger(buffer, start, end, into);
   }
 
   /** Reads a part of a key, which is valid UTF-8 with no quotes or escapes. */
@@ -38,7 +84,11 @@ public final class FieldReader {
     if (field.type() == Field.Type.TEXT) {
       return setText(buffer, start, end, into);
     }
-    return Tokens.integer(buffer, start, end) == end && setInteger(buffer, start, end, into);
+    if (buffer[start] != '"' && Tokens.scalar(buffer, start, end) == end) {
+      return setScalar(buffer, start, end, into);
+    }
+    return field.type() == Field.Type.TIMESTAMP
+        && setNumber(Timestamps.epochMs(buffer, start, end), into);
   }
 
   private boolean readString(byte[] buffer, int quote, int end, Event into) {
@@ -54,11 +104,17 @@ public final class FieldReader {
     if (after == Tokens.BAD) {
       return false;
     }
+    int length = unescape(buffer, start, after);
+    return setText(unescaped, 0, length, into);
+  }
+
+  /** Puts a string's text in {@link #unescaped}, and gives its length. */
+  private int unescape(byte[] buffer, int start, int after) {
     int room = after - start + Decoder.PADDING;
     if (unescaped.length < room) {
       unescaped = new byte[Math.max(room, 2 * unescaped.length)];
     }
-    return setText(unescaped, 0, Escapes.unescape(buffer, start, after - 1, unescaped), into);
+    return Escapes.unescape(buffer, start, after - 1, unescaped);
   }
 
   private boolean readNumber(byte[] buffer, int start, int end, Event into) {

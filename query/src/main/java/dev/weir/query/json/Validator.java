@@ -1,6 +1,5 @@
 package dev.weir.query.json;
 
-import dev.weir.core.job.Field;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,9 +20,9 @@ public final class Validator {
   /** For each open object or array, the byte that closes it. */
   private final byte[] closers = new byte[MAX_DEPTH];
 
-  public Validator(List<Field> fields) {
-    names = new FieldNames(fields.stream().map(Field::name).toList());
-    valueStarts = new int[fields.size()];
+  public Validator(List<String> members) {
+    names = new FieldNames(members);
+    valueStarts = new int[members.size()];
   }
 
   /** Where a field's last top-level value begins in the event just checked, or {@link #ABSENT}. */

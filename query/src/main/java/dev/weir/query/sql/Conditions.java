@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.StringValue;
@@ -80,6 +81,10 @@ final class Conditions {
     if (expression instanceof ComparisonOperator comparison) {
       return comparison(comparison, negated);
     }
+    if (expression instanceof Column
+        && schema.fields().get(schema.indexOf(expression)).type() == Field.Type.BOOLEAN) {
+      return new Condition.Between(schema.indexOf(expression), 1, 1, negated);
+    }
     throw unsupported(expression);
   }
 
@@ -123,7 +128,7 @@ final class Conditions {
 
   private int orderedField(Expression name) {
     int field = schema.indexOf(name);
-    if (schema.fields().get(field).type() != Field.Type.INTEGER) {
+    if (schema.fields().get(field).isText()) {
       throw new SqlException(name + " is text, which has no order here", "Use =, <> or IN.");
     }
     return field;
@@ -144,17 +149,22 @@ final class Conditions {
     return text;
   }
 
+  /** A constant in a field's units. */
   private long integer(int index, Expression value) {
+    Field field = schema.fields().get(index);
+    if (field.type() == Field.Type.BOOLEAN && Syntax.unwrap(value) instanceof BooleanValue truth) {
+      return truth.getValue() ? 1 : 0;
+    }
     return Syntax.number(value)
+        .filter(number -> field.type() != Field.Type.BOOLEAN)
+        .map(number -> number.scaleByPowerOfTen(field.scale()))
         .filter(number -> number.compareTo(BigDecimal.valueOf(number.longValue())) == 0)
         .orElseThrow(
             () ->
                 new SqlException(
-                    schema.names().get(index)
-                        + " is an integer, but is compared with `"
-                        + value
-                        + "`",
-                    "Use a whole number without quotes, or IS NULL."))
+                    "%s is of type %s, but is compared with `%s`"
+                        .formatted(field.name(), field.type().word(), value),
+                    "Use a value that it can have, without quotes, or IS NULL."))
         .longValue();
   }
 

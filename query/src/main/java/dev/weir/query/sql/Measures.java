@@ -22,9 +22,6 @@ import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
 /** Reduces a selected expression to a constant, times one aggregate, over at most one other. */
 final class Measures {
 
-  /** Leaves room for millions of capped values in one 64-bit sum. */
-  private static final long MAX_CAP = 1_000_000_000_000L;
-
   private static final Pattern REAL_TYPE = Pattern.compile("(?i)DOUBLE( PRECISION)?|FLOAT|REAL");
 
   private final Schema schema;
@@ -128,20 +125,23 @@ final class Measures {
     if (function.equals("COUNT")) {
       return count;
     }
-    checkSummable(schema.fields().get(field));
-    Fraction sum = Fraction.of(new Aggregate(field, filter));
+    Field summed = schema.fields().get(field);
+    checkSummable(summed);
+    Scale unit = Scale.of(BigDecimal.ONE.movePointLeft(summed.scale()));
+    Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);
   }
 
   private static void checkSummable(Field field) {
-    if (field.type() != Field.Type.INTEGER) {
+    if (!field.isNumeric()) {
       throw new SqlException(
-          field.name() + " is text and cannot be summed", "Count it, or declare it an integer.");
+          field.name() + " is " + field.type().word() + " and cannot be summed",
+          "Count it, or declare it an integer or a decimal.");
     }
-    if (field.min() < 0 || field.max() < 1 || field.max() > MAX_CAP) {
+    if (field.min() < 0 || field.max() < 1) {
       throw new SqlException(
-          "a sum can be bounded only if " + field.name() + " has a known range and no negatives",
-          "Declare it with a min of 0 or more and a max from 1 to " + MAX_CAP + ".");
+          "Weir bounds only sums without negatives, and " + field.name() + " may have some",
+          "Declare it with a min of 0 or more, and no max or one above 0.");
     }
   }
 

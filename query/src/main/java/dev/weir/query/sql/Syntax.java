@@ -65,7 +65,7 @@ final class Syntax {
       return Optional.of(new BigDecimal(integer.getStringValue()));
     }
     return expression instanceof DoubleValue real && Double.isFinite(real.getValue())
-        ? Optional.of(BigDecimal.valueOf(real.getValue()))
+        ? Optional.of(new BigDecimal(real.toString()))
         : Optional.empty();
   }
 }

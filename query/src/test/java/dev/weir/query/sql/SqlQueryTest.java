@@ -150,8 +150,8 @@ class SqlQueryTest {
           COUNT(*) FILTER (WHERE site = 'a) m          | SQL has
           COUNT(*) FILTER (WHERE cache = 'hits') m     | Did you mean 'hit'?
           COUNT(*) FILTER (WHERE cache = "hit") m      | single quotes
-          COUNT(*) FILTER (WHERE n = '5') m            | whole number without quotes
-          COUNT(*) FILTER (WHERE n < 1.5) m            | whole number
+          COUNT(*) FILTER (WHERE n = '5') m            | that it can have, without quotes
+          COUNT(*) FILTER (WHERE n < 1.5) m            | is of type integer
           COUNT(*) FILTER (WHERE n = NULL) m           | IS NULL
           COUNT(*) FILTER (WHERE site < 'b') m         | Use =, <> or IN
           COUNT(*) FILTER (WHERE site LIKE 'a%') m     | not a supported condition

@@ -3,6 +3,8 @@ package dev.weir.lab.verify.audit;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -26,7 +28,14 @@ public final class ResultParser {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  /** Slower, but keeps every digit of a decimal that names a group. */
+  private static final ObjectMapper WITH_DECIMALS =
+      JSON.copy()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
+
   private final Job job;
+  private final ObjectMapper mapper;
 
   /** Millions of rows may be held at once, and most repeat the last heading and an old group. */
   private final Map<List<String>, List<String>> groups = new HashMap<>();
@@ -35,11 +44,12 @@ public final class ResultParser {
 
   public ResultParser(Job job) {
     this.job = job;
+    mapper = job.fields().stream().anyMatch(field -> field.scale() > 0) ? WITH_DECIMALS : JSON;
   }
 
   public Result parse(byte[] value) {
     try {
-      JsonNode json = JSON.readTree(value == null ? new byte[0] : value);
+      JsonNode json = mapper.readTree(value == null ? new byte[0] : value);
       return switch (field(json, "kind", JsonNode::isTextual).asText()) {
         case "row" -> row(json, heading(json));
         case "window" -> closing(json, heading(json));
@@ -84,7 +94,9 @@ public final class ResultParser {
     for (int index : heading.query().groupBy()) {
       String name = job.fields().get(index).name();
       JsonNode value = field(json.path("group"), name, JsonNode::isValueNode);
-      group.add(value.isNull() ? null : value.asText());
+      boolean isDecimal = job.fields().get(index).type() == Field.Type.DECIMAL && value.isNumber();
+      String text = isDecimal ? value.decimalValue().toPlainString() : value.asText();
+      group.add(value.isNull() ? null : text);
     }
     List<Bound> measures = new ArrayList<>(heading.query().measures().size());
     for (Measure measure : heading.query().measures()) {

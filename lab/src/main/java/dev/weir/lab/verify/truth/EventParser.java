@@ -9,10 +9,11 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import java.io.IOException;
-import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -20,7 +21,8 @@ import java.util.regex.Pattern;
 public final class EventParser {
 
   private static final int DEEPEST_NESTING = 1000;
-  private static final Pattern JSON_INTEGER = Pattern.compile("-?(0|[1-9][0-9]{0,18})");
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
   /** Matches each escape in turn, a surrogate pair as one, and half of a pair as group 1. */
   private static final Pattern ESCAPE =
@@ -41,11 +43,25 @@ public final class EventParser {
           .build();
 
   private final Job job;
-  private final Map<String, Integer> indexByName = new HashMap<>();
+  private final Member top = new Member();
+
+  /** A member that is some fields' value, or is on the way to them. */
+  private static final class Member {
+    final Map<String, Member> inner = new HashMap<>();
+    final List<Integer> fields = new ArrayList<>();
+    final List<Integer> fieldsBelow = new ArrayList<>();
+  }
 
   public EventParser(Job job) {
     this.job = job;
-    job.fields().forEach(field -> indexByName.put(field.name(), indexByName.size()));
+    for (int field = 0; field < job.fields().size(); field++) {
+      Member member = top;
+      for (String name : job.fields().get(field).path()) {
+        member.fieldsBelow.add(field);
+        member = member.inner.computeIfAbsent(name, unused -> new Member());
+      }
+      member.fields.add(field);
+    }
   }
 
   /** Reads a record, whose key and value may each be null. */
@@ -88,14 +104,13 @@ public final class EventParser {
   }
 
   private static Object keyPart(Field field, String part) {
-    if (field.type() == Field.Type.TEXT) {
-      return legalText(field, part);
+    if (field.isText()) {
+      return Values.legal(field, part);
     }
-    if (!JSON_INTEGER.matcher(part).matches()) {
-      return null;
+    if (part.equals("true") || part.equals("false")) {
+      return Values.legal(field, Boolean.valueOf(part));
     }
-    BigInteger number = new BigInteger(part);
-    return number.bitLength() < Long.SIZE ? legalNumber(field, number.longValue()) : null;
+    return Values.legal(field, JSON_NUMBER.matcher(part).matches() ? Values.number(part) : part);
   }
 
   /** The fields of a value, or null if it is invalid. */
@@ -110,29 +125,46 @@ public final class EventParser {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return null;
       }
-      for (String name; (name = parser.nextFieldName()) != null; ) {
-        parser.nextToken();
-        Integer index = indexByName.get(name);
-        if (index != null) {
-          fields[index] = member(job.fields().get(index), parser); // So the last of a name counts.
-          illegal.set(index, fields[index] == null && !parser.hasToken(JsonToken.VALUE_NULL));
-        }
-        parser.skipChildren();
-      }
+      readMembers(parser, top, fields, illegal);
       return parser.nextToken() == null && illegal.isEmpty() && hasRequired(fields) ? fields : null;
     } catch (IOException notJson) {
       return null;
     }
   }
 
-  private static Object member(Field field, JsonParser parser) throws IOException {
-    if (field.type() == Field.Type.TEXT) {
-      return parser.hasToken(JsonToken.VALUE_STRING) ? legalText(field, parser.getText()) : null;
+  /** Reads the rest of an object. The last member of a name is the one that counts. */
+  private void readMembers(JsonParser parser, Member object, Object[] fields, BitSet illegal)
+      throws IOException {
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      JsonToken token = parser.nextToken();
+      Member member = object.inner.get(name);
+      if (member == null) {
+        parser.skipChildren();
+        continue;
+      }
+      for (int field : member.fieldsBelow) {
+        fields[field] = null;
+        illegal.clear(field);
+      }
+      for (int field : member.fields) {
+        fields[field] = Values.legal(job.fields().get(field), scalar(parser));
+        illegal.set(field, fields[field] == null && token != JsonToken.VALUE_NULL);
+      }
+      if (token == JsonToken.START_OBJECT) {
+        readMembers(parser, member, fields, illegal);
+      } else {
+        parser.skipChildren();
+      }
     }
-    boolean fitsLong =
-        parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-            && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
-    return fitsLong ? legalNumber(field, parser.getLongValue()) : null;
+  }
+
+  private static Object scalar(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case VALUE_STRING -> parser.getText();
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> Values.number(parser.getText());
+      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+      default -> null;
+    };
   }
 
   /**
@@ -144,15 +176,6 @@ public final class EventParser {
       return text;
     }
     return ESCAPE.matcher(text).replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD");
-  }
-
-  private static String legalText(Field field, String text) {
-    boolean listed = field.values().isEmpty() || field.values().contains(text);
-    return listed && !text.isEmpty() ? text : null;
-  }
-
-  private static Long legalNumber(Field field, long number) {
-    return number >= field.min() && number <= field.max() ? Long.valueOf(number) : null;
   }
 
   private boolean hasRequired(Object[] fields) {

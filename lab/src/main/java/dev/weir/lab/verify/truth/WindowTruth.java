@@ -41,7 +41,7 @@ public final class WindowTruth {
     for (Query query : job.queries()) {
       if (Sql.holds(query.where(), fields)) {
         table(query.name())
-            .computeIfAbsent(groupOf(query, fields), group -> Totals.zero(query))
+            .computeIfAbsent(groupOf(job, query, fields), group -> Totals.zero(query))
             .add(job, query, fields, times);
       }
     }
@@ -122,10 +122,11 @@ public final class WindowTruth {
     return groupsByQuery.computeIfAbsent(query, name -> new HashMap<>());
   }
 
-  private static List<String> groupOf(Query query, List<Object> fields) {
+  private static List<String> groupOf(Job job, Query query, List<Object> fields) {
     String[] group = new String[query.groupBy().size()];
     for (int i = 0; i < group.length; i++) {
-      group[i] = Objects.toString(fields.get(query.groupBy().get(i)), null);
+      int field = query.groupBy().get(i);
+      group[i] = job.fields().get(field).literal(Objects.toString(fields.get(field), null));
     }
     return Arrays.asList(group);
   }

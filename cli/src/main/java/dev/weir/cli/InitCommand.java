@@ -1,0 +1,114 @@
+package dev.weir.cli;
+
+import static dev.weir.engine.kafka.Replies.await;
+
+import dev.weir.cli.author.JobDraft;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.InputWatch;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = "Read a topic's latest events, and print a job file that runs on them.")
+final class InitCommand implements Callable<Integer> {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long MOST_BYTES = 256 << 20;
+
+  @Mixin private KafkaOptions kafka = new KafkaOptions();
+
+  @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The input.")
+  private String topic;
+
+  @Option(
+      names = "--events",
+      paramLabel = "N",
+      description = "About how many events to read. Default: ${DEFAULT-VALUE}.")
+  private int events = 2000;
+
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAME",
+      description = "The job's namespace. Each job on a cluster needs its own. Default: weir.")
+  private String namespace = "weir";
+
+  @Override
+  public Integer call() {
+    if (events < 1) {
+      throw new SetupException("Make --events at least 1.");
+    }
+    KafkaSettings settings = kafka.connect();
+    try {
+      String job = JobDraft.of(topic, namespace, latestValues(settings));
+      Optional<String> fault = fault(settings);
+      fault.ifPresent(why -> System.out.println("# Before this job can run: " + why));
+      System.out.print(job);
+      fault.ifPresent(why -> System.err.println("weir: the job cannot run yet. " + why));
+      return fault.isPresent() ? 1 : 0;
+    } catch (AuthorizationException | InvalidTopicException e) {
+      throw new SetupException("Kafka refuses topic " + topic + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The last few values of each partition. It waits a little if the topic is empty. */
+  private List<byte[]> latestValues(KafkaSettings settings) {
+    try (var consumer = settings.consumer(Map.of("max.partition.fetch.bytes", 64 << 10))) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList();
+      if (partitions.isEmpty()) {
+        throw new SetupException("There is no topic " + topic + ". Check --topic.");
+      }
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      long written = partitions.stream().filter(p -> ends.get(p) > starts.get(p)).count();
+      long each = Math.max(10, events / Math.max(1, written));
+      partitions.forEach(p -> consumer.seek(p, Math.max(starts.get(p), ends.get(p) - each)));
+
+      List<byte[]> values = new ArrayList<>();
+      long bytes = 0;
+      long deadline = System.nanoTime() + PATIENCE.toNanos();
+      while (System.nanoTime() < deadline
+          && bytes < MOST_BYTES
+          && (values.isEmpty() || consumer.paused().size() < partitions.size())) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          values.add(record.value() == null ? new byte[0] : record.value());
+          bytes += Math.max(0, record.serializedValueSize());
+        }
+        if (!values.isEmpty()) {
+          consumer.pause(
+              partitions.stream().filter(p -> consumer.position(p) >= ends.get(p)).toList());
+        }
+      }
+      if (values.isEmpty()) {
+        throw new SetupException("Topic " + topic + " has no events. Write some, and try again.");
+      }
+      return values;
+    }
+  }
+
+  private Optional<String> fault(KafkaSettings settings) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try (Admin admin = settings.admin()) {
+      Config config = await(admin.describeConfigs(List.of(resource)).values().get(resource));
+      return InputWatch.faultOf(config, topic, settings);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.weir.cli.author;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JobDraftTest {
+
+  private static final List<byte[]> ORDERS =
+      IntStream.range(0, 200)
+          .mapToObj(
+              i ->
+                  """
+                  {"order_id":%1$d,"uuid":"u%1$d","at":"2027-01-15T08:00:00Z","ts":180000000%1$04d,
+                   "shop":{"country":"c%2$d","open":true},"price":%3$s,"select":%2$d,"tags":[],
+                   "change":-%1$d,"note":"%4$s","mixed":%5$s,"ratio":0.1234567890123,"@v":1,
+                   "log_time":"x"%6$s}"""
+                      .formatted(
+                          i,
+                          i % 5,
+                          i % 2 == 0 ? "12" : "0.125",
+                          i % 2 == 0 ? "" : "n",
+                          i % 2 == 0 ? "1" : "\"one\"",
+                          i % 2 == 0 ? ",\"coupon\":\"c\"" : "")
+                      .getBytes(UTF_8))
+          .toList();
+
+  @Test
+  void theDraftGroupsByTextWithFewValuesAndSumsAmounts() {
+    Job job = JobFile.parse(JobDraft.of("web-orders", "weir", ORDERS));
+
+    assertThat(job.queries().get(0).groupBy())
+        .map(field -> job.fields().get(field).path())
+        .containsExactly(List.of("shop", "country"));
+    assertThat(job.queries().get(0).measures())
+        .map(Measure::name)
+        .containsExactly("events", "total_price", "total_select", "total_@v");
+  }
+
+  @Test
+  void everySampledEventIsValidEvenWithAllTheSuggestedFields() {
+    String draft = JobDraft.of("orders", "weir", ORDERS);
+    Job job = JobFile.parse(draft.replaceAll("# (\\S+: \\{)", "$1"));
+    Decoder decoder = Decoders.of(job);
+
+    assertThat(draft)
+        .contains("at: {type: timestamp}", "ts: {type: timestamp}", "note is left out")
+        .contains("mixed is left out", "ratio is left out", "coupon: {type: text, optional: true}");
+    assertThat(job.fields()).hasSize(12);
+    for (byte[] order : ORDERS) {
+      byte[] padded = Arrays.copyOf(order, order.length + Decoder.PADDING);
+      assertThat(decoder.decode(padded, 0, order.length, new Event(12))).isNull();
+    }
+  }
+
+  @Test
+  void eventsThatAreNotJsonAreExplained() {
+    assertThatThrownBy(() -> JobDraft.of("orders", "weir", List.of(new byte[] {0, 0, 0, 0, 7})))
+        .hasMessageContaining("Only 0 of the last 1 events of orders are JSON objects");
+  }
+
+  @Test
+  void theExplanationTellsExactCountsFromSampledSums() {
+    assertThat(Explanation.of(JobFile.parse(JobFile.defaultText())))
+        .contains("spend: a sum of cost_micros, sampled in proportion to its size")
+        .contains("adds at most 1000000", "clicks: a count, taken from the keys", "ctr: a ratio");
+    assertThat(Explanation.of(JobFile.parse(JobDraft.of("orders", "weir", ORDERS))))
+        .contains("events: a count, estimated", "It has no max", "sampling saves little");
+  }
+}
