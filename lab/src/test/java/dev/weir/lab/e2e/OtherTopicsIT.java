@@ -1,0 +1,118 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.WindowSummary;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Jobs that are not the pacing example: other types, and files that {@code init} wrote. */
+class OtherTopicsIT {
+
+  private static final String ORDERS =
+      """
+      topic: impressions
+      fields:
+        country: {type: text, path: shop.country}
+        paid: {type: boolean}
+        rate: {type: decimal, scale: 2}
+        price: {type: decimal, scale: 2, min: 0}
+      queries:
+        sales:
+          deadline: 2s
+          sql: >
+            SELECT country, paid, rate, SUM(price) AS revenue, AVG(price) AS mean
+            FROM impressions WHERE price > 0.50
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), country, paid, rate
+      """;
+
+  @TempDir private Path folder;
+
+  private final Random random = new Random(3);
+  private long cents;
+
+  @Test
+  void aJobThatInitWroteAddsUpPricesToTheCent() throws Exception {
+    try (Site site = new Site(folder);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(2, "LogAppendTime");
+      long fromMs = System.currentTimeMillis();
+      send(site, producer, 500);
+      Path job = site.write("drafted.yaml", site.run("init", "--topic", site.input()));
+
+      assertThat(Site.succeed(site.launch("check", "--job", job))).contains("a sum of price");
+      site.start("run", "--job", job, "--start=earliest", "--http-port=0", "--data-dir", folder);
+      site.awaitWindows(windows -> windows.stream().mapToLong(WindowSummary::events).sum() == 500);
+
+      BigDecimal total =
+          site.results(site.topics().results()).stream()
+              .filter(Result::isRow)
+              .map(row -> row.json().at("/measures/total_price/estimate").decimalValue())
+              .reduce(BigDecimal.ZERO, BigDecimal::add);
+      assertThat(total).isEqualByComparingTo(BigDecimal.valueOf(cents, 2));
+      long toMs =
+          site.results(site.topics().results()).stream()
+              .mapToLong(Result::windowEnd)
+              .max()
+              .orElseThrow();
+      assertThat(site.run("recount", "--from", fromMs - 10_000, "--to", toMs).lines()).hasSize(4);
+    }
+  }
+
+  @Test
+  void sampledWindowsAreVerifiedRecountedAndReplayed() throws Exception {
+    try (Site site = new Site(folder, "2s", ORDERS);
+        var producer = Impressions.producer(Map.of("batch.size", 1 << 16))) {
+      site.createInput(4, "LogAppendTime");
+      Child starved = site.startNode("--cpus", 0.05);
+      site.awaitWindows(windows -> !windows.isEmpty());
+      site.awaitWindows(
+          windows -> {
+            send(site, producer, 40_000);
+            return windows.stream().anyMatch(OtherTopicsIT::wasSampled);
+          });
+      site.awaitWindowsPast(System.currentTimeMillis());
+      starved.stop(Duration.ofSeconds(30));
+      Child ample = site.startNode();
+
+      assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
+      ample.stop(Duration.ofSeconds(30));
+      site.run("replay", "--into", site.input() + "_again");
+      List<String> results = records(site, site.topics().results());
+      assertThat(records(site, site.input() + "_again")).isEqualTo(results);
+      assertThat(results)
+          .anyMatch(row -> row.contains("{\"country\":\"c1\",\"paid\":true,\"rate\":0.10}"));
+    }
+  }
+
+  private void send(Site site, KafkaProducer<String, String> producer, int events) {
+    for (int i = 0; i < events; i++) {
+      int price = random.nextInt(20_000);
+      cents += price;
+      String value =
+          """
+          {"shop":{"country":"c%d"},"paid":%b,"rate":0.%d,"price":%s,"at":"2027-01-15T08:00:00Z"}"""
+              .formatted(i % 3, random.nextBoolean(), i % 2, BigDecimal.valueOf(price, 2));
+      var unused = producer.send(new ProducerRecord<>(site.input(), value));
+    }
+    producer.flush();
+  }
+
+  private static boolean wasSampled(WindowSummary window) {
+    return 0 < window.eventsDecoded() && window.eventsDecoded() < window.events();
+  }
+
+  private static List<String> records(Site site, String topic) {
+    return site.results(topic).stream().map(Result::text).sorted().toList();
+  }
+}
