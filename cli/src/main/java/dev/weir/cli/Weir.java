@@ -34,6 +34,7 @@ public final class Weir {
       """
         generate    Write the replayable reference load to Kafka.
         verify      Check the results against exact answers from the log.
+        firehose    Send a large load for little CPU, and judge the results as they come.
         simulate    Run the engine's logic under seeded faults, without Kafka.
         faults      Run a real cluster under seeded faults, and check every promise.
         bench       Measure accuracy and cost.

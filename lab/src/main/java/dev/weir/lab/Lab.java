@@ -4,6 +4,7 @@ import dev.weir.cli.Version;
 import dev.weir.cli.Weir;
 import dev.weir.lab.bench.BenchCommand;
 import dev.weir.lab.faults.FaultsCommand;
+import dev.weir.lab.firehose.FirehoseCommand;
 import dev.weir.lab.generate.GenerateCommand;
 import dev.weir.lab.sim.SimulateCommand;
 import dev.weir.lab.verify.VerifyCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       GenerateCommand.class,
       VerifyCommand.class,
+      FirehoseCommand.class,
       SimulateCommand.class,
       FaultsCommand.class,
       BenchCommand.class

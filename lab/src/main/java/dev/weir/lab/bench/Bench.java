@@ -84,7 +84,7 @@ final class Bench {
       out.println(title + ": " + workload);
       List<Measurement> found = attempt(heat, workload);
       Tables.trial(found, out);
-      if (options.producers.areStock()) {
+      if (options.producers.areStock() || options.firehose) {
         out.println(lastUpstream.describe(found.get(0).burstEvents()));
       }
       measurements.addAll(found);

@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
     description = "Measure good answers for each CPU-second, on real processes and a fresh broker.",
     subcommands = {
       OverloadCommand.class,
+      ShareCommand.class,
       UniformCommand.class,
       SubscribersCommand.class,
       GatewayStartCommand.class,

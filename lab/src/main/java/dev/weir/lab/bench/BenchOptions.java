@@ -103,10 +103,20 @@ final class BenchOptions {
   @Option(
       names = "--load-cores",
       paramLabel = "N",
-      description = "For the generator and the broker. Default: one for 200,000 events/s.")
+      description =
+          "For the generator and the broker. Default: one for 200,000 events/s, or for 1,000,000 with --firehose.")
   private Integer loadCores;
 
+  @Option(
+      names = "--firehose",
+      description =
+          "Send and judge the load with the firehose, which needs far fewer cores, and not with generate and verify.")
+  boolean firehose;
+
   @Mixin Producers producers = new Producers();
+
+  /** Whether nodes only read, and each job has a merger on the load's cores that is not metered. */
+  boolean mergerApart;
 
   /** The usual scale depends on the command. */
   void defaultScale(double usualScale) {
@@ -118,6 +128,10 @@ final class BenchOptions {
     if (burstFactor < 1 || burstSeconds < 1 || nodes < 1) {
       throw new SetupException("--burst, its factor and --nodes must be at least 1.");
     }
+    if (firehose && producers.areStock()) {
+      throw new SetupException(
+          "The firehose sends ready-made batches, so it has no --stock-producer.");
+    }
     return new Workload(load.at(scale), scenarios, burstFactor, seed + 2L * run);
   }
 
@@ -127,7 +141,13 @@ final class BenchOptions {
   }
 
   int loadCores(Workload workload) {
-    return Objects.requireNonNullElse(loadCores, workload.loadCores());
+    int needed = workload.loadCores(firehose) + (mergerApart ? 1 : 0);
+    return Objects.requireNonNullElse(loadCores, needed);
+  }
+
+  /** Whether a budget divides into whole cores, so that each process can have its own. */
+  boolean givesWholeCores(Contender contender, int processes) {
+    return contender.cpus() % processes == 0 && (processes == 1 || slowNode == 1);
   }
 
   Path workDir() {

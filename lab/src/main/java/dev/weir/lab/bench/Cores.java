@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A set of cores that processes can be pinned to. */
-record Cores(List<Integer> ids) {
+public record Cores(List<Integer> ids) {
 
   /** The cores that this process may run on, so that {@code taskset} confines a whole benchmark. */
-  static Cores allowed() {
+  public static Cores allowed() {
     try {
       return Files.readAllLines(Path.of("/proc/self/status")).stream()
           .filter(line -> line.startsWith("Cpus_allowed_list:"))
@@ -28,7 +28,7 @@ record Cores(List<Integer> ids) {
   }
 
   /** Reads a list such as {@code 0-3,8}. */
-  static Cores parse(String list) {
+  public static Cores parse(String list) {
     return new Cores(
         Arrays.stream(list.split(","))
             .map(range -> range.split("-", -1))
@@ -40,27 +40,27 @@ record Cores(List<Integer> ids) {
             .toList());
   }
 
-  int count() {
+  public int count() {
     return ids.size();
   }
 
-  Cores first(int count) {
+  public Cores first(int count) {
     return new Cores(ids.subList(0, count));
   }
 
-  Cores skip(int count) {
+  public Cores skip(int count) {
     return new Cores(ids.subList(count, ids.size()));
   }
 
   /** The command, confined to these cores. Its process id stays the same. */
-  List<String> pin(List<String> command) {
+  public List<String> pin(List<String> command) {
     List<String> pinned = new ArrayList<>(List.of("taskset", "-c", toString()));
     pinned.addAll(command);
     return pinned;
   }
 
   /** Moves every thread of a running process here, again if one ended or began meanwhile. */
-  void confine(long pid) throws IOException, InterruptedException {
+  public void confine(long pid) throws IOException, InterruptedException {
     ProcessBuilder taskset =
         new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", toString(), "" + pid)
             .redirectErrorStream(true)

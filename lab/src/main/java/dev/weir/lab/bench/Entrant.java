@@ -21,6 +21,7 @@ final class Entrant implements AutoCloseable {
   private final List<CpuQuota> quotas = new ArrayList<>();
   private final List<CpuTime.Meter> meters = new ArrayList<>();
   private final NavigableMap<Long, CpuTime> readings = new TreeMap<>();
+  private boolean needsQuota;
 
   Entrant(
       Contender contender, Cores cores, List<Child> processes, KafkaSettings kafka, Topics topics) {
@@ -47,12 +48,15 @@ final class Entrant implements AutoCloseable {
     return processes.stream().allMatch(Child::isAlive);
   }
 
-  /** Pins it to its own cores, under a quota if its budget is a fraction, and starts metering. */
+  /** Gives each process whole cores of its own, or else a quota, and starts metering. */
   void confine(BenchOptions options) throws IOException, InterruptedException {
+    needsQuota = !options.givesWholeCores(contender, processes.size());
     for (Child process : processes) {
-      cores.confine(process.pid());
-      if (needsQuota()) {
-        double share = options.shareOf(processes.indexOf(process), processes.size());
+      int number = processes.indexOf(process);
+      int each = cores.count() / processes.size();
+      (needsQuota ? cores : cores.skip(number * each).first(each)).confine(process.pid());
+      if (needsQuota) {
+        double share = options.shareOf(number, processes.size());
         CpuQuota.impose(process.pid(), contender.cpus() * share).ifPresent(quotas::add);
       }
       meters.add(new CpuTime.Meter(process.pid()));
@@ -61,7 +65,7 @@ final class Entrant implements AutoCloseable {
 
   /** Whether the kernel holds it to its budget, and not merely to the next whole core. */
   boolean isHeldToBudget() {
-    return !needsQuota() || quotas.size() == processes.size();
+    return !needsQuota || quotas.size() == processes.size();
   }
 
   void readCpu(long nowMs) {
@@ -82,9 +86,5 @@ final class Entrant implements AutoCloseable {
     arrivals.close();
     processes.forEach(process -> process.stop(Duration.ofSeconds(5)));
     quotas.forEach(CpuQuota::close);
-  }
-
-  private boolean needsQuota() {
-    return contender.cpus() < contender.cores() || processes.size() > 1;
   }
 }

@@ -45,7 +45,8 @@ final class Launcher {
     Path job = Files.createDirectories(folder).resolve("job.yaml");
     Files.writeString(job, JobFile.defaultText() + "\nnamespace: " + topics.namespace() + "\n");
     // It warms up on the whole machine, but must size itself for the cores that it will be held to.
-    String jvm = CpuTime.KEEP_COMPILERS + " -XX:ActiveProcessorCount=" + contender.cores();
+    int cores = contender.cores() / (options.givesWholeCores(contender, processes) ? processes : 1);
+    String jvm = CpuTime.KEEP_COMPILERS + " -XX:ActiveProcessorCount=" + cores;
     String heap = options.heap == null ? "" : " -Xmx" + options.heap;
     Map<String, String> environment =
         Map.of(
@@ -73,6 +74,20 @@ final class Launcher {
     return children;
   }
 
+  /** Starts a merger for the readers that {@link #start} started in the same folder. */
+  Child startMerger(Contender contender, String bootstrap, Path folder, Cores cores) {
+    List<String> command =
+        List.of(
+            program(contender.engine()),
+            "run",
+            "--roles=merger",
+            "--job=" + folder.resolve("job.yaml"),
+            "--data-dir=" + folder.resolve("merger"),
+            "--http-port=" + Ports.free(),
+            "--bootstrap=" + bootstrap);
+    return Child.start(cores.pin(command), Map.of(), folder.resolve("merger.log"));
+  }
+
   /** On its script's 2 GiB, a Flink of many tasks is late. It is also spared every page fault. */
   private static String flinkMemory(Contender contender) {
     int gibibytes = Math.max(2, (contender.cores() + 2) / 3);
@@ -95,6 +110,9 @@ final class Launcher {
         new ArrayList<>(
             List.of("run", "--job=" + job, "--data-dir=" + data, "--http-port=" + Ports.free()));
     arguments.addAll(List.of(more));
+    if (options.mergerApart) {
+      arguments.add("--roles=reader");
+    }
     if (!options.cold) {
       arguments.add("--cpus=" + cpus);
     }

@@ -1,7 +1,6 @@
 package dev.weir.lab.bench;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weir.lab.verify.audit.Report;
 import java.util.List;
 
 /**
@@ -40,7 +39,7 @@ record Measurement(
     double burstBytes,
     List<Long> delaysMs,
     long absent,
-    List<Report.Violation> violations,
+    List<String> violations,
     Rerun rerun) {
 
   /**

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
-import dev.weir.lab.verify.audit.Report;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -43,11 +42,7 @@ final class Tables {
           Spread.of(m.delaysMs(), delay -> delay).median(),
           (m.absent() > 0 ? ">" : "") + m.longestDelayMs(),
           m.violations().isEmpty() ? "passes" : "FAILS");
-      for (Report.Violation violation : m.violations()) {
-        out.printf(
-            "    %s x%d, such as %s%n",
-            violation.breach(), violation.count(), violation.examples().get(0));
-      }
+      m.violations().forEach(violation -> out.println("    " + violation));
       if (m.rerun().records() > 0) {
         out.printf(
             "    replay of its %d records %s%n",

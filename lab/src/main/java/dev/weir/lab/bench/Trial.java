@@ -42,7 +42,9 @@ final class Trial {
   private final Path folder;
   private final List<Entrant> entrants = new ArrayList<>();
   private final List<Child> generators = new ArrayList<>();
+  private final List<Child> mergers = new ArrayList<>();
   private Upstream upstream;
+  private boolean stopped;
 
   Trial(BenchOptions options, Workload workload, Path folder) {
     this.options = options;
@@ -58,21 +60,46 @@ final class Trial {
     try (FreshBroker broker = new FreshBroker(folder, forLoad)) {
       LocalKafka kafka = broker.kafka();
       workload.topic(INPUT).ensure(kafka.settings());
-      Schedule schedule;
       try {
-        enter(contenders, cores, kafka.settings());
+        enter(contenders, cores, forLoad, kafka.settings());
         awaitStart(kafka.settings());
-        schedule = play(kafka, forLoad);
+        return options.firehose ? pumpAndScore(kafka, forLoad) : generateAndScore(kafka, forLoad);
       } finally {
         generators.forEach(Child::kill);
-        entrants.parallelStream().forEach(Entrant::close);
+        stopContenders();
       }
-      return new Judge(kafka.settings(), workload, schedule)
-          .measure(entrants, entrant -> rerun(entrant, kafka.settings()));
     }
   }
 
-  private void enter(List<Contender> contenders, Cores cores, KafkaSettings kafka)
+  private List<Measurement> generateAndScore(LocalKafka kafka, Cores cores)
+      throws IOException, InterruptedException, Spoiled {
+    Schedule schedule = play(kafka, cores);
+    generators.forEach(Child::kill);
+    stopContenders();
+    Scorer scorer = new Scorer(kafka.settings(), workload, schedule);
+    return scorer.measure(entrants, scorer.readLog(entrants), e -> rerun(e, kafka.settings()));
+  }
+
+  private List<Measurement> pumpAndScore(LocalKafka kafka, Cores cores)
+      throws IOException, InterruptedException, Spoiled {
+    try (FirehoseAudit audit = new FirehoseAudit(kafka.settings(), entrants)) {
+      Schedule schedule = play(kafka, cores);
+      stopContenders();
+      audit.finish(schedule);
+      return new Scorer(kafka.settings(), workload, schedule)
+          .measure(entrants, audit::of, entrant -> rerun(entrant, kafka.settings()));
+    }
+  }
+
+  private void stopContenders() {
+    if (!stopped) {
+      stopped = true;
+      entrants.parallelStream().forEach(Entrant::close);
+      mergers.forEach(Child::kill);
+    }
+  }
+
+  private void enter(List<Contender> contenders, Cores cores, Cores forLoad, KafkaSettings kafka)
       throws IOException {
     Cores free = cores;
     for (Contender contender : contenders) {
@@ -80,8 +107,12 @@ final class Trial {
       Cores own = free.first(contender.cores());
       free = free.skip(own.count());
       Path home = folder.resolve(topics.namespace());
-      var processes = new Launcher(options).start(contender, kafka.bootstrap(), topics, home);
+      Launcher launcher = new Launcher(options);
+      var processes = launcher.start(contender, kafka.bootstrap(), topics, home);
       entrants.add(new Entrant(contender, own, processes, kafka, topics));
+      if (options.mergerApart) {
+        mergers.add(launcher.startMerger(contender, kafka.bootstrap(), home, forLoad));
+      }
     }
   }
 
@@ -130,7 +161,9 @@ final class Trial {
   /** Gives the generator that will send the burst. */
   private Child startLoad(String bootstrap, Schedule schedule, Cores cores) throws IOException {
     int rehearsalS = options.rehearsalSeconds;
-    if (options.producers.areStock()) {
+    if (options.firehose) {
+      return generate(cores.pin(workload.pump(bootstrap, schedule, rehearsalS)), "pump.log");
+    } else if (options.producers.areStock()) {
       return generate(
           cores.pin(workload.unbroken(bootstrap, schedule, rehearsalS)), "generate.log");
     }

@@ -3,6 +3,7 @@ package dev.weir.lab.bench;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.cli.local.Home;
+import dev.weir.lab.firehose.Keying;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -15,12 +16,15 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
   /** What the generator and the broker together get through on one core. */
   private static final int EVENTS_PER_LOAD_CORE = 200_000;
 
+  /** The same for a pump and the broker. */
+  private static final int EVENTS_PER_FIREHOSE_CORE = 1_000_000;
+
   private static final int EVENTS_PER_THREAD = 250_000;
 
   /** A cold generator and a cold broker may fall behind, as long as they catch up. */
   private static final long WARM_UP_LAG_MS = 15_000;
 
-  private static final long LAG_MS = 3000;
+  static final long LAG_MS = 3000;
 
   /** Any more, and a slow engine would still be behind when the real burst began. */
   private static final double REHEARSAL_FACTOR = 5;
@@ -39,8 +43,9 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
   }
 
   /** The fewest cores on which the generator and the broker keep to the schedule. */
-  int loadCores() {
-    return Math.max(1, (int) Math.ceil(peakRate() / EVENTS_PER_LOAD_CORE));
+  int loadCores(boolean firehose) {
+    int perCore = firehose ? EVENTS_PER_FIREHOSE_CORE : EVENTS_PER_LOAD_CORE;
+    return Math.max(1, (int) Math.ceil(peakRate() / perCore));
   }
 
   int threads() {
@@ -80,6 +85,30 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
         schedule.burstStartMs() - startMs,
         burstMs,
         LAG_MS);
+  }
+
+  /** Warm-up and burst from one of the firehose's pumps. */
+  List<String> pump(String bootstrap, Schedule schedule, int rehearsalSeconds) {
+    Keying keys = Keying.of(scenarios);
+    List<Scenario> others = new ArrayList<>(List.of(Scenario.REFERENCE));
+    scenarios.stream().filter(scenario -> scenario != keys.scenario()).forEach(others::add);
+    long startSeconds = schedule.startMs() / 1000;
+    return Home.weir(
+        "firehose",
+        "pump",
+        "--bootstrap=" + bootstrap,
+        "--seed=" + seed,
+        "--keys=" + keys,
+        "--scenario=" + others.stream().map(Scenario::toString).collect(joining(",")),
+        "--rate=" + load.eventsPerSecond(),
+        "--factor=" + burstFactor,
+        "--campaigns=" + load.campaigns(),
+        "--partitions=" + load.partitions(),
+        "--start=" + startSeconds,
+        "--rehearsal=" + rehearsalSeconds,
+        "--calm=" + (schedule.burstStartMs() / 1000 - startSeconds),
+        "--burst=" + (schedule.burstEndMs() - schedule.burstStartMs()) / 1000,
+        "--tail=" + (schedule.endMs() - schedule.burstEndMs()) / 1000);
   }
 
   private List<String> generate(

@@ -1,7 +1,5 @@
 package dev.weir.lab.faults;
 
-import dev.weir.cli.local.Home;
-import dev.weir.cli.local.LastWill;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.Json;
@@ -9,7 +7,9 @@ import dev.weir.lab.faults.judge.Logbook;
 import dev.weir.lab.faults.judge.Verdict;
 import dev.weir.lab.faults.rig.FakeClock;
 import dev.weir.lab.faults.rig.Link;
+import dev.weir.lab.faults.rig.Namespace;
 import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.faults.slowness.SlownessCommand;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -32,14 +32,12 @@ import picocli.CommandLine.Spec;
 /** {@code weir faults}. */
 @Command(
     name = "faults",
-    subcommands = PowerCutsCommand.class,
+    subcommands = {PowerCutsCommand.class, SlownessCommand.class},
     description = {
       "Break a real cluster under load on a seeded schedule, and check every promise.",
       "Exits with 0 if the promises and the profile's goals hold, and with 1 if not."
     })
 public final class FaultsCommand implements Callable<Integer> {
-
-  private static final String IN_NAMESPACE = "--in-namespace";
 
   @Spec private CommandSpec spec;
 
@@ -132,7 +130,7 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Run nothing: judge the logbooks of earlier runs together.")
   private List<Path> logbookFiles = List.of();
 
-  @Option(names = IN_NAMESPACE, hidden = true)
+  @Option(names = Namespace.FLAG, hidden = true)
   private boolean inNamespace;
 
   @Override
@@ -143,7 +141,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     if (logbooks.isEmpty()) {
       if (!inNamespace && needs(Fault.Need.LINKS) && Link.isPossible()) {
-        return runAgainInNamespace();
+        return Namespace.runAgain(spec.commandLine().getParseResult().originalArgs());
       }
       logbooks.add(run());
     }
@@ -156,19 +154,6 @@ public final class FaultsCommand implements Callable<Integer> {
     return profile.tracks().stream()
         .flatMap(track -> track.only(only::contains).cards().stream())
         .anyMatch(card -> card.fault().need == need);
-  }
-
-  private int runAgainInNamespace() throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("unshare", "--net"));
-    command.addAll(Home.weir(spec.commandLine().getParseResult().originalArgs().toArray()));
-    command.add(IN_NAMESPACE);
-    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-    builder.environment().put("WEIR_NO_BUILD", "1");
-    Process process = builder.start();
-    LastWill will = LastWill.of("kill -9 \"$1\"", Long.toString(process.pid()));
-    int exitCode = process.waitFor();
-    will.revoke();
-    return exitCode;
   }
 
   private Logbook run() throws IOException, InterruptedException {

@@ -119,8 +119,13 @@ public final class Traffic {
 
   /** Fills in the event with a given number, which is due at {@code timeMs}. */
   public void describe(long number, long timeMs, AdEvent event) {
+    describe(number, has(CLUMPED) ? number / CLUMP_EVENTS : number, timeMs, event);
+  }
+
+  /** The same, where all events that are given the same {@code clump} are of one group. */
+  public void describe(long number, long clump, long timeMs, AdEvent event) {
     event.timeMs = timeMs;
-    chooseGroup(number, event);
+    chooseGroup(number, clump, event);
     event.click = unit(Draw.TYPE, number) < 0.01;
     event.device = DEVICE_BY_PERCENT[below(100, Draw.DEVICE, number)];
     double popularity = unit(Draw.PUBLISHER, number);
@@ -137,8 +142,7 @@ public final class Traffic {
     return keys;
   }
 
-  private void chooseGroup(long number, AdEvent event) {
-    long clump = has(CLUMPED) ? number / CLUMP_EVENTS : number;
+  private void chooseGroup(long number, long clump, AdEvent event) {
     event.region = REGION_BY_PERCENT[below(100, Draw.REGION, clump)];
     if (has(FLOOD) && bursts.covers(event.timeMs) && unit(Draw.FLOODED, number) < 0.05) {
       event.campaign = FIRST_FLOOD_CAMPAIGN + number;

@@ -3,8 +3,6 @@ package dev.weir.lab.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.lab.verify.audit.Breach;
-import dev.weir.lab.verify.audit.Report.Violation;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,11 +10,11 @@ import picocli.CommandLine.TypeConversionException;
 
 class BenchTest {
 
-  private static final List<Violation> NONE = List.of();
+  private static final List<String> NONE = List.of();
 
   @Test
   void goodCapacityIsEachRunsBestBudgetThatKeptEveryPromise() {
-    var lie = List.of(new Violation(Breach.EXACT_IS_WRONG, 1, List.of("example")));
+    var lie = List.of("an exact value is wrong");
     Spread capacity =
         Tables.goodCapacity(
             List.of(
@@ -53,11 +51,7 @@ class BenchTest {
   }
 
   private static Measurement measured(
-      long seed,
-      long eventsPerCpuSecond,
-      double byGroup,
-      double bySpend,
-      List<Violation> violations) {
+      long seed, long eventsPerCpuSecond, double byGroup, double bySpend, List<String> violations) {
     return new Measurement(
         "weir:1",
         Engine.WEIR,

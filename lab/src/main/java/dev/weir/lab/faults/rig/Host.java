@@ -74,6 +74,11 @@ public final class Host {
     return process != null && process.isAlive();
   }
 
+  /** The CPU time that the running process has used. */
+  public Duration cpuTime() {
+    return ProcessHandle.of(process.pid()).flatMap(p -> p.info().totalCpuDuration()).orElseThrow();
+  }
+
   public synchronized void start() {
     loggedBeforeStart = process == null ? 0 : process.output().length();
     process = launcher.get();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One host's network namespace, and the cable from it to the harness's own, which routes between
@@ -16,6 +17,11 @@ public final class Link implements AutoCloseable {
 
   private static final Pattern DROPPED = Pattern.compile("counter packets (\\d+)");
   private static final Pattern DELAYED = Pattern.compile("overlimits (\\d+)");
+
+  private static final Pattern DISCARDED = Pattern.compile("dropped (\\d+)");
+
+  /** The bytes that have crossed the cable each way, as the host sees it. */
+  public record Bytes(long sent, long received) {}
 
   private final int number;
   private final String device;
@@ -50,6 +56,13 @@ public final class Link implements AutoCloseable {
         "command -v tc nsenter; unshare --net sh -c 'nft add table t && ip link add type veth'");
   }
 
+  /** Whether it may make namespaces and do all but {@link #drop}, which alone needs nftables. */
+  public static boolean canShape() {
+    return Shell.succeeds(
+        "command -v nsenter; unshare --net sh -ec 'ip link add name v type veth"
+            + " && tc qdisc add dev v root tbf rate 1mbit burst 72k latency 1ms'");
+  }
+
   /** Makes this process's namespace the router, provided that it is a new and empty one. */
   static void becomeRouter() {
     Shell.run(
@@ -69,7 +82,7 @@ public final class Link implements AutoCloseable {
   }
 
   /** The words that run a command behind this link. */
-  List<String> prefix() {
+  public List<String> prefix() {
     return List.of("nsenter", "-t", Long.toString(holder.pid()), "-n");
   }
 
@@ -110,6 +123,44 @@ public final class Link implements AutoCloseable {
         queueMs);
     Wait.millis(holdMs);
     return sum(DELAYED, Shell.run("tc -s qdisc show dev $1; tc qdisc del dev $1 root", device));
+  }
+
+  /** The same for what the host sends. */
+  public long throttleOutput(int megabits, int queueMs, long holdMs) {
+    Shell.run(
+        "nsenter -t $1 -n tc qdisc add dev eth0 root tbf rate $2mbit burst 512k latency $3ms",
+        holder.pid(),
+        megabits,
+        queueMs);
+    Wait.millis(holdMs);
+    String undo = "nsenter -t $1 -n sh -ec 'tc -s qdisc show dev eth0; tc qdisc del dev eth0 root'";
+    return sum(DELAYED, Shell.run(undo, holder.pid()));
+  }
+
+  /**
+   * Lets nothing pass between this host and the others for a time, and says how many packets were
+   * lost. The router forwards nothing that the host sends, and has no room to queue anything for
+   * it.
+   */
+  public long cutOff(long holdMs) {
+    String forwarding = "/proc/sys/net/ipv4/conf/" + device + "/forwarding";
+    Shell.run("echo 0 >$1; tc qdisc add dev $2 root pfifo limit 0", forwarding, device);
+    long sentBefore = counters()[1];
+    Wait.millis(holdMs);
+    long unforwarded = counters()[1] - sentBefore;
+    String undo = "tc -s qdisc show dev $2; tc qdisc del dev $2 root; echo 1 >$1";
+    return unforwarded + sum(DISCARDED, Shell.run(undo, forwarding, device));
+  }
+
+  public Bytes bytes() {
+    long[] counters = counters();
+    return new Bytes(counters[0], counters[8]);
+  }
+
+  /** The router's end of the cable: bytes and packets received, six more, and then bytes sent. */
+  private long[] counters() {
+    String line = Shell.run("sed -n \"s/^ *$1://p\" /proc/net/dev", device);
+    return Stream.of(line.strip().split(" +")).mapToLong(Long::parseLong).toArray();
   }
 
   private static long sum(Pattern figure, String text) {

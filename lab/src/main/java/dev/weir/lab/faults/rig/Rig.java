@@ -13,13 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The cluster under test: three brokers, some nodes and a spare, each a process of its own. */
+/** The cluster under test: some brokers, some nodes and a spare, each a process of its own. */
 public final class Rig implements AutoCloseable {
-
-  private static final int BROKERS = 3;
 
   /**
    * What to build.
@@ -46,7 +45,21 @@ public final class Rig implements AutoCloseable {
       boolean fakeClocks,
       Map<String, String> brokerSettings) {}
 
+  /**
+   * Where things run, and how they differ.
+   *
+   * @param kafkaFolder for the brokers' data and logs
+   * @param brokerFlags for their JVMs
+   * @param nodeCommand amends the command of the node with a number, each time that it starts
+   */
+  public record Placement(
+      int brokers,
+      Path kafkaFolder,
+      List<String> brokerFlags,
+      BiFunction<Integer, List<String>, List<String>> nodeCommand) {}
+
   private final Spec spec;
+  private final Placement placement;
   private final LocalKafka kafka;
   private final List<Link> links = new ArrayList<>();
   private final Map<String, Integer> httpPorts = new HashMap<>();
@@ -55,25 +68,36 @@ public final class Rig implements AutoCloseable {
   private final Host spare;
   private final List<String> crashes = new CopyOnWriteArrayList<>();
 
-  /** Starts nothing yet. */
+  /** Three small brokers, and nodes that are all alike. */
   public Rig(Spec spec) {
+    this(
+        spec,
+        new Placement(
+            3,
+            spec.folder(),
+            List.of("-Xmx512m", "-XX:+UseSerialGC", "-Xmn96m"),
+            (number, command) -> command));
+  }
+
+  /** Starts nothing yet. */
+  public Rig(Spec spec, Placement placement) {
     this.spec = spec;
+    this.placement = placement;
     if (spec.linked()) {
       Link.becomeRouter();
     }
     List<Host.Fittings> fittings =
-        IntStream.range(0, BROKERS).mapToObj(id -> fit("broker-" + id)).toList();
+        IntStream.range(0, placement.brokers()).mapToObj(id -> fit("broker-" + id)).toList();
+    LocalKafka.Builder builder = LocalKafka.in(placement.kafkaFolder());
+    placement.brokerFlags().forEach(builder::jvmFlag);
     kafka =
-        LocalKafka.in(spec.folder())
+        builder
             .hosts(
                 fittings.stream()
                     .map(f -> f.link().map(Link::address).orElse("127.0.0.1"))
                     .toList())
             .stock(spec.stock())
             .prefix(id -> fittings.get(id).prefix())
-            .heap("512m")
-            .jvmFlag("-XX:+UseSerialGC")
-            .jvmFlag("-Xmn96m")
             // The harness frees the disk behind it, and these only make that prompt.
             .set("log.retention.check.interval.ms", 2000)
             .set("log.initial.task.delay.ms", 2000)
@@ -126,7 +150,7 @@ public final class Rig implements AutoCloseable {
         false,
         dataDir,
         fittings,
-        () -> Child.start(command, Map.of(), logFile),
+        () -> Child.start(placement.nodeCommand().apply(number, command), Map.of(), logFile),
         crashes::add);
   }
 

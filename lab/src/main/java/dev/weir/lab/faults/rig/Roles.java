@@ -72,6 +72,12 @@ public final class Roles implements AutoCloseable {
     return status(node).map(status -> !status.shards().isEmpty()).orElse(false);
   }
 
+  /** Whether a node has reported, since a time, that it merges some shard. */
+  public boolean isSeatedSince(Host node, long sinceMs) {
+    Heard own = statuses.get(node.name());
+    return own != null && own.atMs() > sinceMs && !own.status().shards().isEmpty();
+  }
+
   /** The assignments that a node had been given at its last report. */
   public long assignments(Host node) {
     return status(node).map(NodeStatus::rebalances).orElse(0L);

@@ -1,0 +1,61 @@
+package dev.weir.lab.bench;
+
+import static dev.weir.lab.bench.Schedule.WINDOW_MS;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.lab.firehose.Judge;
+import dev.weir.lab.firehose.WindowReport;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects a trial's results while a pump runs, and compares them with its truth afterwards. */
+final class FirehoseAudit implements AutoCloseable {
+
+  private static final long POLL_MS = 200;
+
+  private final Judge judge;
+  private final List<WindowReport> reports = new ArrayList<>();
+
+  /** Make it before the load starts. */
+  FirehoseAudit(KafkaSettings kafka, List<Entrant> entrants) {
+    List<String> jobs = entrants.stream().map(entrant -> entrant.topics().namespace()).toList();
+    judge = new Judge(kafka, Trial.INPUT, jobs, /* pumps= */ 1);
+  }
+
+  /** Waits for the burst's last window to be judged, and checks that the pump did its part. */
+  void finish(Schedule schedule) throws InterruptedException, Trial.Spoiled {
+    long giveUpMs =
+        Math.max(System.currentTimeMillis(), schedule.burstEndMs()) + 2 * Judge.PATIENCE_MS;
+    while (reports.stream().noneMatch(report -> report.endMs() >= schedule.burstEndMs())) {
+      if (System.currentTimeMillis() > giveUpMs) {
+        throw new Trial.Spoiled("The pump did not say what it had sent.");
+      }
+      Thread.sleep(POLL_MS);
+      reports.addAll(judge.poll());
+    }
+    reports.removeIf(
+        report ->
+            report.endMs() < schedule.firstWindowMs() + WINDOW_MS
+                || report.endMs() > schedule.burstEndMs());
+    for (WindowReport report : reports) {
+      if (report.endMs() > schedule.burstStartMs()
+          && (report.unsure() || report.behindMs() > Workload.LAG_MS)) {
+        throw new Trial.Spoiled(
+            report.unsure()
+                ? "A send failed."
+                : "The pump fell " + report.behindMs() + " ms behind.");
+      }
+    }
+  }
+
+  Audited of(Entrant entrant) {
+    String job = entrant.topics().namespace();
+    return Audited.of(
+        reports.stream().filter(report -> report.job().equals(job)).toList(), judge.strays(job));
+  }
+
+  @Override
+  public void close() {
+    judge.close();
+  }
+}

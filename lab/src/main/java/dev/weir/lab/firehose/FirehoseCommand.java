@@ -1,0 +1,158 @@
+package dev.weir.lab.firehose;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.cli.KafkaOptions;
+import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code weir firehose}. See docs/firehose.md. */
+@Command(
+    name = "firehose",
+    description = "Send a large load for little CPU, and judge the results as they come.",
+    subcommands = {
+      FirehoseCommand.MakeTopics.class,
+      FirehoseCommand.RunPump.class,
+      FirehoseCommand.RunJudge.class
+    })
+public final class FirehoseCommand {
+
+  private FirehoseCommand() {}
+
+  private static KafkaSettings ensureTopics(KafkaOptions options, LoadOptions load)
+      throws InterruptedException {
+    load.check();
+    KafkaSettings kafka = options.connect();
+    load.input().ensure(kafka);
+    load.truth().ensure(kafka);
+    return kafka;
+  }
+
+  @Command(name = "topic", description = "Create the input topic, and the one for the truth.")
+  static final class MakeTopics implements Callable<Integer> {
+    @Mixin private KafkaOptions kafka = new KafkaOptions();
+    @Mixin private LoadOptions load = new LoadOptions();
+
+    @Override
+    public Integer call() throws InterruptedException {
+      ensureTopics(kafka, load);
+      return 0;
+    }
+  }
+
+  @Command(name = "pump", description = "Send the load, and write each window's true sums.")
+  static final class RunPump implements Callable<Integer> {
+    @Spec private CommandSpec spec;
+    @Mixin private KafkaOptions kafka = new KafkaOptions();
+    @Mixin private LoadOptions load = new LoadOptions();
+
+    @Option(
+        names = "--start",
+        paramLabel = "SECONDS",
+        description = "Since the epoch; the same for all pumps. Default: the next window.")
+    private Long start;
+
+    @Option(
+        names = "--broker",
+        paramLabel = "ID",
+        description = "Feed only this broker's partitions. Default: all.")
+    private Integer broker;
+
+    @Override
+    public Integer call() throws InterruptedException, ExecutionException {
+      try (Pump pump = new Pump(ensureTopics(kafka, load), load)) {
+        pump.run(
+            broker == null ? OptionalInt.empty() : OptionalInt.of(broker),
+            start == null ? OptionalLong.empty() : OptionalLong.of(1000 * start),
+            spec.commandLine().getOut());
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "judge",
+      description = {
+        "Print a line for each window and job until the load ends, and then a summary.",
+        "Exits with 0 if every promise held, and with 1 if not."
+      })
+  static final class RunJudge implements Callable<Integer> {
+    private static final long POLL_MS = 100;
+
+    @Spec private CommandSpec spec;
+    @Mixin private KafkaOptions kafka = new KafkaOptions();
+    @Mixin private LoadOptions load = new LoadOptions();
+
+    @Option(
+        names = "--jobs",
+        split = ",",
+        paramLabel = "NAMESPACE",
+        description = "Pacing jobs that read the topic. Default: weir.")
+    private List<String> jobs = List.of("weir");
+
+    @Option(names = "--seconds", paramLabel = "N", description = "Stop by then. Default: a day.")
+    private long seconds = 86_400;
+
+    @Option(names = "--strict", description = "Fail also if a window is late or misses input.")
+    private boolean strict;
+
+    @Option(names = "--json", description = "Print a JSON object on each line.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws InterruptedException {
+      long stopMs = System.currentTimeMillis() + 1000 * seconds;
+      List<WindowReport> reports = new ArrayList<>();
+      try (Judge judge = new Judge(kafka.connect(), load.topic, jobs, load.pumps)) {
+        if (!json) {
+          out().println(WindowReport.HEADING);
+        }
+        while (!judge.isFinished() && System.currentTimeMillis() < stopMs) {
+          for (WindowReport report : judge.poll()) {
+            reports.add(report);
+            print(Map.of("window", report), report.toText());
+          }
+          Thread.sleep(POLL_MS);
+        }
+        boolean passed = true;
+        for (String job : jobs) {
+          passed &= summarise(job, reports, judge.strays(job));
+        }
+        return passed ? 0 : 1;
+      }
+    }
+
+    private boolean summarise(String job, List<WindowReport> reports, List<String> strays) {
+      Summary summary =
+          Summary.of(reports.stream().filter(report -> report.job().equals(job)).toList(), strays);
+      boolean passed =
+          summary.breaches().isEmpty() && !(strict && summary.late() + summary.missing() > 0);
+      StringBuilder text = new StringBuilder(passed ? "PASS " : "FAIL ");
+      text.append(job).append(", ").append(summary.toText());
+      summary.breaches().forEach(breach -> text.append("\n  ").append(breach));
+      print(Map.of("job", job, "passed", passed, "summary", summary), text.toString());
+      return passed;
+    }
+
+    private void print(Map<String, Object> object, String text) {
+      out().println(json ? new String(Json.write(object), UTF_8) : text);
+    }
+
+    private PrintWriter out() {
+      return spec.commandLine().getOut();
+    }
+  }
+}
