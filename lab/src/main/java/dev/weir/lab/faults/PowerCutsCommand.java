@@ -83,8 +83,9 @@ final class PowerCutsCommand implements Callable<Integer> {
       RecordingProducer producer = new RecordingProducer(rig.kafka(), job, load);
       producer.start();
       String results = new Topics(job.namespace()).results();
-      try (TopicAdmin admin = new TopicAdmin(rig.kafka());
-          var unused = new Subscription(rig.kafka(), results, 1, this::hear)) {
+      Subscription listening = new Subscription(rig.kafka(), results, 1, this::hear);
+      try (listening;
+          TopicAdmin admin = new TopicAdmin(rig.kafka())) {
         awaitExact(producer, System.currentTimeMillis())
             .orElseThrow(() -> new SetupException("The node gave no exact answer before any cut."));
         admin.set(Topics.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
