@@ -43,7 +43,7 @@ final class Launcher {
     Engine engine = contender.engine();
     int processes = engine.isFlink() || engine == Engine.UNIFORM ? 1 : options.nodes;
     Path job = Files.createDirectories(folder).resolve("job.yaml");
-    Files.writeString(job, JobFile.defaultText() + "\nnamespace: " + topics.namespace() + "\n");
+    Files.writeString(job, jobText(engine) + "\nnamespace: " + topics.namespace() + "\n");
     // It warms up on the whole machine, but must size itself for the cores that it will be held to.
     int cores = contender.cores() / (options.givesWholeCores(contender, processes) ? processes : 1);
     String jvm = CpuTime.KEEP_COMPILERS + " -XX:ActiveProcessorCount=" + cores;
@@ -72,6 +72,13 @@ final class Launcher {
       children.add(Child.start(command, environment, log));
     }
     return children;
+  }
+
+  /** Another version may not know all that this one's example says. */
+  private String jobText(Engine engine) throws IOException {
+    return engine == Engine.CHECKOUT
+        ? Files.readString(options.checkout.resolve("examples/pacing.yaml"))
+        : JobFile.defaultText();
   }
 
   /** Starts a merger for the readers that {@link #start} started in the same folder. */

@@ -2,7 +2,6 @@ package dev.weir.lab.firehose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.lab.verify.audit.Basis;
 import dev.weir.lab.verify.audit.Bound;
 import dev.weir.lab.verify.audit.Result;
 import java.util.Collections;
@@ -97,7 +96,7 @@ class AnswerTest {
 
   private static Result.Row row(int group, Bound spend) {
     List<Bound> measures = List.of(spend, exact(100), exact(0), exact(0));
-    return new Result.Row(HEADING, Sums.nameOf(group), measures, Basis.SAMPLED);
+    return new Result.Row(HEADING, Sums.nameOf(group), measures, /* basis= */ null);
   }
 
   private static Result.Closing closing(int rows) {
