@@ -26,13 +26,26 @@ public record Context(
     Producer<byte[], byte[]> producer,
     LogClock clock,
     InputWatch input,
+    CloseTimes closeTimes,
     MeterRegistry meters,
     CompletableFuture<Void> failure) {
 
-  /** The same node, writing through another producer. */
+  /** The same node, writing through another producer, and with its closes left unreported. */
   public Context withProducer(Producer<byte[], byte[]> other) {
     return new Context(
-        node, layout, charter, exact, kafka, topics, admin, other, clock, input, meters, failure);
+        node,
+        layout,
+        charter,
+        exact,
+        kafka,
+        topics,
+        admin,
+        other,
+        clock,
+        input,
+        new CloseTimes(),
+        meters,
+        failure);
   }
 
   public Worker start(String name, Worker.Task task) {

@@ -111,7 +111,14 @@ public final class Node implements AutoCloseable {
     }
     charter = founding.agree(producer, options, clock);
     founding.createShardedTopics(charter);
-    notes = new NoteSender(options.name(), producer, topics.status());
+    CloseTimes closeTimes = new CloseTimes();
+    notes =
+        new NoteSender(
+            options.name(),
+            producer,
+            topics.status(),
+            // After the deadline, so that a report never competes with the close itself.
+            () -> closeTimes.takeReports(options.name(), clock.nowMs() - job.deadlineMs()));
     closers.push(new Worker("notes", notes, failure)::close);
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
       founding.requireRecordOfResults(charter);
@@ -129,6 +136,7 @@ public final class Node implements AutoCloseable {
               producer,
               clock,
               input,
+              closeTimes,
               meters,
               failure);
       work(context, options, founding.sessionTimeoutMs());

@@ -2,12 +2,17 @@ package dev.weir.engine;
 
 import dev.weir.engine.kafka.Json;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
-/** Sends a node's notes to the status topic, a few a second at most. The rest are dropped. */
+/**
+ * Sends a node's notes and close reports to the status topic. Notes beyond a few a second are
+ * dropped.
+ */
 final class NoteSender implements Worker.Task {
 
   private static final long EVERY_MS = 250;
@@ -15,10 +20,16 @@ final class NoteSender implements Worker.Task {
   private final String node;
   private final Producer<byte[], byte[]> producer;
   private final String topic;
+  private final Supplier<List<CloseReport>> closes;
   private final Queue<NodeNote> waiting = new ArrayBlockingQueue<>(32);
   private volatile boolean stoppedInOrder;
 
-  NoteSender(String node, Producer<byte[], byte[]> producer, String topic) {
+  NoteSender(
+      String node,
+      Producer<byte[], byte[]> producer,
+      String topic,
+      Supplier<List<CloseReport>> closes) {
+    this.closes = closes;
     this.node = node;
     this.producer = producer;
     this.topic = topic;
@@ -38,6 +49,7 @@ final class NoteSender implements Worker.Task {
   @Override
   public void step() {
     Worker.rest(EVERY_MS);
+    closes.get().forEach(this::send);
     NodeNote note = waiting.poll();
     if (note != null) {
       send(note);
@@ -53,8 +65,8 @@ final class NoteSender implements Worker.Task {
     }
   }
 
-  private void send(NodeNote note) {
+  private void send(Record message) {
     byte[] key = node.getBytes(StandardCharsets.UTF_8);
-    var unused = producer.send(new ProducerRecord<>(topic, key, Json.write(note)));
+    var unused = producer.send(new ProducerRecord<>(topic, key, Json.write(message)));
   }
 }

@@ -148,6 +148,10 @@ class DashboardIT {
       incident.stage(served, scene.log);
       see(".verdict." + incident.tone + " h1", incident.headline);
       see(".verdict", incident.words);
+      assertThat(text(".troubles").contains("slowed")).isEqualTo(incident == Incident.NODE_STARVED);
+      if (incident == Incident.NODE_DEAD) {
+        see(".last", "node-1 has not reported this close");
+      }
       assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
           .isEqualTo(true);
       assertThat(served.get("/metrics").text()).contains(incident.metric);
@@ -242,6 +246,20 @@ class DashboardIT {
     browser.findElement(By.id("kill-node")).click();
 
     eventually(() -> assertThat(scene.pressed).containsExactly("POST /burst", "POST /kill-node"));
+  }
+
+  @Test
+  void anOperatorPicksALateWindowAndSeesWhoWasLast() throws Exception {
+    play("/#view=cluster");
+    eventually(() -> browser.findElement(By.cssSelector(".picker a.late")).click());
+
+    see(".last", "last reader was node-1", "partition 4 from broker 2 after 2.28 s");
+    see(".gantt", "from broker 0", "3 partitions in 60 ms", "committed after 2.6 s, by broker 1");
+    assertThat(count(".gantt .deadline")).isPositive();
+    picture("late-window");
+
+    eventually(() -> browser.findElement(By.linkText("Follow the latest")).click());
+    see(".last", "The result was complete after 400 ms");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.weir.gateway;
 
+import dev.weir.engine.CloseReport;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.NodeStatus;
 import dev.weir.gateway.health.DeadLetter;
@@ -95,6 +96,10 @@ enum Incident {
           served.cluster.add(report(node, nowMs - agoMs));
         }
       }
+      if (agoMs == 10_000 && this == NODE_DEAD) {
+        var read = new CloseReport.Read(0, 4, 0, 5, 60L);
+        served.cluster.add(new CloseReport("node-0", nowMs - agoMs, List.of(read), 90L, List.of()));
+      }
     }
     if (this == NODE_STOPPED) {
       served.cluster.add(new NodeNote("node-1", NodeNote.Kind.STOPPED, ""), nowMs);
@@ -112,7 +117,7 @@ enum Incident {
   }
 
   private NodeStatus report(int node, long timeMs) {
-    boolean starved = this == NODE_STARVED && node == 1;
+    boolean starved = (this == NODE_STARVED && node == 1) || this == TOPIC_MISCONFIGURED;
     double eventsPerSecond = this == NO_INPUT ? 2.62e-300 : this == BURST ? 1e6 : 2e5;
     double readShare = starved || this == BURST ? 0.3 : 1;
     return Scene.status(node, timeMs, eventsPerSecond, readShare, starved ? 0.1 : 0.9);

@@ -5,6 +5,9 @@ import static dev.weir.gateway.Log.exact;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.weir.engine.CloseReport;
+import dev.weir.engine.CloseReport.Commit;
+import dev.weir.engine.CloseReport.Read;
 import dev.weir.engine.NodeStatus;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,7 +27,8 @@ final class Scene implements AutoCloseable {
   private static final List<String> REGIONS = List.of("us-east", "us-west", "eu-west", "ap-south");
 
   final List<String> pressed = new CopyOnWriteArrayList<>();
-  final Log log = new Log(1, Log.JOB.windowOf(System.currentTimeMillis()) - WINDOWS * Log.WINDOW);
+  final long startedMs = System.currentTimeMillis();
+  final Log log = new Log(1, Log.JOB.windowOf(startedMs) - WINDOWS * Log.WINDOW);
 
   private final Random random = new Random(1);
   private final HttpServer demo;
@@ -55,6 +59,22 @@ final class Scene implements AutoCloseable {
       for (int node = 0; node < (ago < 10 ? 1 : 2); node++) {
         served.cluster.add(status(node, nowMs - 2000L * ago, ago > 30 && ago < 70));
       }
+      long endMs = Log.JOB.windowOf(nowMs - 2000L * ago);
+      if (endMs > Log.JOB.windowOf(nowMs - 2000L * (ago + 1))) {
+        reportClose(served, endMs, ago >= 10);
+      }
+    }
+  }
+
+  /** In window 15, broker 2 is slow to answer node 1. */
+  private void reportClose(Served served, long endMs, boolean secondNodeLives) {
+    long slowMs = endMs == Log.JOB.windowOf(startedMs) - (WINDOWS - 16) * Log.WINDOW ? 2200 : 0;
+    List<Read> reads = List.of(new Read(0, 3, 0, 5, 60L), new Read(1, 1, 0, 1, 45L));
+    var commit = new Commit(0, 1, null, 210 + slowMs, 300 + slowMs, 400 + slowMs);
+    served.cluster.add(new CloseReport("node-0", endMs, reads, 110L, List.of(commit)));
+    if (secondNodeLives) {
+      reads = List.of(new Read(1, 1, 0, 3, 50L), new Read(2, 1, 0, 4, 80 + slowMs));
+      served.cluster.add(new CloseReport("node-1", endMs, reads, 130 + slowMs, List.of()));
     }
   }
 

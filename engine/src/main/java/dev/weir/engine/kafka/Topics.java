@@ -89,8 +89,8 @@ public record Topics(String namespace) {
   }
 
   /**
-   * A {@code NodeStatus} as JSON from every node, every two seconds, and its {@code NodeNote}s,
-   * keyed by node.
+   * A {@code NodeStatus} as JSON from every node, every two seconds, and its {@code NodeNote}s and
+   * {@code CloseReport}s, keyed by node.
    */
   public String status() {
     return namespace + ".status";

@@ -5,6 +5,7 @@ import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
+import dev.weir.engine.CloseReport;
 import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
 import java.util.List;
@@ -49,6 +50,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
   void heartbeatWasSaved() {
     heartbeatSaved.set(true);
+  }
+
+  /** The broker that leads the shard's topics. */
+  int brokerId() {
+    return broker == null ? CloseReport.NO_BROKER : broker.id();
   }
 
   @Override

@@ -68,7 +68,7 @@ public final class MergerReplicas implements AutoCloseable {
             startedMs,
             ThreadLocalRandom.current().nextLong());
     var log = new KafkaShardLog(context, shard);
-    var task = new ReplicaTask(setup, nodes, log, meters);
+    var task = new ReplicaTask(setup, nodes, log, meters, context.closeTimes());
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
         task.replica(),

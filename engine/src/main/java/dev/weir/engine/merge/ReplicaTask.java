@@ -4,8 +4,12 @@ import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.failover.ReplicaState;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Result;
+import dev.weir.engine.CloseReport;
+import dev.weir.engine.CloseTimes;
 import dev.weir.engine.Worker;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.slf4j.Logger;
@@ -23,11 +27,21 @@ final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
   private final KafkaShardLog log;
   private final MergeMeters meters;
   private final MergerReplica replica;
+  private final CloseTimes closeTimes;
+
+  /** When it first entered each state since its last claim or result. */
+  private final Map<ReplicaState, Long> enteredMs = new EnumMap<>(ReplicaState.class);
+
   private long changedMs;
   private long warnedMs;
 
   ReplicaTask(
-      MergerReplica.Setup setup, List<String> replicas, KafkaShardLog log, MergeMeters meters) {
+      MergerReplica.Setup setup,
+      List<String> replicas,
+      KafkaShardLog log,
+      MergeMeters meters,
+      CloseTimes closeTimes) {
+    this.closeTimes = closeTimes;
     this.log = log;
     this.meters = meters;
     shard = setup.settings().shard();
@@ -60,6 +74,10 @@ final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
   public void changed(ReplicaState from, ReplicaState to) {
     long tookMs = log.nowMs() - changedMs;
     changedMs += tookMs;
+    if (to == ReplicaState.CLAIMING) {
+      enteredMs.clear();
+    }
+    enteredMs.putIfAbsent(to, changedMs);
     if (from == ReplicaState.CLAIMING && to == ReplicaState.LEADER) {
       meters.claims().increment();
       LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, tookMs);
@@ -74,7 +92,20 @@ final class ReplicaTask implements Worker.Task, MergerReplica.Observer {
 
   @Override
   public void published(Result result, Decision decision) {
-    meters.published(result, decision, log.nowMs() - result.windowMs() - windowMs);
+    long endMs = result.windowMs() + windowMs;
+    long delayMs = log.nowMs() - endMs;
+    meters.published(result, decision, delayMs);
+    long claimMs = enteredMs.getOrDefault(ReplicaState.CLAIMING, 0L) - endMs;
+    closeTimes.committed(
+        endMs,
+        new CloseReport.Commit(
+            shard,
+            log.brokerId(),
+            claimMs < 0 ? null : claimMs,
+            enteredMs.get(ReplicaState.WRITING) - endMs,
+            enteredMs.get(ReplicaState.COMMITTING) - endMs,
+            delayMs));
+    enteredMs.clear();
   }
 
   @Override

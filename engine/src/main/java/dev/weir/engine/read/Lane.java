@@ -10,6 +10,7 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Scanner;
+import dev.weir.engine.CloseReport;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
@@ -58,6 +59,7 @@ final class Lane implements Worker.Task {
   private final KafkaOutbox outbox;
   private final Reader reader;
   private final InputFeed feed;
+  private final CloseWatch closes;
   private final CoreMeter meter = new CoreMeter();
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
@@ -90,6 +92,16 @@ final class Lane implements Worker.Task {
     InputLog log = new KafkaInputLog(brokers, clock, context.input());
     feed = new InputFeed(reader, log, Lane::warnOfLoss);
     stats = reader.stats();
+    var source = new CloseWatch.Source(this::windows, this::leaderOf, outbox::whenSaved);
+    closes = new CloseWatch(job, clock::nowMs, context.closeTimes(), source);
+  }
+
+  private Map<Integer, Long> windows() {
+    return reader.liveCursors().stream().collect(toMap(Cursor::partition, Cursor::windowMs));
+  }
+
+  private int leaderOf(int partition) {
+    return brokers.leaderOf(partition).map(at -> at.node().id()).orElse(CloseReport.NO_BROKER);
   }
 
   void assign(int partition, Checkpoint checkpoint) {
@@ -163,6 +175,7 @@ final class Lane implements Worker.Task {
       tick(nowMs);
     }
     outbox.pump();
+    closes.look(nowMs);
   }
 
   /** Asks the brokers whatever is due, and says when there will next be something to do. */

@@ -1,6 +1,7 @@
 package dev.weir.gateway.health;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.weir.engine.CloseReport;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.NodeStatus;
 import java.util.ArrayDeque;
@@ -81,6 +82,7 @@ public final class Cluster {
   private final Deque<Sample> timeline = new ArrayDeque<>();
   private final Repeats<NodeNote> notes = new Repeats<>();
   private final Repeats<DeadLetter> deadLetters = new Repeats<>();
+  private final Closes closes = new Closes();
   private volatile KafkaState kafka = KafkaState.UNKNOWN;
 
   /** Takes a record of the status topic, which the log stamped at a time. False if it is junk. */
@@ -91,9 +93,39 @@ public final class Cluster {
             .filter(each -> each.timeMs() > stampMs - MOST_SKEW_MS)
             .filter(each -> each.timeMs() < stampMs + MOST_SKEW_MS);
     status.ifPresent(this::add);
-    Optional<NodeNote> note = status.isPresent() ? Optional.empty() : NodeNote.parse(json);
+    if (status.isPresent()) {
+      return true;
+    }
+    Optional<CloseReport> close =
+        CloseReport.parse(json)
+            .filter(each -> each.windowEnd() > 0 && each.windowEnd() < stampMs + MOST_SKEW_MS);
+    close.ifPresent(this::add);
+    Optional<NodeNote> note = NodeNote.parse(json);
     note.ifPresent(each -> add(each, stampMs));
-    return status.isPresent() || note.isPresent();
+    return close.isPresent() || note.isPresent();
+  }
+
+  public synchronized void add(CloseReport report) {
+    closes.add(report, () -> readersAt(report.windowEnd()));
+  }
+
+  /** The nodes that had partitions shortly before a time, and have not given them all up. */
+  private List<Closes.Reader> readersAt(long timeMs) {
+    return reports.values().stream()
+        .filter(its -> !its.last().partitions().isEmpty())
+        .flatMap(
+            its ->
+                its.recent().stream()
+                    .filter(each -> each.timeMs() <= timeMs && each.timeMs() > timeMs - SILENT_MS)
+                    .reduce((earlier, later) -> later)
+                    .stream())
+        .filter(status -> !status.partitions().isEmpty())
+        .map(status -> new Closes.Reader(status.node(), status.partitions()))
+        .toList();
+  }
+
+  public Closes closes() {
+    return closes;
   }
 
   public synchronized void add(NodeStatus status) {

@@ -24,7 +24,7 @@ final class NodeTriage {
 
   private NodeTriage() {}
 
-  static List<Trouble> of(List<Member> nodes, long nowMs) {
+  static List<Trouble> absences(List<Member> nodes, long nowMs) {
     List<Member> live = nodes.stream().filter(node -> !node.silent()).toList();
     List<Member> lost = nodes.stream().filter(node -> node.silent() && !node.replaced()).toList();
     List<Trouble> troubles = new ArrayList<>();
@@ -59,8 +59,14 @@ final class NodeTriage {
                 "Start a node with --roles " + role + "."));
       }
     }
-    live.forEach(node -> slowness(node).ifPresent(troubles::add));
     return troubles;
+  }
+
+  static List<Trouble> slowNodes(List<Member> nodes) {
+    return nodes.stream()
+        .filter(node -> !node.silent())
+        .flatMap(node -> slowness(node).stream())
+        .toList();
   }
 
   private static Optional<Trouble> slowness(Member node) {

@@ -59,9 +59,13 @@ public final class Triage {
     checkInputTopic(kafka.input());
     boolean kafkaWorks = !kafka.unreachable() && nowMs - kafka.lastStuckMs() > RECOVERY_MS;
     if (kafkaWorks && evidence.current()) {
-      troubles.addAll(NodeTriage.of(evidence.nodes(), nowMs));
-      checkNoInput(kafka.input());
-      checkOverload(kafka.input());
+      troubles.addAll(NodeTriage.absences(evidence.nodes(), nowMs));
+      // No node can read a topic that is misconfigured, and that is neither slowness nor overload.
+      if (kafka.input().fault().isEmpty()) {
+        troubles.addAll(NodeTriage.slowNodes(evidence.nodes()));
+        checkNoInput(kafka.input());
+        checkOverload(kafka.input());
+      }
     } else if (troubles.isEmpty()) {
       troubles.add(kafkaWorks ? gatewayBehind() : recovering(kafka));
     }
@@ -188,7 +192,7 @@ public final class Triage {
 
   private void checkNoInput(KafkaState.Input input) {
     long lastMs = input.lastEventMs();
-    if (lastMs == 0 || nowMs - lastMs < NO_INPUT_MS || !input.fault().isEmpty()) {
+    if (lastMs == 0 || nowMs - lastMs < NO_INPUT_MS) {
       return;
     }
     boolean wasBusy = evidence.windows().stream().anyMatch(w -> w.events() >= BUSY_WINDOW_EVENTS);

@@ -38,7 +38,7 @@ record Api(
     if (path.equals("/api/cluster")) {
       Router.requireMethod(request, "GET");
       Guard.requireOperator(access);
-      return Reply.json(Overviews.cluster(source));
+      return Reply.json(Overviews.cluster(source, new Params(request)));
     }
     throw Router.noSuchPath();
   }

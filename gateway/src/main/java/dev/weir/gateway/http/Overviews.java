@@ -6,6 +6,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.engine.NodeNote;
 import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.health.Closes;
 import dev.weir.gateway.health.Cluster;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.Evidence;
@@ -23,6 +24,9 @@ import java.util.Optional;
 
 /** What the job is and how its cluster is doing, as records that are sent as they stand. */
 final class Overviews {
+
+  /** This long after the deadline, every live node has reported a close. */
+  private static final long REPORTS_MS = 1000;
 
   private Overviews() {}
 
@@ -58,6 +62,7 @@ final class Overviews {
       List<KafkaState.Broker> brokers,
       List<Cluster.Sample> timeline,
       List<WindowHealth> windows,
+      Closes.Close close,
       Health.Backlog recounts,
       List<Repeats.Entry<NodeNote>> errors,
       List<Repeats.Entry<DeadLetter>> deadLetters) {}
@@ -107,18 +112,35 @@ final class Overviews {
         hasTotal);
   }
 
-  static ClusterView cluster(Source source) {
+  private static long parseWindowEnd(String text) {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw Problem.badRequest("Give 'window_end' in milliseconds since 1970.");
+    }
+    return Long.parseLong(text);
+  }
+
+  static ClusterView cluster(Source source, Params params) {
+    Optional<Long> windowEnd = params.one("window_end").map(Overviews::parseWindowEnd);
+    params.rejectRest();
     Health health = source.health();
     Evidence evidence = health.evidence();
+    long deadlineMs = source.store().job().deadlineMs();
+    Optional<Closes.Close> close =
+        source
+            .cluster()
+            .closes()
+            .latestBy(windowEnd.orElse(evidence.nowMs() - deadlineMs - REPORTS_MS))
+            .filter(found -> found.windowEnd() == windowEnd.orElse(found.windowEnd()));
     return new ClusterView(
         evidence.nowMs(),
-        source.store().job().deadlineMs(),
+        deadlineMs,
         evidence.auditAlarm(),
         health.troubles(evidence),
         evidence.nodes(),
         evidence.kafka().brokers(),
         source.cluster().timeline(),
         evidence.windows(),
+        close.orElse(null),
         health.backlog().orElse(null),
         source.cluster().notes().recent(evidence.nowMs()),
         evidence.deadLetters());

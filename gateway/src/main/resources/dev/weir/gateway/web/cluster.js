@@ -1,6 +1,7 @@
 // The operator's view: what is wrong and whose it is, and what the cluster gives up to keep up.
 import { get, pause } from './api.js';
 import { Chart, seriesColor } from './chart.js';
+import { closeTimeline, windowPicker } from './close.js';
 import { card, cells, element, fill, showConnection, showTrouble, table, tile } from './dom.js';
 import { clock, compact, percent, runs, seconds, whole } from './words.js';
 
@@ -19,11 +20,12 @@ export async function showCluster(root, job, signal) {
   };
   const headline = element('div.troubles');
   const tiles = element('div.tiles');
-  const [nodes, brokers, errors, deadLetters] = Array.from({ length: 4 }, () => element('div.wordy'));
+  const [nodes, brokers, close, errors, deadLetters] = Array.from({ length: 5 }, () => element('div.wordy'));
   fill(root, element('div.stack', null,
     headline,
     tiles,
     element('div.split', null, card('Nodes', null, nodes), card('Kafka’s brokers', 'asked every second', brokers)),
+    card('Where a window’s time went', 'from its end to its commit, slowest first', close),
     element('div.pairs', null,
       card('Input against capacity', 'events a second', charts.input.node),
       card('Shed at each stage', 'share of what reached the stage', charts.shed.node),
@@ -32,10 +34,11 @@ export async function showCluster(root, job, signal) {
       card('Recent errors', 'what nodes logged in the last ten minutes', errors),
       card('Dead letters', 'malformed events in the last ten minutes', deadLetters))));
   fill(headline, verdict('', null, 'Loading…'));
+  const pinned = new URLSearchParams(location.hash.slice(1)).get('window');
   let shown;
   while (!signal.aborted) {
     try {
-      const cluster = await get('cluster', {}, signal);
+      const cluster = await get('cluster', pinned ? { window_end: pinned } : {}, signal);
       showConnection('live');
       // Drawing it again would drop a selection, and its advice has commands to copy.
       if (!headline.contains(getSelection().anchorNode) || getSelection().isCollapsed || shown !== cluster.troubles[0]?.headline) {
@@ -45,6 +48,7 @@ export async function showCluster(root, job, signal) {
       fill(tiles, tilesOf(cluster, job));
       fill(nodes, nodeTable(cluster));
       fill(brokers, brokerTable(cluster));
+      fill(close, windowPicker(cluster, cluster.close, pinned), closeTimeline(cluster.close, cluster.deadline_ms));
       fill(errors, errorTable(cluster));
       fill(deadLetters, deadLetterTable(cluster));
       draw(charts, cluster);

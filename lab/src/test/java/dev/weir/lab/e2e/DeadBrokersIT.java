@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,7 @@ class DeadBrokersIT {
         Replies.await(admin.createTopics(List.of(input)).all());
       }
       awaitHeadline("No input");
+      await().atMost(Site.PATIENCE).untilAsserted(this::assertThatACloseIsTimedByBroker);
 
       kafka.broker(1).kill();
       await()
@@ -65,10 +67,25 @@ class DeadBrokersIT {
         .untilAsserted(() -> assertThat(troubles().at("/0/headline").asText()).contains(words));
   }
 
+  private void assertThatACloseIsTimedByBroker() throws IOException {
+    JsonNode report = cluster().at("/close/reports/0");
+    JsonNode commit = report.at("/commits/0");
+    assertThat(report.path("reads").findValuesAsText("broker")).containsExactly("0", "1", "2");
+    assertThat(report.path("reads").findValues("done_ms"))
+        .allMatch(ms -> ms.isNumber() && ms.asLong() <= report.path("saved_ms").asLong());
+    assertThat(Stream.of("write_ms", "commit_ms", "done_ms").map(at -> commit.path(at).asLong()))
+        .isSorted()
+        .allMatch(ms -> ms > 0);
+  }
+
   private JsonNode troubles() throws IOException {
+    return cluster().get("troubles");
+  }
+
+  private JsonNode cluster() throws IOException {
     try (InputStream in =
         URI.create("http://127.0.0.1:" + port + "/api/cluster").toURL().openStream()) {
-      return Json.read(in.readAllBytes(), JsonNode.class).get("troubles");
+      return Json.read(in.readAllBytes(), JsonNode.class);
     }
   }
 

@@ -1,0 +1,93 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.job.Job;
+import dev.weir.engine.CloseTimes;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Times how long after a window's end a lane has read each of its partitions to that end, and saved
+ * the partials. Between closes a look costs one comparison. For the lane's thread.
+ */
+final class CloseWatch {
+
+  /**
+   * What it asks of its lane.
+   *
+   * @param windows for each partition that the lane holds, the start of the window it is reading
+   * @param leaders the id of the broker that leads a partition
+   * @param whenSaved runs an action once Kafka has acknowledged all that has been sent
+   */
+  record Source(
+      Supplier<Map<Integer, Long>> windows,
+      IntUnaryOperator leaders,
+      Consumer<Runnable> whenSaved) {}
+
+  private final Job job;
+  private final LongSupplier clock;
+  private final CloseTimes times;
+  private final Source lane;
+
+  /** For each window's end, the partitions that have not reached it. */
+  private final NavigableMap<Long, Set<Integer>> unfinished = new TreeMap<>();
+
+  private long nextEndMs;
+
+  CloseWatch(Job job, LongSupplier clock, CloseTimes times, Source lane) {
+    this.job = job;
+    this.clock = clock;
+    this.times = times;
+    this.lane = lane;
+    nextEndMs = job.windowOf(clock.getAsLong()) + job.windowMs();
+  }
+
+  void look(long nowMs) {
+    if (nowMs < nextEndMs && unfinished.isEmpty()) {
+      return;
+    }
+    Map<Integer, Long> windows = lane.windows().get();
+    if (nowMs >= nextEndMs) {
+      // After a pause, every window that ended during it was held up.
+      long earliestMs = job.windowOf(nowMs) - (CloseTimes.MOST_WINDOWS - 1) * job.windowMs();
+      for (nextEndMs = Math.max(nextEndMs, earliestMs);
+          nextEndMs <= nowMs;
+          nextEndMs += job.windowMs()) {
+        begin(nextEndMs, windows.keySet());
+      }
+      unfinished.headMap(earliestMs).clear();
+    }
+    unfinished.entrySet().removeIf(each -> finish(each.getKey(), each.getValue(), windows, nowMs));
+  }
+
+  private void begin(long endMs, Set<Integer> partitions) {
+    if (!partitions.isEmpty()) {
+      unfinished.put(endMs, new HashSet<>(partitions));
+      partitions.forEach(each -> times.reading(endMs, each, lane.leaders().applyAsInt(each)));
+    }
+  }
+
+  /** Takes out the partitions that are done, and says whether that was all of them. */
+  private boolean finish(long endMs, Set<Integer> left, Map<Integer, Long> windows, long nowMs) {
+    for (var partitions = left.iterator(); partitions.hasNext(); ) {
+      int partition = partitions.next();
+      if (!windows.containsKey(partition)) {
+        times.released(endMs, partition);
+        partitions.remove();
+      } else if (windows.get(partition) >= endMs) {
+        times.read(endMs, partition, lane.leaders().applyAsInt(partition), nowMs - endMs);
+        partitions.remove();
+      }
+    }
+    if (left.isEmpty()) {
+      lane.whenSaved().accept(() -> times.saved(endMs, clock.getAsLong() - endMs));
+    }
+    return left.isEmpty();
+  }
+}
