@@ -69,6 +69,7 @@ final class PowerCutsCommand implements Callable<Integer> {
   private final AtomicInteger repeated = new AtomicInteger();
 
   @Override
+  @SuppressWarnings("try") // The subscription calls back, and only needs closing.
   public Integer call() throws IOException, InterruptedException {
     Path folder = (dir == null ? Files.createTempDirectory("weir-cuts") : dir).toAbsolutePath();
     Files.createDirectories(folder);
