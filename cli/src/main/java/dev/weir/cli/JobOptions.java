@@ -1,5 +1,7 @@
 package dev.weir.cli;
 
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
 import dev.weir.engine.Worker;
@@ -7,6 +9,7 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import java.time.Duration;
 import java.util.Map;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** Names a job that is running or has run. Its definition is read from Kafka. */
@@ -19,6 +22,15 @@ final class JobOptions {
       paramLabel = "NAME",
       description = "The namespace in the job's file. Default: ${DEFAULT-VALUE}.")
   private String namespace = "weir";
+
+  /** The query with this name or, for null, the first. */
+  static Query query(Job job, String name) {
+    List<String> names = job.queries().stream().map(Query::name).toList();
+    if (name != null && !names.contains(name)) {
+      throw new SetupException("There is no query '" + name + "'. The job has " + names + ".");
+    }
+    return job.queries().get(name == null ? 0 : names.indexOf(name));
+  }
 
   Topics topics() {
     return new Topics(namespace);

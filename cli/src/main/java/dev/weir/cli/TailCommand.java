@@ -95,11 +95,7 @@ final class TailCommand implements Runnable {
   }
 
   private Query choose(Job job) {
-    List<String> names = job.queries().stream().map(Query::name).toList();
-    if (queryName != null && !names.contains(queryName)) {
-      throw new SetupException("There is no query '" + queryName + "'. The job has " + names + ".");
-    }
-    Query query = job.queries().get(queryName == null ? 0 : names.indexOf(queryName));
+    Query query = JobOptions.query(job, queryName);
     List<String> fields = query.groupBy().stream().map(f -> job.fields().get(f).name()).toList();
     if (!fields.containsAll(where.keySet())) {
       throw new SetupException(

@@ -23,6 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReplayCommand.class,
       RecountCommand.class,
       TailCommand.class,
+      ExportCommand.class,
       StatusCommand.class,
       DoctorCommand.class,
       KafkaCommand.class,

@@ -1,0 +1,122 @@
+package dev.weir.cli;
+
+import dev.weir.cli.export.Exporter;
+import dev.weir.cli.export.FlatRows;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.Charter;
+import dev.weir.engine.Worker;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.Replies;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.query.JobFile;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "export",
+    description = "Follow a query's results, and write them to a topic as flat rows with keys.",
+    sortOptions = false)
+final class ExportCommand implements Runnable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ExportCommand.class);
+  private static final long RETRY_MS = 1000;
+
+  @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private JobOptions jobOptions;
+
+  @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
+  private String queryName;
+
+  @Option(
+      names = "--into",
+      paramLabel = "TOPIC",
+      description = "Created if absent. Default: NAMESPACE.rows.QUERY.")
+  private String into;
+
+  @Option(
+      names = "--with-schema",
+      description = "Send the columns' types with each row, as Kafka Connect's JDBC sinks need.")
+  private boolean withSchema;
+
+  @Override
+  public void run() {
+    KafkaSettings kafka = kafkaOptions.connect();
+    Charter charter = jobOptions.charter(kafka);
+    Topics topics = jobOptions.topics();
+    Job job = JobFile.parse(charter.jobFile());
+    Query query = JobOptions.query(job, queryName);
+    if (into == null) {
+      into = topics.namespace() + ".rows." + query.name();
+    }
+    if (topics.all().contains(into) || into.equals(job.topic())) {
+      throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
+    }
+    FlatRows rows = new FlatRows(job, query, withSchema);
+    while (true) {
+      try (Exporter exporter = new Exporter(kafka, topics, rows, into, id(kafka, charter, query))) {
+        exporter.run(charter.shards());
+      } catch (KafkaException e) {
+        requirePassing(e);
+        LOG.warn("Starting again from the last commit, after {}", e.toString());
+        Worker.rest(RETRY_MS);
+      }
+    }
+  }
+
+  /** A topic that is deleted and made again has a new id, and so is filled from the start. */
+  private String id(KafkaSettings kafka, Charter charter, Query query) {
+    try (Admin admin = kafka.admin()) {
+      Uuid topicId = create(admin, charter.shards());
+      return "%s.export-%s-%s".formatted(jobOptions.topics().namespace(), query.name(), topicId);
+    }
+  }
+
+  private Uuid create(Admin admin, int shards) {
+    int replicas =
+        describe(admin, jobOptions.topics().results()).partitions().get(0).replicas().size();
+    try {
+      NewTopic topic = new NewTopic(into, shards, (short) replicas);
+      return Replies.await(admin.createTopics(List.of(topic)).topicId(into));
+    } catch (TopicExistsException | AuthorizationException mayExist) {
+      return describe(admin, into).topicId();
+    } catch (RetriableException e) {
+      throw e;
+    } catch (KafkaException e) {
+      throw new SetupException("Cannot create " + into + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static TopicDescription describe(Admin admin, String topic) {
+    return Replies.await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic);
+  }
+
+  /** Ends the command on a failure that trying again would not mend. */
+  private void requirePassing(KafkaException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof ProducerFencedException) {
+        throw new SetupException(
+            "Another export to %s has taken over, or this one stalled for too long."
+                .formatted(into),
+            failure);
+      }
+      if (cause instanceof AuthorizationException) {
+        throw new SetupException("Kafka refused the export: " + cause.getMessage(), failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.Child;
+import dev.weir.cli.watch.Feed;
+import dev.weir.engine.kafka.Json;
+import dev.weir.query.JobFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExportIT {
+
+  @TempDir private Path folder;
+
+  @Test
+  void everyRecordIsExportedOnceThoughExportersAreKilledAndOverlap() throws Exception {
+    try (Site site = new Site(folder, "30s", JobFile.defaultText() + "\nshards: 2\n");
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(2, "LogAppendTime");
+      Child node = site.startNode("--exact");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      Impressions events = new Impressions(site.input());
+
+      Child killed = export(site);
+      events.send(producer, 500, 2);
+      await().atMost(Site.PATIENCE).until(() -> spend(rows(site)) == events.spend());
+      killed.kill();
+      events.send(producer, 500, 2);
+      Child overtaken = export(site);
+      export(site);
+      events.send(producer, 500, 2);
+
+      assertThat(overtaken.awaitExit(Site.PATIENCE)).isOne();
+      assertThat(overtaken.output()).contains("has taken over");
+      site.awaitWindowsPast(System.currentTimeMillis());
+      node.stop(Duration.ofSeconds(30));
+      int records = site.results(site.topics().results()).size();
+      List<JsonNode> rows =
+          await().atMost(Site.PATIENCE).until(() -> rows(site), all -> all.size() >= records);
+      assertThat(rows).extracting(row -> row.get("id")).doesNotHaveDuplicates().hasSize(records);
+      assertThat(spend(rows)).isEqualTo(events.spend());
+    }
+  }
+
+  static Child export(Site site, Object... options) {
+    List<Object> all = new ArrayList<>(List.of("--namespace", site.topics().namespace()));
+    all.addAll(List.of(options));
+    Child exporter = site.start("export", all.toArray());
+    await().atMost(Site.PATIENCE).until(() -> exporter.output().contains("Exporting to"));
+    return exporter;
+  }
+
+  static List<JsonNode> rows(Site site) {
+    List<JsonNode> rows = new ArrayList<>();
+    String topic = site.topics().namespace() + ".rows.pacing";
+    try (Feed<JsonNode> feed =
+        new Feed<>(site.kafka(), topic, 0, (value, stamp) -> Json.parse(value, JsonNode.class))) {
+      while (!feed.isCaughtUp()) {
+        rows.addAll(feed.poll());
+      }
+    }
+    return rows;
+  }
+
+  private static long spend(List<JsonNode> rows) {
+    return rows.stream().mapToLong(row -> row.get("spend").asLong()).sum();
+  }
+}
