@@ -8,8 +8,8 @@ import dev.weir.engine.Worker;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import java.time.Duration;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** Names a job that is running or has run. Its definition is read from Kafka. */

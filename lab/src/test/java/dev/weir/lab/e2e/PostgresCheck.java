@@ -11,6 +11,11 @@ import dev.weir.cli.watch.Result;
 import dev.weir.engine.kafka.Json;
 import dev.weir.query.JobFile;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +26,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the files in deploy/postgres for real. {@code scripts/test-integrations} runs this. */
@@ -47,7 +53,10 @@ class PostgresCheck {
         FOR EACH ROW EXECUTE FUNCTION witness();
       """;
 
-  @TempDir private Path folder;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path folder;
+
+  private final int connectPort = Ports.free();
 
   @Test
   void theTableHoldsEveryRecordOnceThoughEveryPartCrashes() throws Exception {
@@ -165,7 +174,8 @@ class PostgresCheck {
   }
 
   /** Each crash comes just after rows have arrived, and must be followed by more. */
-  private Child crashEachPart(Site site, Postgres database) throws IOException {
+  private Child crashEachPart(Site site, Postgres database)
+      throws IOException, InterruptedException {
     Child exporter = ExportIT.export(site, "--with-schema");
     Child connect = connect(site, database);
     for (int round = 0; round < 2; round++) {
@@ -179,9 +189,23 @@ class PostgresCheck {
       database.crash();
       site.awaitWindowsPast(System.currentTimeMillis() + 2 * Site.WINDOW_MS);
       database.start();
+      restartFailedTask();
     }
     awaitMoreRows(database, connect);
     return connect;
+  }
+
+  /** The sink does not connect again by itself, so this is part of the recipe. */
+  private void restartFailedTask() throws IOException, InterruptedException {
+    String sink = "http://127.0.0.1:" + connectPort + "/connectors/weir-postgres/";
+    HttpClient http = HttpClient.newHttpClient();
+    var status = HttpRequest.newBuilder(URI.create(sink + "status")).build();
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> http.send(status, BodyHandlers.ofString()).body().contains("FAILED"));
+    URI restart = URI.create(sink + "restart?includeTasks=true&onlyFailed=true");
+    var request = HttpRequest.newBuilder(restart).POST(BodyPublishers.noBody()).build();
+    assertThat(http.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(202);
   }
 
   private static void awaitMoreRows(Postgres database, Child connect) {
@@ -189,7 +213,7 @@ class PostgresCheck {
     await()
         .atMost(Site.PATIENCE)
         .untilAsserted(
-            () -> assertThat(count(database)).as(connect.lastLines(40)).isGreaterThan(before));
+            () -> assertThat(count(database)).as(connect.lastLines(5)).isGreaterThan(before));
   }
 
   private static long count(Postgres database) {
@@ -206,7 +230,7 @@ class PostgresCheck {
         value.converter=org.apache.kafka.connect.storage.StringConverter
         consumer.session.timeout.ms=6000
         """
-            .formatted(site.kafka().bootstrap(), Ports.free(), folder);
+            .formatted(site.kafka().bootstrap(), connectPort, folder);
     String sink =
         Files.readString(RECIPE.resolve("sink.properties"))
             .replace("weir.rows", site.topics().namespace() + ".rows")
