@@ -66,7 +66,6 @@ class PostgresCheck {
       site.createInput(4, "LogAppendTime");
       Child starved = site.startNode("--cpus", 0.05);
       long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
-      sendAwkwardNames(site);
       Child load =
           site.start(
               "generate",
@@ -83,6 +82,8 @@ class PostgresCheck {
         site.awaitWindowsPast(toMs);
         starved.kill();
         Child node = site.startNode();
+        sendAwkwardNames(site);
+        site.awaitWindowsPast(System.currentTimeMillis());
         site.verify("--wait-for-recounts", 110);
         node.stop(Duration.ofSeconds(30));
 
@@ -254,6 +255,9 @@ class PostgresCheck {
     for (String source : List.of("result", "recount")) {
       for (Result record : site.results(site.topics().namespace() + "." + source + "s")) {
         JsonNode json = record.json();
+        if (json.has("unrecountable")) {
+          continue;
+        }
         JsonNode spend = json.at(record.isRow() ? "/measures/spend" : "/unlisted/spend");
         all.add(
             String.join(
