@@ -83,7 +83,7 @@ fade with time as well as with events, since a slow reader took 40 s to forget o
 
 ## Against a central PID on latency
 
-`./weir simulate pid`, 20 readers, 8 windows. Each PID has the best of 24 tunings on this very traffic.
+`./weir simulate pid`, last at `3cfecb4`: 20 readers, 8 windows. Each PID has the best of 24 tunings on this very traffic.
 Cells are good answers, worst lag, and switches from exact to sampling.
 
 | Controller | 5x for 40 s | Flapping (11 bursts) | 5x, undersized |
@@ -93,8 +93,6 @@ Cells are good answers, worst lag, and switches from exact to sampling.
 | PID each 1 s, no delay | 100%, 0.59 s, 12 | 100%, 0.60 s, 12 | 38%, 1.21 s, 1 |
 | PID each 1 s, 3 s late | 75%, 1.09 s, 7 | 75%, 1.90 s, 2 | 13%, 2.69 s, 1; a window incomplete |
 | PID each window | 75%, 1.44 s, 1 | 63%, 2.72 s, 2 | 25%, 7.37 s, 2 |
-
-![Two loops and a PID](../docs/images/pid.svg)
 
 A prompt PID did better than expected: it gives the same answers, with twice the lag and 40 to 60% more
 decodes. But it needs every reader's latency and a broadcast within a second, during the overload.

@@ -14,7 +14,7 @@ meets it. Real nodes on a fifth of a core do not**, and no machine at hand could
 
 The alternative needs no failure detector: a second node always reads each partition at a low keep
 probability. Both run in the simulator, with four nodes, 400,000 events a second, and 100 kills,
-freezes and cut-offs (`./weir simulate rescue --scale 0.01 --rivals`). No window was late.
+freezes and cut-offs (`./weir simulate rescue --scale 0.01 --rivals`, last at `3cfecb4`). No window was late.
 
 | Backup | Missing input | Open | Spend bound before | In the struck window | Widening, median / 90th percentile |
 |---|--:|--:|--:|--:|---|

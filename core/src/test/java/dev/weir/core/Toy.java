@@ -11,7 +11,6 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
@@ -76,12 +75,18 @@ public final class Toy {
     return new Offsets(offset, offset + 1, timestampMs, 0);
   }
 
-  /** The exact partial of a span in which every offset is an event. */
-  public static Partial partial(Span span) {
-    Scanner scanner = new Scanner(scanning(LAYOUT), span.partition());
-    scanner.begin(span.windowMs(), span.from(), 1, new Plans(LAYOUT, 1));
-    scanner.offer(block(span.from(), span.to(), span.windowMs()), Budget.EXACT);
-    return scanner.finish(span).partials().get(0);
+  /** The exact partial of spans in which every offset is an event. It is its own source. */
+  public static Partial partial(long id, long windowMs, Span... spans) {
+    return partial(new Partial.Header(id, id, windowMs, List.of(spans)));
+  }
+
+  public static Partial partial(Partial.Header header) {
+    Scanner scanner = new Scanner(scanning(LAYOUT));
+    scanner.begin(header.windowMs(), 1, new Plans(LAYOUT, 1));
+    for (Span span : header.spans()) {
+      scanner.read(span.partition(), block(span.from(), span.to(), header.windowMs()), true);
+    }
+    return scanner.finish(header).partials().get(0);
   }
 
   private record Offsets(long baseOffset, long nextOffset, long timestampMs, int events)

@@ -12,7 +12,9 @@ import org.apache.kafka.clients.producer.Producer;
  * What the threads of one node share. Each part is safe for any thread.
  *
  * @param node a name that is unique to the process
- * @param producer for everything but results; it retries for ever
+ * @param producer for small control messages; it retries for ever
+ * @param bulkProducer the same for partials, trails and dead letters. It has connections of its
+ *     own, so that a heartbeat never waits behind them.
  * @param failure completes, exceptionally, if the node must stop
  */
 public record Context(
@@ -24,6 +26,7 @@ public record Context(
     Topics topics,
     Admin admin,
     Producer<byte[], byte[]> producer,
+    Producer<byte[], byte[]> bulkProducer,
     LogClock clock,
     InputWatch input,
     CloseTimes closeTimes,
@@ -40,6 +43,7 @@ public record Context(
         kafka,
         topics,
         admin,
+        other,
         other,
         clock,
         input,

@@ -1,7 +1,6 @@
 package dev.weir.engine;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.weir.core.control.Pool;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,14 +18,8 @@ public final class CpuLimit {
   /** Long enough that one merge or one compilation does not look like an overload. */
   private static final double OVERHEAD_HALF_LIFE_S = 4;
 
-  /**
-   * Shedding cannot make a cold JVM compile less. So under a limit that nothing enforces, lanes are
-   * never squeezed beyond this.
-   */
+  /** Shedding cannot make a cold JVM compile less, so lanes are never squeezed beyond this. */
   private static final double MOST_OVERHEAD = 0.4;
-
-  /** Under one that is enforced, what other threads take is really gone. */
-  private static final double MOST_ENFORCED_OVERHEAD = 0.8;
 
   private static final Path CGROUPS = Path.of("/sys/fs/cgroup");
 
@@ -82,12 +75,7 @@ public final class CpuLimit {
     measuredBackgroundNs = backgroundNs;
     double others = Math.min(cpus(), usedInForeground - laneCpuNs.getAndSet(0) / elapsedNs);
     double kept = Math.pow(0.5, elapsedNs / 1e9 / OVERHEAD_HALF_LIFE_S);
-    overhead =
-        Math.max(
-            0,
-            Math.min(
-                others + (overhead - others) * kept,
-                (isEnforced() ? MOST_ENFORCED_OVERHEAD : MOST_OVERHEAD) * cpus()));
+    overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
     measuredNs = nowNs;
     processCpuNs = totalNs;
   }
@@ -97,12 +85,13 @@ public final class CpuLimit {
     granted = granted();
   }
 
-  public Pool.Allowance forLanes() {
-    return new Pool.Allowance(
-        cpus() - overhead, isEnforced(), Math.max(0, used - usedInForeground));
+  /** The cores that are left for reading. */
+  public double forLanes() {
+    return cpus() - overhead;
   }
 
-  private boolean isEnforced() {
+  /** Whether the kernel holds the process to {@link #cpus}, so that it need not do so itself. */
+  public boolean isEnforced() {
     return asked >= granted;
   }
 

@@ -31,7 +31,15 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 final class Founding {
 
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
-  private static final int PARTITIONS_PER_SHARD = 25;
+
+  /**
+   * A job's groups are not known when it is founded, so its partitions stand in for its size. One
+   * shard closes a few thousand groups in about a tenth of a second, and each costs every reader a
+   * record and every window a transaction.
+   */
+  private static final int PARTITIONS_PER_SHARD = 100;
+
+  private static final int MOST_DEFAULT_SHARDS = 4;
   private static final int SESSION_TIMEOUT_MS = 1500;
   private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
 
@@ -172,7 +180,7 @@ final class Founding {
       }
     }
     if (charter.isEmpty()) {
-      int shards = job.shards() > 0 ? job.shards() : Math.max(1, partitions / PARTITIONS_PER_SHARD);
+      int shards = job.shards() > 0 ? job.shards() : defaultShards();
       long startMs = startMs(options.startMs(), clock.nowMs());
       String inputId = persist(() -> describe(job.topic())).topicId().toString();
       Charter proposal =
@@ -190,6 +198,10 @@ final class Founding {
               .formatted(job.namespace(), topics.job()));
     }
     return charter.get();
+  }
+
+  private int defaultShards() {
+    return Math.max(1, Math.min(MOST_DEFAULT_SHARDS, partitions / PARTITIONS_PER_SHARD));
   }
 
   private boolean hasRunBefore() {

@@ -36,6 +36,7 @@ public final class Node implements AutoCloseable {
   public static final long EARLIEST = Long.MIN_VALUE;
 
   private static final long CLOCK_PATIENCE_MS = 3000;
+  private static final int MOST_CONTROL_REQUESTS = 5;
 
   /** The longest that a stopping node waits for a result once its window has ended. */
   private static final long RESULT_PATIENCE_MS = 1500;
@@ -104,7 +105,7 @@ public final class Node implements AutoCloseable {
     founding.createFirstTopics();
     clock = new LogClock(kafka, admin, topics, job.topic(), job.windowMs());
     closers.push(new Worker("clock", clock, failure)::close);
-    Producer<byte[], byte[]> producer = producer(kafka);
+    Producer<byte[], byte[]> producer = producer(kafka, MOST_CONTROL_REQUESTS);
     closers.push(() -> producer.close(Duration.ofMillis(200)));
     for (long waitedMs = 0; !clock.hasBeenRead() && waitedMs < CLOCK_PATIENCE_MS; waitedMs += 10) {
       Worker.rest(10);
@@ -124,6 +125,9 @@ public final class Node implements AutoCloseable {
       founding.requireRecordOfResults(charter);
       InputWatch input = new InputWatch(kafka, admin, job.topic(), charter, clock);
       closers.push(new Worker("input", input, failure)::abandon);
+      // With one request in flight, a retry cannot change the order of a reader's partials.
+      Producer<byte[], byte[]> bulkProducer = producer(kafka, 1);
+      closers.push(() -> bulkProducer.close(Duration.ofMillis(200)));
       Context context =
           new Context(
               options.name(),
@@ -134,6 +138,7 @@ public final class Node implements AutoCloseable {
               topics,
               admin,
               producer,
+              bulkProducer,
               clock,
               input,
               closeTimes,
@@ -150,7 +155,7 @@ public final class Node implements AutoCloseable {
    * earlier one at every retry (KAFKA-14359), and all of a lane's partials would wait behind that.
    * Whoever reads these records tolerates repeats.
    */
-  private static Producer<byte[], byte[]> producer(KafkaSettings kafka) {
+  private static Producer<byte[], byte[]> producer(KafkaSettings kafka, int requestsInFlight) {
     return kafka.producer(
         Map.of(
             "acks",
@@ -163,6 +168,10 @@ public final class Node implements AutoCloseable {
             Integer.MAX_VALUE,
             "metadata.max.idle.ms",
             Integer.MAX_VALUE,
+            "max.in.flight.requests.per.connection",
+            requestsInFlight,
+            "send.buffer.bytes",
+            -1,
             "linger.ms",
             2,
             "batch.size",

@@ -38,6 +38,7 @@ final class Vitals implements Worker.Task {
   private double opened;
   private double decoded;
   private double stragglers;
+  private volatile double openedShare = 1;
   private String mode = "exact";
 
   Vitals(
@@ -62,16 +63,15 @@ final class Vitals implements Worker.Task {
         v -> sum(Reader.Stats::stragglers));
     counter(
         "weir.rescues",
-        "Partitions sampled for a silent or slow reader at a close",
+        "Partitions sampled for a silent reader at a close",
         v -> (double) lanes.rescues());
     counter("weir.rebalances", "Assignments received", v -> (double) membership.assignments());
     gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
     gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());
     gauge("weir.capacity.exact", "Events a second that could be decoded", v -> exactCapacity());
     gauge("weir.capacity.scan", "Events a second that could be scanned", v -> scanCapacity());
-    gauge("weir.block.keep", "Lowest keep probability of a block", v -> blockKeep());
-    gauge("weir.effort", "Lowest share of planned reservoirs in use", v -> Math.min(1, effort()));
-    gauge("weir.sampling", "1 while any lane is shedding", v -> effort() <= 1 ? 1 : 0);
+    gauge("weir.block.keep", "Share of recent events that were read", v -> openedShare);
+    gauge("weir.sampling", "1 while any lane is shedding", v -> skips() || samples() ? 1 : 0);
     gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
     gauge("weir.cpus.used", "CPU that the process uses", v -> cpu.used());
     gauge("weir.partitions", "Partitions being read", v -> lanes.partitions().size());
@@ -92,7 +92,6 @@ final class Vitals implements Worker.Task {
     Worker.rest(STEP_MS);
     cpu.measure();
     lanes.balance();
-    lanes.nodePublishes(!replicas.publishing().isEmpty());
     if (++steps % STEPS_PER_RECHECK == 0) {
       cpu.recheck();
     }
@@ -107,7 +106,7 @@ final class Vitals implements Worker.Task {
   }
 
   private void logChanges() {
-    String now = blockKeep() < 1 ? "shedding blocks" : effort() <= 1 ? "sampling" : "exact";
+    String now = skips() ? "skipping offsets" : samples() ? "sampling" : "exact";
     if (!now.equals(mode)) {
       mode = now;
       LOG.info("Now {}, at {} events/s", now, Math.round(sum(Reader.Stats::eventsPerSecond)));
@@ -125,6 +124,7 @@ final class Vitals implements Worker.Task {
     events += newEvents;
     opened += newOpened;
     decoded += newDecoded;
+    openedShare = newEvents == 0 ? 1 : Math.min(1, newOpened / newEvents);
     return new NodeStatus(
         context.node(),
         context.clock().nowMs(),
@@ -137,7 +137,7 @@ final class Vitals implements Worker.Task {
         sum(Reader.Stats::eventsPerSecond),
         exactCapacity(),
         scanCapacity(),
-        newEvents == 0 ? 1 : Math.min(1, newOpened / newEvents),
+        openedShare,
         newEvents == 0 ? 1 : Math.min(1, newDecoded / newEvents),
         replicas.rowsKeptShare(),
         Math.round(1e3 * backlogSeconds()),
@@ -160,20 +160,15 @@ final class Vitals implements Worker.Task {
   }
 
   private double capacity(ToDoubleFunction<Reader.Stats> costNs) {
-    List<Reader.Stats> stats = lanes.stats(); // They share a controller, and so its costs.
-    double cores = Math.min(cpu.forLanes().cores(), stats.size());
-    return stats.isEmpty() ? 0 : cores * 1e9 / costNs.applyAsDouble(stats.get(0));
+    return sum(lane -> 1e9 / costNs.applyAsDouble(lane));
   }
 
-  private double blockKeep() {
-    return lanes.stats().stream().mapToDouble(lane -> lane.budget().blockKeep()).min().orElse(1);
+  private boolean skips() {
+    return lanes.stats().stream().anyMatch(Reader.Stats::skips);
   }
 
-  private double effort() {
-    return lanes.stats().stream()
-        .mapToDouble(lane -> lane.budget().effort())
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
+  private boolean samples() {
+    return !lanes.stats().stream().allMatch(Reader.Stats::decodesAll);
   }
 
   private double sum(ToDoubleFunction<Reader.Stats> figure) {

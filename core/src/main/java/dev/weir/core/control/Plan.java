@@ -11,60 +11,64 @@ import java.util.Optional;
 
 /**
  * What one shard's merger tells the readers, once a window: the reservoir that each stratum needs
- * in each partition. Capacities do not depend on the event rate, so a plan made before a burst is
+ * in each reader. Capacities do not depend on the event rate, so a plan made before a burst is
  * right during it.
  */
 public final class Plan {
 
-  /**
-   * One stratum's reservoirs, by channel. The terms are those of {@link Reservoir#resize}.
-   *
-   * @param mostEvents its events in its fullest partition, which shows whether keys are hashed
-   */
+  /** One stratum's reservoirs, by channel. The terms are those of {@link Reservoir#resize}. */
   @SuppressWarnings("ArrayRecordComponent") // Only carried to the constructor.
-  public record Entry(
-      Stratum stratum, float[] capacities, float[] meanSizes, float boost, float mostEvents) {}
+  public record Entry(Stratum stratum, float[] capacities, float[] meanSizes) {}
+
+  /** Written first. Plans once began with a time, which was 0 or far larger than this. */
+  private static final int VERSION = 2;
 
   private final long settledBeforeMs;
   private final long[] partitionEvents;
+  private final boolean areKeysHashed;
   private final int channels;
   private final long[] hashes;
 
-  /** For each hash: the boost, a capacity and a mean size for each channel, and the most events. */
+  /** For each hash: a capacity and a mean size for each channel. */
   private final float[] values;
 
   private Plan(
-      long settledBeforeMs, long[] partitionEvents, int channels, long[] hashes, float[] values) {
+      long settledBeforeMs,
+      long[] partitionEvents,
+      boolean areKeysHashed,
+      int channels,
+      long[] hashes,
+      float[] values) {
     this.settledBeforeMs = settledBeforeMs;
     this.partitionEvents = partitionEvents;
+    this.areKeysHashed = areKeysHashed;
     this.channels = channels;
     this.hashes = hashes;
     this.values = values;
   }
 
-  public static Plan of(long[] partitionEvents, int channels, List<Entry> entries) {
+  public static Plan of(
+      long[] partitionEvents, boolean areKeysHashed, int channels, List<Entry> entries) {
     List<Entry> sorted =
         entries.stream().sorted(Comparator.comparingLong(e -> e.stratum().hash())).toList();
     long[] hashes = sorted.stream().mapToLong(entry -> entry.stratum().hash()).toArray();
     float[] values = new float[hashes.length * stride(channels)];
     int at = 0;
     for (Entry entry : sorted) {
-      values[at++] = entry.boost();
       for (int channel = 0; channel < channels; channel++) {
         values[at++] = entry.capacities()[channel];
         values[at++] = entry.meanSizes()[channel];
       }
-      values[at++] = entry.mostEvents();
     }
-    return new Plan(0, partitionEvents, channels, hashes, values);
+    return new Plan(0, partitionEvents, areKeysHashed, channels, hashes, values);
   }
 
   private static int stride(int channels) {
-    return 2 + 2 * channels;
+    return 2 * channels;
   }
 
   public Plan settledBefore(long windowMs) {
-    return new Plan(windowMs, partitionEvents, channels, hashes, values);
+    return new Plan(windowMs, partitionEvents, areKeysHashed, channels, hashes, values);
   }
 
   /** Every window of the shard that starts before this is published, and needs no more reading. */
@@ -83,9 +87,8 @@ public final class Plan {
     if (index < 0) {
       return false;
     }
-    int at = index * stride(channels);
-    int own = at + 1 + 2 * channel;
-    reservoir.resize(values[own] * share, values[own + 1], values[at]);
+    int at = index * stride(channels) + 2 * channel;
+    reservoir.resize(values[at] * share, values[at + 1]);
     return true;
   }
 
@@ -93,19 +96,19 @@ public final class Plan {
     return channels;
   }
 
-  /** The sum, over all strata, of each one's events in its fullest partition. */
-  double eventsInFullestPartitions() {
-    double events = 0;
-    for (int at = stride(channels) - 1; at < values.length; at += stride(channels)) {
-      events += values[at];
-    }
-    return events;
+  int strata() {
+    return hashes.length;
+  }
+
+  /** Whether each of the shard's strata had nearly all its events in one partition. */
+  boolean areKeysHashed() {
+    return areKeysHashed;
   }
 
   public byte[] toBytes() {
-    Out out = new Out().number(settledBeforeMs).number(partitionEvents.length);
+    Out out = new Out().number(VERSION).number(settledBeforeMs).number(partitionEvents.length);
     Arrays.stream(partitionEvents).forEach(out::number);
-    out.number(channels).number(hashes.length);
+    out.flag(areKeysHashed).number(channels).number(hashes.length);
     Arrays.stream(hashes).forEach(out::word);
     for (float value : values) {
       out.shortReal(value);
@@ -114,17 +117,18 @@ public final class Plan {
   }
 
   public static Optional<Plan> parse(byte[] bytes) {
-    return In.parse(bytes, Plan::read);
+    return In.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
   }
 
   private static Plan read(In in) {
     long settledBeforeMs = in.number();
     long[] partitionEvents = new long[in.count()];
     Arrays.setAll(partitionEvents, partition -> in.number());
+    boolean areKeysHashed = in.flag();
     int channels = in.integer();
     long[] hashes = new long[in.count()];
     Arrays.setAll(hashes, index -> in.word());
-    long floats = hashes.length * (2 + 2L * channels);
+    long floats = hashes.length * 2L * channels;
     if (channels <= 0 || Float.BYTES * floats != in.remaining() - Integer.BYTES) {
       return null;
     }
@@ -132,6 +136,6 @@ public final class Plan {
     for (int i = 0; i < values.length; i++) {
       values[i] = in.shortReal();
     }
-    return new Plan(settledBeforeMs, partitionEvents, channels, hashes, values);
+    return new Plan(settledBeforeMs, partitionEvents, areKeysHashed, channels, hashes, values);
   }
 }

@@ -5,13 +5,12 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Reservoir;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * The latest plan of each shard, as a reader holds them. Immutable. A stratum that is in no plan
- * gets a reservoir big enough to meet the target from this partition alone.
+ * gets a reservoir big enough to meet the target from this reader alone.
  */
 public final class Plans implements Allocation {
 
@@ -20,9 +19,6 @@ public final class Plans implements Allocation {
 
   /** Keyed events need no decode to be counted. A few get one anyway, to find invalid input. */
   private static final float KEYED_COUNT_SHARE = 1 / 64f;
-
-  /** With so much of the input in its strata's fullest partitions, keys are taken to be hashed. */
-  private static final double HASHED_SHARE = 0.9;
 
   private final Layout layout;
   private final int shards;
@@ -41,8 +37,11 @@ public final class Plans implements Allocation {
     this.byShard = byShard;
     unplannedCapacity = (float) unplannedCapacity(layout);
     keyedCountShare = keyedCountShare(layout);
-    double inFullest = byShard.values().stream().mapToDouble(Plan::eventsInFullestPartitions).sum();
-    keysAreHashed = inFullest > HASHED_SHARE * (double) Arrays.stream(partitionEvents()).sum();
+    int votes = 0;
+    for (Plan plan : byShard.values()) {
+      votes += plan.areKeysHashed() ? plan.strata() : -plan.strata();
+    }
+    keysAreHashed = votes > 0;
   }
 
   /** The share of its planned capacity that the count of keyed events gets. */
@@ -68,12 +67,17 @@ public final class Plans implements Allocation {
     return new Plans(layout, shards, updated);
   }
 
+  /** How readers size their reservoirs. */
+  public Allocation allocation() {
+    return this;
+  }
+
   @Override
   public void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
     float share = channel == 0 && keyed ? keyedCountShare : 1;
     Plan plan = byShard.get(shard);
     if (plan == null || !plan.size(reservoir, stratum, channel, share)) {
-      reservoir.resize(unplannedCapacity * share, Float.POSITIVE_INFINITY, 1);
+      reservoir.resize(unplannedCapacity * share, Float.POSITIVE_INFINITY);
     }
   }
 

@@ -4,58 +4,38 @@ import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 
 /**
- * What one block added to one {@link Tally}, in the form in which it travels. That is the total
- * size G of its events and, over those that were decoded with probability p, X = Σx/p and Ĝ = Σg/p.
- * The block is worth X + r·(G − Ĝ), but the ratio r of value to size is not known until the merge.
+ * What the offsets that one block skipped are estimated to add to one {@link Tally}, in the form in
+ * which it travels.
  *
- * <p>A reader opens a few blocks for each partial, so these take less room than their moments
- * would: one to three bytes for a count, and up to eleven for a sampled sum. They also let the
- * merger add a group's strata block by block, which keeps the correlation between them.
+ * <p>Each event that was read stands for a skipped ones, where a is the odds that it had of being
+ * skipped. Over those events, G = Σa·g is the weighted size. Over the ones that were decoded, with
+ * probability p, X = Σa·x/p and Ĝ = Σa·g/p. The block is worth X + r·(G − Ĝ), but the ratio r of
+ * value to size is not known until the merge. So X and G − Ĝ are both sent.
  *
- * <p>An instance is a view of the last one read.
+ * <p>Sending each block's worth, and not its moments, lets the merger add a group's strata block by
+ * block, which keeps the correlation between them. An instance is a view of the last one read.
  */
 public final class BlockWorth {
 
-  // The forms, in the two lowest bits of the size.
-  private static final int WHOLE = 0; // X = Ĝ = G
-  private static final int UNDECODED = 1; // X = Ĝ = 0
-  private static final int SMOOTH = 2; // X = Ĝ
-  private static final int ROUGH = 3;
+  /** G − Ĝ is sent as the upper half of a float. It matters only as far as r is not 1. */
+  private static final int DROPPED_BITS = 16;
 
-  /** Stands in for a size that leaves no room for the form. Three floats follow. */
-  private static final long HUGE = -1;
+  private double worthAtRatioOne;
+  private double undecodedSize;
 
-  private double value;
-  private double sizeLeft;
-
-  static void write(Out out, double size, double weightedSize, double weightedValue) {
-    float g = (float) weightedSize;
-    float x = (float) weightedValue;
-    int form = x != g ? ROUGH : g == (float) size ? WHOLE : g == 0 ? UNDECODED : SMOOTH;
-    if (size >= 0x1p61) {
-      out.number(HUGE).shortReal((float) size).shortReal(g).shortReal(x);
-      return;
-    }
-    out.number(Math.round(size) << 2 | form);
-    if (form >= SMOOTH) {
-      out.shortReal(g);
-    }
-    if (form == ROUGH) {
-      out.shortReal(x);
-    }
+  /** Writes X and G − Ĝ. */
+  public static void write(Out out, double value, double undecodedSize) {
+    int bits = Float.floatToRawIntBits((float) undecodedSize) + (1 << (DROPPED_BITS - 1));
+    out.shortReal((float) (value + undecodedSize)).number(bits >>> DROPPED_BITS);
   }
 
   public void read(In in) {
-    long head = in.number();
-    long form = head & 3;
-    double size = head == HUGE ? in.shortReal() : (double) (head >>> 2);
-    double weightedSize = form >= SMOOTH ? in.shortReal() : form == WHOLE ? size : 0;
-    value = form == ROUGH ? in.shortReal() : weightedSize;
-    sizeLeft = size - weightedSize;
+    worthAtRatioOne = in.shortReal();
+    undecodedSize = Float.intBitsToFloat((int) in.number() << DROPPED_BITS);
   }
 
-  /** The block's estimated value, given the ratio of value to size among shed events. */
+  /** The estimate, given the ratio of value to size among shed events. */
   public double at(double ratio) {
-    return value + ratio * sizeLeft;
+    return worthAtRatioOne - (1 - ratio) * undecodedSize;
   }
 }

@@ -2,12 +2,12 @@ package dev.weir.core.estimate;
 
 /**
  * What skipped offsets are taken to add to one sum of one group, and what the opened blocks show of
- * the error in that. Each {@link PartitionSample} in which the group was seen adds to it.
+ * the error in that. Each {@link BlockSeries} in which the group was seen adds to it.
  *
  * <p>As in a {@link Tally}, an arm has a variance and an allowance for phantoms. Here a phantom is
  * a skipped block that is as far from the average as the furthest that was opened. Its <i>reach</i>
- * is that residual times the {@linkplain PartitionSample#exposure exposure} of the partitions where
- * it could be.
+ * is that residual times the {@linkplain BlockSeries#exposure exposure} of the partitions where it
+ * could be.
  */
 public final class Extrapolation {
 
@@ -17,11 +17,11 @@ public final class Extrapolation {
   /** A group's mean event is drawn towards the typical one as if it had so many of those. */
   private static final double TYPICAL_EVENTS = 2;
 
+  /** What the dispersion of many other groups is worth to a thin sample, in degrees of freedom. */
+  private static final double BORROWED_DEGREES = 8;
+
   private double amount;
   private double thinAmount;
-
-  /** The part of the amount that is from partitions in which no block was opened. */
-  private double unsampled;
 
   private double variance;
 
@@ -46,6 +46,9 @@ public final class Extrapolation {
   private double eventWorth;
   private double exposure;
 
+  /** The dispersion that other groups show; 0 if it is not relied on. */
+  private double borrowedDispersion;
+
   void add(double more, double itsVariance, double degreesOfFreedom) {
     amount += more;
     variance += itsVariance;
@@ -57,15 +60,12 @@ public final class Extrapolation {
     thinAmount += more;
   }
 
-  void addUnsampled(double more) {
-    unsampled += more;
-  }
-
   void addCountingNoise(double linearPart, double quadraticPart) {
     linear += linearPart;
     quadratic += quadraticPart;
   }
 
+  /** The residual is that of a block as long as those that stand for most skipped offsets. */
   void addBlock(double worth, double residual, double standsFor, double partitionExposure) {
     // These tests seldom pass, which keeps this cheap: it runs for every block of every group.
     if (residual * partitionExposure > reachAbove) {
@@ -95,6 +95,14 @@ public final class Extrapolation {
   public void describeEvents(double value, double events, double typical) {
     double ordinary = Math.max(0, value - highestWorth);
     eventWorth = Math.max(1, (ordinary + TYPICAL_EVENTS * typical) / (events + TYPICAL_EVENTS));
+  }
+
+  /**
+   * Lets a variance that rests on a few blocks lean on other groups', as in empirical Bayes. It is
+   * then at least what their dispersion implies, and needs less of Student's correction.
+   */
+  public void borrow(double dispersion) {
+    borrowedDispersion = unsteadiness * BORROWED_DEGREES > variance * variance ? dispersion : 0;
   }
 
   /** Allows for blocks of any size that was seen, in partitions with such an exposure. */
@@ -136,9 +144,7 @@ public final class Extrapolation {
    * @param reach of the phantom on the upper arm
    */
   public Arms arms(Confidence confidence, double reach) {
-    // What no drawn block stands for may be anything from nothing to double, in all at once.
-    double raised =
-        variance(confidence) + unsampled * unsampled / (confidence.z() * confidence.z());
+    double raised = variance(confidence);
     // A sum of a few things is skewed, and needs a little more above than the two parts give.
     double skew = Math.max(0, reachAbove - reachBelow) / 2;
     return new Arms(
@@ -151,9 +157,14 @@ public final class Extrapolation {
    */
   private double variance(Confidence confidence) {
     double perDegree = variance == 0 ? 0 : unsteadiness / (variance * variance);
+    if (borrowedDispersion > 0) {
+      perDegree /= 1 + BORROWED_DEGREES * perDegree;
+    }
     double excess = (confidence.z() * confidence.z() + 1) / 4 * perDegree;
     double student = 1 + excess + excess * excess;
-    return Math.max(variance * student * student, eventWorth * linear - quadratic);
+    return Math.max(
+        variance * student * student,
+        Math.max(1, borrowedDispersion) * (eventWorth * linear - quadratic));
   }
 
   /** The reach of the phantom that the group's own blocks in this window suggest. */

@@ -15,9 +15,8 @@ import dev.weir.core.wire.Out;
  * <i>phantoms</i>: a few events as far from r·g as their sizes permit, none of which was drawn. It
  * is that part which keeps the bound honest when the sample looks perfectly regular.
  *
- * <p>A tally knows only of the blocks that were opened. It tells what each of those added to it, as
- * a {@link BlockWorth}, and an {@link Extrapolation} stands in for the rest. {@code docs/bounds.md}
- * has the formulas.
+ * <p>A tally knows only of the blocks that were opened. An {@link Extrapolation} stands in for the
+ * rest. {@code docs/bounds.md} has the formulas.
  */
 public final class Tally {
 
@@ -31,6 +30,7 @@ public final class Tally {
   private double decodedSize; // Σg over decoded events
   private double shedSize; // Σg over shed events
   private double reach; // the largest reach of a shed event
+  private double largest; // the largest x of a decoded event, or g of a shed one
   private double slack; // Σx(g−x)/g over decoded events, for planning
 
   // Over decoded events: Σa·x and Σa·g, then second moments weighted by a and by a².
@@ -42,11 +42,6 @@ public final class Tally {
   private double aaxx;
   private double aaxg;
   private double aagg;
-
-  // Where Σg, Σg/p and Σx/p stood when the current block began. Not sent.
-  private double markSize;
-  private double markWeightedSize;
-  private double markWeightedValue;
 
   /**
    * What one phantom is worth. If k things of a size are each kept with probability p, all escape
@@ -73,6 +68,7 @@ public final class Tally {
 
   public void addDecoded(double x, double size, double keep) {
     value += x;
+    noteEvent(x);
     decodedSize += size;
     if (x != size) {
       slack += x * (size - x) / size;
@@ -92,20 +88,16 @@ public final class Tally {
     }
   }
 
-  /** Call before adding the first event of a block that might have been shed. */
-  public void beginBlock() {
-    markSize = size();
-    markWeightedSize = decodedSize + ag;
-    markWeightedValue = value + ax;
+  /** Notes the value of a single event, or its size if it was shed. */
+  public void noteEvent(double amount) {
+    if (amount > largest) {
+      largest = amount;
+    }
   }
 
-  /** Writes the {@link BlockWorth} of all that was added since the block began. */
-  public void endBlock(Out out) {
-    BlockWorth.write(
-        out,
-        size() - markSize,
-        decodedSize + ag - markWeightedSize,
-        value + ax - markWeightedValue);
+  /** The most that any one scanned event may be worth. */
+  public double largest() {
+    return largest;
   }
 
   /** The bound from sampling alone, when no block was skipped. */
@@ -203,6 +195,7 @@ public final class Tally {
     decodedSize += other.decodedSize;
     shedSize += other.shedSize;
     reach = Math.max(reach, other.reach);
+    noteEvent(other.largest);
     slack += other.slack;
     ax += other.ax;
     ag += other.ag;
@@ -215,13 +208,13 @@ public final class Tally {
   }
 
   public void clear() {
-    value = decodedSize = shedSize = reach = slack = 0;
+    value = decodedSize = shedSize = reach = largest = slack = 0;
     ax = ag = axx = axg = agg = aaxx = aaxg = aagg = 0;
   }
 
   /**
-   * Writes only the parts that are in use, and loses nothing. An exact tally takes about four
-   * bytes. While each value drawn was its whole size, the moments of x are those of g.
+   * Writes only the parts that are in use, and loses nothing. An exact tally takes about six bytes.
+   * While each value drawn was its whole size, the moments of x are those of g.
    */
   public void write(Out out) {
     boolean rough =
@@ -231,7 +224,7 @@ public final class Tally {
             | (shedSize > 0 || reach > 0 ? SHED : 0)
             | (ag > 0 ? DRAWN : 0)
             | (rough ? ROUGH : 0);
-    out.number(parts).number((long) value);
+    out.number(parts).number((long) value).number((long) largest);
     if ((parts & SHORTFALL) != 0) {
       out.number((long) (decodedSize - value));
     }
@@ -251,6 +244,7 @@ public final class Tally {
     long parts = in.number();
     double decoded = (double) in.number();
     value += decoded;
+    noteEvent((double) in.number());
     decodedSize += (parts & SHORTFALL) != 0 ? decoded + (double) in.number() : decoded;
     if ((parts & SHED) != 0) {
       shedSize += (double) in.number();

@@ -14,10 +14,10 @@ public record Unopened(long events, double reach, double leastKeep) {
 
   public static final Unopened NONE = new Unopened(0, 0, 1);
 
-  public static Unopened block(int events, double keep, boolean opened) {
-    return opened
-        ? new Unopened(0, 0, keep)
-        : new Unopened(events, Tally.reach(events, keep), keep);
+  /** What one sampled range skipped. */
+  public static Unopened of(long read, long skipped) {
+    double keep = (double) read / (double) (read + skipped);
+    return new Unopened(skipped, Tally.reach((double) read, keep), keep);
   }
 
   public Unopened plus(Unopened other) {

@@ -12,6 +12,7 @@ import static dev.weir.core.failover.ReplicaState.WRITING;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Edges;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.Result;
@@ -201,6 +202,9 @@ public final class MergerReplica {
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     merger.inputHas(partitions.getAsInt());
+    for (Edges.Request request : merger.edgesWanted(nowMs)) {
+      merger.hear(request.windowMs(), log.edges(request));
+    }
     Optional<Long> due =
         rewrite
             .filter(w -> !merger.ledger().has(w))
@@ -222,13 +226,14 @@ public final class MergerReplica {
     }
   }
 
-  /** Waits for records, but no longer than to the next cutoff or close. */
+  /** Waits for records, but no longer than to the next step of a close. */
   private void idle(long nowMs) {
     long openWindowMs = setup.layout().job().windowOf(nowMs);
     long lastEnded = openWindowMs - schedule.windowMs();
     if (!merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs)) {
-      log.poll(
-          Math.max(WATCH_MS, Math.min(IDLE_MS, schedule.cutoffMs(lastEnded) - nowMs)), records);
+      long countsFromMs = merger.countsFromMs(lastEnded);
+      long untilMs = nowMs < countsFromMs ? countsFromMs : schedule.cutoffMs(lastEnded);
+      log.poll(Math.max(WATCH_MS, Math.min(IDLE_MS, untilMs - nowMs)), records);
       return;
     }
     long untilEndMs = schedule.endMs(openWindowMs) - nowMs;

@@ -2,9 +2,11 @@ package dev.weir.core.failover;
 
 import dev.weir.core.control.Plan;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Edges;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -53,6 +55,12 @@ public interface ShardLog {
   default long inputReplacedMs() {
     return -1;
   }
+
+  /**
+   * Starts to ask the input's leaders where a window lies, or goes on doing so, and gives what they
+   * have said so far, by partition. It does not wait, and does not count as the one request.
+   */
+  Map<Integer, Edges> edges(Edges.Request request);
 
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);

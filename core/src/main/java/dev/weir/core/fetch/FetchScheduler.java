@@ -8,11 +8,13 @@ import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.core.read.Bundle;
+import dev.weir.core.read.Bundle.Fetch;
 import dev.weir.core.read.Cursor;
-import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Block;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,57 +23,70 @@ import java.util.Set;
 import java.util.WeakHashMap;
 
 /**
- * Keeps one kind of a reader's cursors supplied from the log: finds their places and fetches for
- * them, with one exchange at a time under way on each connection.
+ * Keeps one bundle's cursors supplied from the log: finds their places and fetches for them, with
+ * one exchange at a time under way on each connection.
  *
  * <p>Fetches never wait on the broker. The scheduler paces itself instead, which makes for few and
  * full responses, and leaves the connection free for other questions. When there is more to read,
  * the next fetch goes out before the last is scanned, so that broker and reader work at the same
- * time.
- *
- * <p>A cursor that sheds ranges of offsets fetches only those that it draws. In place of the rest,
- * its leader is asked where the window ends.
+ * time. No fetch asks for more than its connection has lately carried in about a round, so a slow
+ * broker never holds a cursor for long.
  */
-public final class FetchScheduler {
+final class FetchScheduler {
 
   private static final long PAUSE_AT_CLOSE_MS = 10;
   private static final long CLOSE_LASTS_MS = 300;
 
   /** A broker this slow may be frozen, and someone else may lead its partitions by now. */
-  static final long SUSPECT_AFTER_MS = 300;
+  private static final long SUSPECT_AFTER_MS = 300;
 
   /** A leader that was deposed without knowing it goes on answering, with nothing new. */
-  static final long SUSPECT_SILENCE_MS = 400;
+  private static final long SUSPECT_SILENCE_MS = 400;
 
   private static final int EVENTS_AT_A_TIME = 3000;
 
-  private static final long ALL = Long.MAX_VALUE;
-
   /**
-   * A cursor as it stood when a broker was asked about it.
-   *
-   * @param offsets how many it wants from its position on, or {@link #ALL}
+   * A response is limited only in bytes, so if its events compress well it can take a small node
+   * many seconds to scan. What is left after this long is dropped, and fetched again.
    */
-  private record Asked(
-      Cursor cursor, int leaderEpoch, long windowMs, long position, int lastEpoch, long offsets) {}
+  private static final long LONGEST_SCAN_MS = 1000;
 
-  private record Arrival(Asked asked, Fetched<?> fetched) {}
+  private record Led(Cursor cursor, int leaderEpoch) {}
+
+  private record Asked(Led led, Fetch fetch) {}
+
+  private record Arrival(Cursor cursor, Fetch fetch, Fetched<?> fetched) {}
 
   /** The exchange on one connection. */
   private static final class Line {
     boolean busy;
     boolean moreWaits;
-    boolean progressed = true;
     long askedMs;
     long trustedMs;
     int turn;
+
+    // The speed of its last two responses. One slow response may only be this node's own pause.
+    double bytesPerMs = Double.POSITIVE_INFINITY;
+    double earlierBytesPerMs = Double.POSITIVE_INFINITY;
+
+    /** A quick response shows only that the connection can carry at least so much. */
+    void measure(double bytes, double tookMs, double roundMs) {
+      earlierBytesPerMs = bytesPerMs;
+      double seen = bytes / Math.max(1, tookMs);
+      bytesPerMs = tookMs > roundMs ? seen : Math.max(bytesPerMs, seen);
+    }
+
+    double mostBytes(double roundMs) {
+      return 1.5 * roundMs * Math.max(bytesPerMs, earlierBytesPerMs);
+    }
   }
 
-  private final Reader reader;
+  private final Bundle bundle;
   private final InputLog log;
+  private final IdleProofs proofs;
+  private final FetchSizes sizes;
   private final InputFeed.LossListener losses;
   private final WindowEnds windowEnds;
-  private final FetchSizes sizes = new FetchSizes();
   private final FetchPace pace = new FetchPace();
   private final Routes routes = new Routes();
   private final Map<Connection, Line> lines = new HashMap<>();
@@ -79,43 +94,31 @@ public final class FetchScheduler {
   private final Map<Cursor, Block> fetchedTo = new HashMap<>();
   private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
   private long endsAskedMs;
-  private long scanUntilMs;
 
-  FetchScheduler(Reader reader, InputLog log, InputFeed.LossListener losses) {
-    this.losses = losses;
-    this.reader = reader;
+  FetchScheduler(
+      Bundle bundle,
+      InputLog log,
+      IdleProofs proofs,
+      FetchSizes sizes,
+      InputFeed.LossListener losses) {
+    this.bundle = bundle;
     this.log = log;
+    this.proofs = proofs;
+    this.sizes = sizes;
+    this.losses = losses;
     windowEnds = new WindowEnds(log, outOfRange::add);
   }
 
-  /** Asks whatever is due for these cursors, and says when something next will be. */
-  public long ask(List<Cursor> cursors, long nowMs) {
-    Map<Integer, List<Asked>> byLeader = new HashMap<>();
-    List<Cursor> skipping = new ArrayList<>();
-    for (Cursor cursor : cursors) {
-      Optional<Leader> leader = log.leaderOf(cursor.partition());
-      if (leader.isPresent()) {
-        follow(cursor, leader.get(), nowMs);
-        Block ahead = fetchedTo.get(cursor);
-        long wanted = ALL;
-        if (skips(cursor, nowMs)) {
-          skipping.add(cursor);
-          wanted = ahead == null ? reader.skip(cursor, nowMs) : 0;
-        }
-        long position = ahead == null ? cursor.position() : ahead.nextOffset();
-        int lastEpoch = ahead == null ? cursor.lastEpoch() : ahead.leaderEpoch();
-        byLeader
-            .computeIfAbsent(leader.get().broker(), broker -> new ArrayList<>())
-            .add(
-                new Asked(
-                    cursor, leader.get().epoch(), cursor.windowMs(), position, lastEpoch, wanted));
-      }
+  /** Asks whatever is due for the bundle's ready cursors, and says when something next will be. */
+  long ask(long nowMs) {
+    List<Cursor> cursors = bundle.ready();
+    if (cursors.isEmpty()) {
+      return Long.MAX_VALUE;
     }
-    Map<Connection, List<Asked>> byConnection = byConnection(byLeader);
-    long pauseMs = pace.pauseMs(cursors, byConnection.size(), reader.decodesAll(), nowMs);
-    long nextMs = askWindowEnds(skipping, 2 * pauseMs, nowMs);
-    byConnection.values().forEach(asked -> asked.removeIf(each -> each.offsets() == 0));
-    byConnection.values().removeIf(List::isEmpty);
+    proofs.attempt(cursors, nowMs);
+    Map<Connection, List<Led>> byConnection = byConnection(byLeader(cursors, nowMs));
+    long pauseMs = pace.pauseMs(cursors, byConnection.size(), bundle.decodesAll(), nowMs);
+    long nextMs = askWindowEnds(cursors, nowMs);
     for (var entry : byConnection.entrySet()) {
       Line line = line(entry.getKey());
       if (line.busy) {
@@ -124,7 +127,10 @@ public final class FetchScheduler {
         }
         continue;
       }
-      long dueMs = dueMs(line, entry.getValue(), pauseMs, nowMs);
+      long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + pauseMs;
+      for (Led led : entry.getValue()) {
+        dueMs = Math.min(dueMs, dueAtCloseMs(led.cursor(), line.askedMs));
+      }
       if (dueMs <= nowMs) {
         ask(entry.getKey(), line, entry.getValue(), nowMs);
       } else {
@@ -134,47 +140,31 @@ public final class FetchScheduler {
     return nextMs;
   }
 
-  private boolean skips(Cursor cursor, long nowMs) {
-    return reader.skips(cursor, nowMs)
-        && !outOfRange.contains(cursor)
-        && log.mayTrustUnseen(cursor.windowMs());
+  private Map<Integer, List<Led>> byLeader(List<Cursor> cursors, long nowMs) {
+    Map<Integer, List<Led>> byLeader = new HashMap<>();
+    for (Cursor cursor : cursors) {
+      Optional<Leader> leader = log.leaderOf(cursor.partition());
+      if (leader.isPresent()) {
+        if (!cursor.follows(leader.get().topicId(), leader.get().epoch(), nowMs)) {
+          fetchedTo.remove(cursor);
+          arrivals.removeIf(arrival -> arrival.cursor() == cursor);
+        }
+        byLeader
+            .computeIfAbsent(leader.get().broker(), broker -> new ArrayList<>())
+            .add(new Led(cursor, leader.get().epoch()));
+      }
+    }
+    return byLeader;
   }
 
-  private long askWindowEnds(List<Cursor> skipping, long pauseMs, long nowMs) {
-    if (skipping.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    long dueMs = Math.min(endsAskedMs, nowMs) + pauseMs;
-    for (Cursor cursor : skipping) {
-      boolean isUrgent = !cursor.knowsWindowEnd();
-      dueMs = Math.min(dueMs, isUrgent ? dueAtCloseMs(cursor, endsAskedMs) : dueMs);
-    }
-    if (dueMs > nowMs) {
-      return dueMs;
-    }
-    endsAskedMs = nowMs;
-    windowEnds.ask(skipping, nowMs);
-    return nowMs + pauseMs;
-  }
-
-  private void follow(Cursor cursor, Leader leader, long nowMs) {
-    if (!cursor.follows(leader.topicId(), leader.epoch(), nowMs)) {
-      fetchedTo.remove(cursor);
-    }
-  }
-
-  private Line line(Connection connection) {
-    return lines.computeIfAbsent(connection, c -> new Line());
-  }
-
-  private Map<Connection, List<Asked>> byConnection(Map<Integer, List<Asked>> byLeader) {
-    Map<Connection, List<Asked>> byConnection = new HashMap<>();
+  private Map<Connection, List<Led>> byConnection(Map<Integer, List<Led>> byLeader) {
+    Map<Connection, List<Led>> byConnection = new HashMap<>();
     byLeader.forEach(
         (leader, all) -> {
           if (all.size() > 1) {
             routes.spread(demands(all), way -> !line(new Connection(leader, way)).busy);
           }
-          for (Asked each : all) {
+          for (Led each : all) {
             Connection connection = new Connection(leader, routes.wayOf(each.cursor().partition()));
             byConnection.computeIfAbsent(connection, c -> new ArrayList<>()).add(each);
           }
@@ -182,22 +172,39 @@ public final class FetchScheduler {
     return byConnection;
   }
 
-  private static Map<Integer, Double> demands(List<Asked> asked) {
+  private static Map<Integer, Double> demands(List<Led> all) {
     Map<Integer, Double> demands = new HashMap<>();
-    for (Asked each : asked) {
+    for (Led each : all) {
       Cursor cursor = each.cursor();
       demands.put(cursor.partition(), cursor.eventsPerSecond() + (double) cursor.backlog());
     }
     return demands;
   }
 
-  private static long dueMs(Line line, List<Asked> asked, long pauseMs, long nowMs) {
-    long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + pauseMs;
-    for (Asked each : asked) {
-      boolean rangeWaits = each.offsets() != ALL && each.cursor().backlog() > 0 && line.progressed;
-      dueMs = Math.min(dueMs, rangeWaits ? nowMs : dueAtCloseMs(each.cursor(), line.askedMs));
+  private Line line(Connection connection) {
+    return lines.computeIfAbsent(connection, c -> new Line());
+  }
+
+  /** A cursor can skip only as far as its leader has said that its window goes. */
+  private long askWindowEnds(List<Cursor> cursors, long nowMs) {
+    List<Cursor> behind = new ArrayList<>();
+    long dueMs = Math.min(endsAskedMs, nowMs) + (long) bundle.roundMs();
+    for (Cursor cursor : cursors) {
+      if (bundle.isBehind(cursor, nowMs)
+          && !cursor.knowsWindowEnd()
+          && log.mayTrustUnseen(cursor.windowMs())) {
+        behind.add(cursor);
+        dueMs = Math.min(dueMs, dueAtCloseMs(cursor, endsAskedMs));
+      }
     }
-    return dueMs;
+    if (behind.isEmpty()) {
+      return Long.MAX_VALUE;
+    } else if (dueMs > nowMs) {
+      return dueMs;
+    }
+    endsAskedMs = nowMs;
+    windowEnds.ask(behind, nowMs);
+    return nowMs + PAUSE_AT_CLOSE_MS;
   }
 
   /** For a moment after a window's end, its partitions are asked more often. */
@@ -208,100 +215,123 @@ public final class FetchScheduler {
         : Long.MAX_VALUE;
   }
 
-  private void ask(Connection connection, Line line, List<Asked> asked, long nowMs) {
-    line.busy = true;
-    line.moreWaits = false;
-    line.askedMs = nowMs;
-    List<Asked> lost =
-        asked.stream()
+  private void ask(Connection connection, Line line, List<Led> all, long nowMs) {
+    List<Led> lost =
+        all.stream()
             .filter(each -> !each.cursor().isLocated() || outOfRange.contains(each.cursor()))
             .toList();
-    if (!lost.isEmpty() && line.turn++ % 2 == 0) { // By turns, so that one cannot starve the rest.
-      locate(connection, line, lost);
-      return;
-    }
-    asked.removeAll(lost);
-    if (asked.isEmpty()) {
+    all.removeAll(lost);
+    // By turns, so that one that cannot be placed does not starve the rest.
+    if (!lost.isEmpty() && (all.isEmpty() || line.turn++ % 2 == 0)) {
+      begin(line, nowMs);
       locate(connection, line, lost);
       return;
     }
     // The broker fills the response in order, so whoever has waited longest goes first.
-    asked.sort((a, b) -> Long.compare(a.cursor().readToMs(), b.cursor().readToMs()));
-    log.fetch(
-        connection,
-        asked.stream().map(this::want).toList(),
-        answers -> {
-          line.busy = false;
-          line.progressed = false;
-          for (Asked each : asked) {
-            Fetched<?> fetched = answers.get(each.cursor().partition());
-            if (fetched != null) {
-              line.progressed |= !fetched.batches().isEmpty();
-              line.moreWaits |=
-                  each.offsets() == ALL
-                      && fetched.nextOffset(each.position()) < fetched.visibleEnd();
-              arrive(each, fetched, nowMs);
-            }
-          }
-          line.moreWaits &= line.progressed;
-          if (line.progressed) {
-            line.trustedMs = nowMs;
-          } else if (nowMs - line.trustedMs > SUSPECT_SILENCE_MS) {
-            line.trustedMs = nowMs;
-            log.doubt(connection.broker());
-          }
-        });
+    all.sort(Comparator.comparingLong(each -> each.cursor().readToMs()));
+    double wanted = 1;
+    for (Led each : all) {
+      wanted += sizes.bytesOf(each.cursor().partition(), bundle.quota(each.cursor()));
+    }
+    double fit = Math.min(1, line.mostBytes(bundle.roundMs()) / wanted);
+    List<Asked> asked = new ArrayList<>();
+    for (Led each : all) {
+      bundle
+          .next(each.cursor(), fetchedTo.get(each.cursor()), fit, nowMs)
+          .ifPresent(fetch -> asked.add(new Asked(each, fetch)));
+    }
+    if (!asked.isEmpty()) {
+      begin(line, nowMs);
+      log.fetch(
+          connection,
+          asked.stream().map(this::want).toList(),
+          answers -> hear(connection, line, asked, answers));
+    }
   }
 
-  private void arrive(Asked asked, Fetched<?> fetched, long askedMs) {
-    arrivals.add(new Arrival(asked, fetched));
-    if (fetched.outcome() == Outcome.READ) {
-      asked.cursor().sawEnd(fetched.visibleEnd(), askedMs); // It may have lain unread since.
-      sizes.learn(asked.cursor().partition(), fetched.batches());
+  private static void begin(Line line, long nowMs) {
+    line.busy = true;
+    line.moreWaits = false;
+    line.askedMs = nowMs;
+  }
+
+  private Want want(Asked asked) {
+    int partition = asked.led().cursor().partition();
+    Fetch fetch = asked.fetch();
+    return new Want(partition, asked.led().leaderEpoch(), fetch.offset(), fetch.lastEpoch())
+        .upTo(sizes.bytesFor(partition, fetch.offsets()));
+  }
+
+  private void hear(
+      Connection connection,
+      Line line,
+      List<Asked> asked,
+      Map<Integer, ? extends Fetched<?>> answers) {
+    line.busy = false;
+    double bytes = 0;
+    boolean progressed = false;
+    for (Asked each : asked) {
+      Cursor cursor = each.led().cursor();
+      Fetched<?> fetched = answers.get(cursor.partition());
+      if (fetched == null) {
+        continue;
+      }
+      arrivals.add(new Arrival(cursor, each.fetch(), fetched));
+      if (fetched.outcome() == Outcome.READ) {
+        cursor.sawEnd(fetched.visibleEnd(), line.askedMs); // It may have lain unread since.
+        bytes += sizes.learn(cursor.partition(), fetched.batches());
+      }
+      if (!fetched.batches().isEmpty()) {
+        progressed = true;
+        fetchedTo.put(cursor, fetched.batches().get(fetched.batches().size() - 1));
+      }
+      line.moreWaits |=
+          each.fetch().isInArc()
+              || fetched.nextOffset(each.fetch().offset()) < fetched.visibleEnd();
     }
-    if (!fetched.batches().isEmpty()) {
-      fetchedTo.put(asked.cursor(), fetched.batches().get(fetched.batches().size() - 1));
+    line.moreWaits &= progressed;
+    if (progressed) {
+      line.trustedMs = line.askedMs;
+      line.measure(bytes, (double) (log.nowMs() - line.askedMs), bundle.roundMs());
+    } else if (line.askedMs - line.trustedMs > SUSPECT_SILENCE_MS) {
+      line.trustedMs = line.askedMs;
+      log.doubt(connection.broker());
     }
   }
 
   boolean isUnhurried() {
-    return pace.isUnhurried();
+    return bundle.ready().isEmpty() || pace.isUnhurried();
   }
 
-  public boolean hasArrivals() {
+  boolean hasArrivals() {
     return !arrivals.isEmpty();
   }
 
-  /**
-   * Hands all that has arrived to the reader.
-   *
-   * @param meanwhile run every few thousand events, since a whole response can take longer than a
-   *     tick when code is cold or the quota small
-   * @param longestMs what is left after this long is dropped, and fetched again
-   */
-  void scan(Runnable meanwhile, long longestMs) {
-    scanUntilMs = log.nowMs() + longestMs;
+  /** See {@link InputFeed#scan}. */
+  void scan(Runnable meanwhile) {
+    long untilMs = log.nowMs() + LONGEST_SCAN_MS;
+    // Older windows first, since their partials are waited for.
+    arrivals.sort(Comparator.comparingLong(arrival -> arrival.cursor().windowMs()));
     for (Arrival arrival : arrivals) {
-      if (isCurrent(arrival.asked()) && log.nowMs() <= scanUntilMs) {
-        take(arrival.asked().cursor(), arrival.fetched(), meanwhile);
+      Fetch fetch = arrival.fetch();
+      if (bundle.awaits(arrival.cursor(), fetch.offset(), fetch.isInArc())
+          && log.nowMs() <= untilMs) {
+        take(arrival, meanwhile, untilMs);
+        bundle.sendDue(log.nowMs());
+        meanwhile.run();
       }
     }
     arrivals.clear();
     fetchedTo.clear();
   }
 
-  private Want want(Asked asked) {
-    int partition = asked.cursor().partition();
-    var want = new Want(partition, asked.leaderEpoch(), asked.position(), asked.lastEpoch());
-    return asked.offsets() == ALL ? want : want.upTo(sizes.bytesFor(partition, asked.offsets()));
-  }
-
-  private void take(Cursor cursor, Fetched<?> fetched, Runnable meanwhile) {
+  private void take(Arrival arrival, Runnable meanwhile, long untilMs) {
+    Cursor cursor = arrival.cursor();
+    Fetched<?> fetched = arrival.fetched();
     switch (fetched.outcome()) {
       case READ -> {
-        long asked = cursor.position();
-        if (deliver(cursor, fetched.batches(), meanwhile) && fetched.endsInCorruption()) {
-          lose(cursor, fetched.resumeOffset(asked), Loss.CORRUPT);
+        if (deliver(arrival, meanwhile, untilMs) && fetched.endsInCorruption()) {
+          lose(cursor, fetched.resumeOffset(arrival.fetch().offset()), Loss.CORRUPT);
         }
       }
       case OUT_OF_RANGE -> outOfRange.add(cursor);
@@ -310,38 +340,52 @@ public final class FetchScheduler {
     }
   }
 
-  /** Says whether the cursor took them all. */
-  private boolean deliver(Cursor cursor, List<? extends Block> batches, Runnable meanwhile) {
-    int from = 0;
-    for (int to = 1; to <= batches.size(); to++) {
-      long nextOffset = batches.get(to - 1).nextOffset();
-      if (to == batches.size() || nextOffset - cursor.position() >= EVENTS_AT_A_TIME) {
-        reader.deliver(cursor, batches.subList(from, to), log.nowMs());
+  /** Says whether the cursor took every block, and wants the next. */
+  private boolean deliver(Arrival arrival, Runnable meanwhile, long untilMs) {
+    Cursor cursor = arrival.cursor();
+    long nowMs = log.nowMs();
+    long attendedAt = arrival.fetch().offset();
+    for (Block block : arrival.fetched().batches()) {
+      if (!bundle.take(cursor, block, nowMs)) {
+        return false;
+      }
+      if (block.nextOffset() - attendedAt >= EVENTS_AT_A_TIME) {
+        attendedAt = block.nextOffset();
         meanwhile.run();
-        if (cursor.position() != nextOffset
-            || !reader.owns(cursor)
-            || (to < batches.size() && log.nowMs() > scanUntilMs)) {
+        nowMs = log.nowMs();
+        if (nowMs > untilMs || !bundle.awaits(cursor, attendedAt, arrival.fetch().isInArc())) {
           return false;
         }
-        from = to;
       }
     }
     return true;
   }
 
-  private void locate(Connection connection, Line line, List<Asked> asked) {
+  private void locate(Connection connection, Line line, List<Led> lost) {
+    record Before(long windowMs, long position) {}
+    Map<Cursor, Before> asked = new HashMap<>();
+    List<Question> questions = new ArrayList<>();
+    for (Led each : lost) {
+      Cursor cursor = each.cursor();
+      cursor.endArc();
+      asked.put(cursor, new Before(cursor.windowMs(), cursor.position()));
+      questions.add(new Question(cursor.partition(), each.leaderEpoch(), cursor.windowMs()));
+    }
     log.locate(
         connection,
-        asked.stream()
-            .map(a -> new Question(a.cursor().partition(), a.leaderEpoch(), a.windowMs()))
-            .toList(),
+        questions,
         places -> {
           line.busy = false;
-          for (Asked each : asked) {
-            Place place = places.get(each.cursor().partition());
-            if (place != null && isCurrent(each)) {
+          for (Led each : lost) {
+            Cursor cursor = each.cursor();
+            Before before = asked.get(cursor);
+            Place place = places.get(cursor.partition());
+            // A slow broker's answer may come after another's, or after the partition has moved.
+            if (place != null
+                && bundle.awaits(cursor, before.position(), false)
+                && (cursor.isLocated() || cursor.windowMs() == before.windowMs())) {
               line.moreWaits = true;
-              place(each.cursor(), place);
+              place(cursor, place);
             }
           }
         });
@@ -372,13 +416,5 @@ public final class FetchScheduler {
   private void truncate(Cursor cursor, long keptTo) {
     losses.lost(cursor.partition(), keptTo, cursor.position(), Loss.TRUNCATED);
     cursor.truncated(keptTo, log.nowMs());
-  }
-
-  /** A slow broker's answer may come after another's, or after the partition has moved. */
-  private boolean isCurrent(Asked asked) {
-    Cursor cursor = asked.cursor();
-    return reader.owns(cursor)
-        && cursor.position() == asked.position()
-        && (cursor.isLocated() || cursor.windowMs() == asked.windowMs());
   }
 }

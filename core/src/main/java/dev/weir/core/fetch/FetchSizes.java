@@ -25,18 +25,26 @@ final class FetchSizes {
 
   private final Map<Integer, Sizes> byPartition = new HashMap<>();
 
+  /** What so many offsets take in the log. */
+  double bytesOf(int partition, long offsets) {
+    return (double) offsets * byPartition.getOrDefault(partition, Sizes.UNKNOWN).offsetBytes();
+  }
+
+  /** What to ask for, to get all of them. */
   int bytesFor(int partition, long offsets) {
-    Sizes sizes = byPartition.getOrDefault(partition, Sizes.UNKNOWN);
-    return (int) ((double) offsets * sizes.offsetBytes() + SPARE_BATCHES * sizes.batchBytes());
+    double batchBytes = byPartition.getOrDefault(partition, Sizes.UNKNOWN).batchBytes();
+    return (int) (bytesOf(partition, offsets) + SPARE_BATCHES * batchBytes);
   }
 
   /**
    * Learns from a fetch. One that was too short for any batch is soon made good, since a cursor
    * that gets nothing comes to be first in a request, where a broker always sends a whole batch.
+   *
+   * @return the bytes in the batches
    */
-  void learn(int partition, List<? extends Block> batches) {
+  double learn(int partition, List<? extends Block> batches) {
     if (batches.isEmpty()) {
-      return;
+      return 0;
     }
     Sizes old = byPartition.getOrDefault(partition, Sizes.UNKNOWN);
     double bytes = batches.stream().mapToInt(Block::bytes).sum();
@@ -45,5 +53,6 @@ final class FetchSizes {
     double batchBytes =
         Math.max(LEAST_BATCH_BYTES, largest + KEPT * Math.max(0, old.batchBytes() - largest));
     byPartition.put(partition, new Sizes(bytes / (double) offsets, batchBytes));
+    return bytes;
   }
 }

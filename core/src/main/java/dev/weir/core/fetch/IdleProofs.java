@@ -5,8 +5,10 @@ import dev.weir.core.fetch.InputLog.Leader;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.core.read.Bundle;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
+import dev.weir.core.sample.Block;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,12 +55,13 @@ final class IdleProofs {
 
   private final Reader reader;
   private final InputLog log;
-  private final WindowEdges edges;
+  private final Bundle bundle;
   private final Map<Cursor, Long> nextAttemptMs = new WeakHashMap<>();
+  private final Map<Cursor, Long> readPastWindowMs = new WeakHashMap<>();
 
-  IdleProofs(Reader reader, InputLog log, WindowEdges edges) {
-    this.edges = edges;
+  IdleProofs(Reader reader, Bundle bundle, InputLog log) {
     this.reader = reader;
+    this.bundle = bundle;
     this.log = log;
   }
 
@@ -123,10 +126,31 @@ final class IdleProofs {
     if (--proof.awaited == 0) {
       nextAttemptMs.put(proof.cursor, log.nowMs() + RETRY_MS);
       boolean sameTopic = proof.leader.topicId().equals(proof.cursor.topicId());
-      if (!proof.refuted && sameTopic && reader.owns(proof.cursor)) {
+      if (!proof.refuted && sameTopic && bundle.owns(proof.cursor)) {
         proof.cursor.provenEnd(proof.logEnd, proof.clockMs);
-        edges.provenEnd(proof.cursor, proof.logEnd, proof.clockMs);
+        if (proof.logEnd > proof.cursor.position() && proof.cursor.backlog() == 0) {
+          readPast(proof.cursor, proof.leader);
+        }
       }
+    }
+  }
+
+  /** The log goes on beyond what a committed reader can see, so a transaction is open. */
+  private void readPast(Cursor cursor, Leader leader) {
+    long windowMs = cursor.windowMs();
+    long from = cursor.position();
+    if (reader.mayReadPast(cursor, log.nowMs())
+        && log.mayTrustUnseen(windowMs)
+        && !Long.valueOf(windowMs).equals(readPastWindowMs.put(cursor, windowMs))) {
+      log.fetchSettled(
+          leader.broker(),
+          new Want(cursor.partition(), leader.epoch(), from, Block.UNKNOWN_EPOCH),
+          batches -> {
+            if (bundle.awaits(cursor, from, false) && cursor.windowMs() == windowMs) {
+              var later = batches.stream().filter(batch -> batch.baseOffset() >= from).toList();
+              reader.readPast(cursor, later, log.nowMs());
+            }
+          });
     }
   }
 }

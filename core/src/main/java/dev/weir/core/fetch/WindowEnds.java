@@ -6,8 +6,10 @@ import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.read.Cursor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -19,10 +21,12 @@ public final class WindowEnds {
   /** A cursor as it stood when its leader was asked. */
   private record Asked(Cursor cursor, Leader leader, long windowMs, long position) {}
 
+  /** A stamp further ahead than this may be a producer's, and its batch must be looked at. */
+  private static final long MOST_SKEW_MS = 1000;
+
   private final InputLog log;
   private final Consumer<Cursor> onOutOfRange;
-  private final Map<Integer, Long> busySinceMs = new HashMap<>();
-  private final Map<Integer, Long> trustedMs = new HashMap<>();
+  private final Set<Integer> busy = new HashSet<>();
 
   /**
    * Has asked nothing yet.
@@ -45,17 +49,12 @@ public final class WindowEnds {
                       .computeIfAbsent(leader.broker(), id -> new ArrayList<>())
                       .add(new Asked(cursor, leader, cursor.windowMs(), cursor.position())));
     }
-    for (int broker : byLeader.keySet()) {
-      if (nowMs - busySinceMs.getOrDefault(broker, nowMs) > FetchScheduler.SUSPECT_AFTER_MS) {
-        log.doubt(broker);
-      }
-    }
-    byLeader.keySet().removeAll(busySinceMs.keySet());
+    byLeader.keySet().removeAll(busy);
     byLeader.forEach((broker, asked) -> ask(broker, asked, nowMs));
   }
 
   private void ask(int broker, List<Asked> asked, long nowMs) {
-    busySinceMs.put(broker, nowMs);
+    busy.add(broker);
     log.search(
         broker,
         asked.stream()
@@ -65,15 +64,8 @@ public final class WindowEnds {
                         a.cursor().partition(), a.leader().epoch(), a.cursor().windowEndMs()))
             .toList(),
         places -> {
-          busySinceMs.remove(broker);
+          busy.remove(broker);
           asked.forEach(each -> hear(each, places.get(each.cursor().partition()), nowMs));
-          if (asked.stream().anyMatch(each -> each.cursor().backlog() > 0)) {
-            trustedMs.put(broker, nowMs);
-          } else if (nowMs - trustedMs.getOrDefault(broker, 0L)
-              > FetchScheduler.SUSPECT_SILENCE_MS) {
-            trustedMs.put(broker, nowMs);
-            log.doubt(broker);
-          }
         });
   }
 
@@ -84,7 +76,7 @@ public final class WindowEnds {
             .filter(now -> now.epoch() == asked.leader().epoch())
             .filter(now -> now.topicId().equals(asked.leader().topicId()))
             .isPresent();
-    if (place == null || !current) {
+    if (place == null || !current || !log.mayTrustUnseen(asked.windowMs())) {
       return;
     }
     // If the search stopped at the log's start, the window may have ended in what was deleted.
@@ -93,7 +85,8 @@ public final class WindowEnds {
       onOutOfRange.accept(cursor);
     } else {
       cursor.sawEnd(place.visibleEnd(), askedMs);
-      cursor.vouch(asked.windowMs(), place.offset(), place.visibleEnd());
+      boolean isProof = place.stampMs() <= log.nowMs() + MOST_SKEW_MS;
+      cursor.searched(asked.windowMs(), place.offset(), place.visibleEnd(), isProof);
     }
   }
 }

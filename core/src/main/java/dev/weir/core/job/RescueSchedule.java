@@ -1,15 +1,15 @@
 package dev.weir.core.job;
 
 /**
- * When other nodes sample the offsets that a reader has left unreported. Times are counted back
- * from the cutoff, in rounds of 0.1 s, or less if the deadline is under 2 s. With a 2 s deadline:
+ * When other nodes sample the offsets that a dead or frozen reader has left unreported. Times are
+ * counted back from the cutoff, in rounds of 0.1 s, or less if the deadline is under 2 s. With a 2
+ * s deadline:
  *
  * <pre>
  *   -0.4 s  nodes start to report their progress in every round
  *    0 s    from now on, the partitions of a silent node, or of no node, are rescued
  *    0.5 s  a rescuer starts even if it has yet to finish its own partitions
- *    0.8 s  every partition that is still unfinished is rescued, or at least counted
- *    1.0 s  rescuers mean to be done
+ *    0.9 s  rescuers mean to be done
  *    1.3 s  cutoff
  * </pre>
  *
@@ -49,12 +49,8 @@ public record RescueSchedule(Schedule schedule) {
     return beforeCutoff(window, 8);
   }
 
-  public long slowFromMs(long window) {
-    return beforeCutoff(window, 5);
-  }
-
   public long dueMs(long window) {
-    return beforeCutoff(window, 3);
+    return beforeCutoff(window, 4);
   }
 
   /**

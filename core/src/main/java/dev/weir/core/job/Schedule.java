@@ -4,7 +4,8 @@ package dev.weir.core.job;
  * How the time between a window's end and its deadline is shared out. With a 2 s deadline:
  *
  * <pre>
- *   0.8 s  readers have shed whatever it takes to be done
+ *   0.7 s  readers have shed whatever it takes to be done
+ *   1.0 s  a reader that is not done sends what it has
  *   1.3 s  cutoff: the publisher stops waiting, and publishes with whatever is missing
  *   1.55 s readers give the window up, and turn to the next
  *   1.9 s  a commit requested after this is marked late; up to 0.3 s sooner if Kafka is slow
@@ -16,6 +17,8 @@ public record Schedule(long windowMs, long deadlineMs) {
   public static final long LATE_MARGIN_MS = 100;
 
   private static final long SETTLING_IN_MS = 4000;
+  private static final long SHORTEST_ROUND_MS = 100;
+  private static final long LONGEST_ROUND_MS = 500;
 
   public Schedule(Job job) {
     this(job.windowMs(), job.deadlineMs());
@@ -32,7 +35,18 @@ public record Schedule(long windowMs, long deadlineMs) {
 
   /** How far behind the log a reader may be when a window ends. */
   public long readerLagMs() {
-    return deadlineMs * 2 / 5;
+    return deadlineMs * 7 / 20;
+  }
+
+  /** About how long a reader that is behind takes to visit each of its partitions once. */
+  public long roundMs() {
+    long wantedMs = Math.max(SHORTEST_ROUND_MS, Math.min(LONGEST_ROUND_MS, windowMs / 50));
+    return Math.max(1, Math.min(wantedMs, deadlineMs / 10));
+  }
+
+  /** When a reader sends what it has of a window, finished or not. */
+  public long sendByMs(long window) {
+    return endMs(window) + deadlineMs / 2;
   }
 
   public long cutoffMs(long window) {
@@ -54,7 +68,7 @@ public record Schedule(long windowMs, long deadlineMs) {
 
   /**
    * When a reader may let go of a partition that was given to another just now. Near a close it
-   * sees the window out first, since its successor may be cold, and overlaps cost only CPU.
+   * sees the window out first, since nobody reads the partition while it changes hands.
    */
   public long handoverMs(long nowMs) {
     long window = liveWindow(nowMs);

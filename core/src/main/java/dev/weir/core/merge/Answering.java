@@ -21,7 +21,7 @@ import java.util.Set;
 /** Turns a window's sums into one query's rows, bounds and flags. */
 public final class Answering {
 
-  /** A row's bound on one of the query's sources, from sampling alone. */
+  /** A row's bound on one of the query's sources, over the offsets that partials cover. */
   private interface Sampled {
     Bound bound(int source, Confidence confidence);
 
@@ -50,6 +50,9 @@ public final class Answering {
   private final Set<Reason> ofRowOffTarget;
   private final Formula[] formulas;
 
+  /** Null if no offset is unread. */
+  private final UnreadBounds unread;
+
   // By source.
   private final double[] caps;
   private final double[] worstCases;
@@ -64,6 +67,7 @@ public final class Answering {
     this.ofWindow = ofWindow;
     query = output.query();
     unopened = sums.unopened();
+    unread = sums.coverage().unread() > 0 ? new UnreadBounds(layout, output, sums) : null;
     alone = Confidence.stated(query.confidence());
     paired = Confidence.statedForPair(query.confidence());
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
@@ -103,6 +107,7 @@ public final class Answering {
         sums.counts().decoded(),
         sums.unopened().events(),
         sums.missing(),
+        sums.coverage().unread(),
         sums.invalidHere(),
         answers);
   }
@@ -115,10 +120,10 @@ public final class Answering {
           Optional.of(new SkippedBounds(layout, output, sums, doubts.histories().get(number)));
       addRows(skipped.get(), tooSmall);
     } else if (output.breakdown()) {
-      sums.breakdown(output).parts().forEach(part -> addRow(part.key(), part::bound, tooSmall));
+      sums.breakdown(output).parts().forEach(part -> addRow(part, part::bound, tooSmall));
     } else {
       for (Group group : sums.groups(output)) {
-        addRow(group.key(), (source, sure) -> group.tally(source).bound(sure), tooSmall);
+        addRow(group, (source, sure) -> group.tally(source).bound(sure), tooSmall);
       }
     }
     boolean offTarget = anyRowOffTarget || (!output.breakdown() && unseen(0) > 0);
@@ -135,10 +140,10 @@ public final class Answering {
   private void addRows(SkippedBounds skipped, BitSet tooSmall) {
     if (output.breakdown()) {
       for (Breakdown.Part part : sums.breakdown(output).parts()) {
-        addRow(part.key(), (source, sure) -> part.bound(source, sure, skipped), tooSmall);
+        addRow(part, (source, sure) -> part.bound(source, sure, skipped), tooSmall);
       }
     } else {
-      sums.groups(output).forEach(g -> addRow(g.key(), new Extrapolated(g, skipped), tooSmall));
+      sums.groups(output).forEach(g -> addRow(g, new Extrapolated(g, skipped), tooSmall));
     }
   }
 
@@ -151,7 +156,7 @@ public final class Answering {
     }
     double likely = together;
     if (skipped.isPresent() && !output.breakdown() && !hasUnflaggedWorstCase(source)) {
-      likely = Math.min(together, skipped.get().unlisted(source, alone) + worstCases[source]);
+      likely = Math.min(together, skipped.get().unlisted(source, alone) + unaccounted(source));
     }
     return new Result.Unlisted(
         scale.apply(together, 1), scale.apply(each, 1), scale.apply(likely, 1));
@@ -162,9 +167,23 @@ public final class Answering {
     return worstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
   }
 
-  /** A worst case, not an estimate, so it holds for all unlisted groups at once. */
+  /** For all unlisted groups at once. It is a worst case, but for the unread offsets. */
   private double unseen(int source) {
-    return unopened.events() * caps[source] + worstCases[source];
+    return unopened.events() * caps[source] + unaccounted(source);
+  }
+
+  private double unaccounted(int source) {
+    return worstCases[source] + (unread == null ? 0 : unread.unlisted(source));
+  }
+
+  private void addRow(Group group, Sampled covered, BitSet tooSmall) {
+    addRow(group.key(), unread == null ? covered : new WithUnread(group, covered), tooSmall);
+  }
+
+  private void addRow(Breakdown.Part part, Sampled covered, BitSet tooSmall) {
+    Sampled all =
+        (source, sure) -> unread.ofPart(covered.bound(source, sure), part.group(), source);
+    addRow(part.key(), unread == null ? covered : all, tooSmall);
   }
 
   private void addRow(List<String> key, Sampled sampled, BitSet plannedTooSmall) {
@@ -219,6 +238,39 @@ public final class Answering {
   /** Allows for what sampling does not know of. */
   private Bound widened(Bound sampled, int source) {
     return sampled.allowingForRounding().plusAtMost(worstCases[source]);
+  }
+
+  /** Adds the unread offsets to those that partials cover. */
+  private final class WithUnread implements Sampled {
+    private final Group group;
+    private final Sampled covered;
+
+    WithUnread(Group group, Sampled covered) {
+      this.group = group;
+      this.covered = covered;
+    }
+
+    @Override
+    public Bound bound(int source, Confidence confidence) {
+      return unread.ofGroup(covered.bound(source, confidence), group, source);
+    }
+
+    @Override
+    public Optional<Bound> ratio(Formula formula) {
+      int top = formula.top();
+      int bottom = formula.bottom();
+      return covered
+          .ratio(formula)
+          .map(
+              ratio ->
+                  unread.ofRatio(
+                      ratio,
+                      group,
+                      top,
+                      covered.bound(top, alone),
+                      bottom,
+                      covered.bound(bottom, alone)));
+    }
   }
 
   private final class Extrapolated implements Sampled {

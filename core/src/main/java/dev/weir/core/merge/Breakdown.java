@@ -46,6 +46,10 @@ final class Breakdown {
       return key;
     }
 
+    Group group() {
+      return group;
+    }
+
     /** When no block was skipped. */
     Bound bound(int source, Confidence confidence) {
       return possible(tallies[source].arms(confidence, shed[source].reach()), source);

@@ -14,8 +14,10 @@ import java.util.Optional;
  * @param method the {@link #METHOD} that made the result. Of a decision by another, only the
  *     window, the shard, the input's id and each partition's extent and loss can be read.
  * @param inputId Kafka's id for the topic that the extents are in; empty if that is not known
- * @param used for each partition, the partials that were added; in the order of adding
+ * @param used for each partition, where the window lies in it
+ * @param partials the ids of those that were added, in the order of adding
  * @param room how many strata the merger had room for
+ * @param past what earlier windows stood in for
  * @param late for each query, whether its answer is marked late
  */
 public record Decision(
@@ -24,51 +26,45 @@ public record Decision(
     int method,
     String inputId,
     List<Used> used,
+    List<Long> partials,
     int room,
     Doubts doubts,
+    PastRates past,
     List<Boolean> late) {
 
   /**
    * The version of the way from partials to a result. Raise it with any change that could move a
    * digit, so that replay declines older windows instead of giving other rows for them.
    */
-  public static final int METHOD = 8;
+  public static final int METHOD = 10;
 
   private static final int FIRST_METHOD_WITH_EXTENTS = 7;
 
   /** Before there were methods, the room was written in that place, and it was at least this. */
   private static final int LEAST_ROOM = 1000;
 
-  /** The ids of a partition's spans, in log order, and the offsets that they reach over. */
-  public record Used(int partition, List<Long> spans, boolean lossy, Extent extent) {
+  /**
+   * What a result knew of one partition.
+   *
+   * @param lossy whether an unknown number of its events were lost
+   * @param isSafe whether its leader said that the offsets which no partial covers are in the log,
+   *     and behind no open transaction
+   */
+  public record Used(int partition, boolean lossy, Extent extent, boolean isSafe) {
 
-    static Used of(int partition, Tiling tiling) {
-      return new Used(
-          partition,
-          tiling.partials().stream().map(p -> p.span().id()).toList(),
-          tiling.lossy(),
-          tiling.extent());
+    /** The offsets of a partition that lost input may be those of another log. */
+    Extent trustedExtent() {
+      return lossy ? Extent.UNKNOWN : extent;
     }
   }
 
-  /** One that does not yet say which topic it is about. */
-  public Decision(
-      long windowMs,
-      int shard,
-      int method,
-      List<Used> used,
-      int room,
-      Doubts doubts,
-      List<Boolean> late) {
-    this(windowMs, shard, method, "", used, room, doubts, late);
-  }
-
   Decision withLate(List<Boolean> marks) {
-    return new Decision(windowMs, shard, method, inputId, used, room, doubts, marks);
+    return new Decision(
+        windowMs, shard, method, inputId, used, partials, room, doubts, past, marks);
   }
 
   public Decision withInputId(String topicId) {
-    return new Decision(windowMs, shard, method, topicId, used, room, doubts, late);
+    return new Decision(windowMs, shard, method, topicId, used, partials, room, doubts, past, late);
   }
 
   public byte[] toBytes() {
@@ -77,12 +73,10 @@ public record Decision(
     out.text(inputId).number(used.size());
     used.forEach(each -> each.extent().write(out.number(each.partition()).flag(each.lossy())));
 
-    out.number(room);
-    for (Used each : used) {
-      out.number(each.spans().size());
-      each.spans().forEach(out::word);
-    }
+    used.forEach(each -> out.flag(each.isSafe()));
+    out.list(partials, (id, to) -> to.word(id)).number(room);
     doubts.write(out);
+    past.write(out);
     late.forEach(out::flag);
     return out.seal();
   }
@@ -105,21 +99,24 @@ public record Decision(
     }
     if (method != METHOD) {
       Doubts none = new Doubts(false, List.of(), List.of());
-      return new Decision(windowMs, shard, method, inputId, extents, 0, none, List.of());
+      return new Decision(
+          windowMs, shard, method, inputId, extents, List.of(), 0, none, PastRates.NONE, List.of());
     }
-    int room = in.integer();
     List<Used> used = new ArrayList<>();
-    extents.forEach(e -> used.add(new Used(e.partition(), readSpans(in), e.lossy(), e.extent())));
+    extents.forEach(e -> used.add(new Used(e.partition(), e.lossy(), e.extent(), in.flag())));
+    List<Long> partials = in.list(In::word);
+    int room = in.integer();
     Doubts doubts = Doubts.read(in);
+    PastRates past = PastRates.read(in);
     List<Boolean> late = new ArrayList<>();
     doubts.plannedTooSmall().forEach(query -> late.add(in.flag()));
-    return new Decision(windowMs, shard, method, inputId, used, room, doubts, late);
+    return new Decision(windowMs, shard, method, inputId, used, partials, room, doubts, past, late);
   }
 
   private static List<Used> readExtents(In in) {
     List<Used> used = new ArrayList<>();
     for (int partitions = in.count(); partitions > 0; partitions--) {
-      used.add(new Used(in.integer(), List.of(), in.flag(), Extent.read(in)));
+      used.add(new Used(in.integer(), in.flag(), Extent.read(in), false));
     }
     return used;
   }
@@ -129,16 +126,10 @@ public record Decision(
     in.integer(); // The room.
     List<Used> used = new ArrayList<>();
     for (int partitions = in.count(); partitions > 0; partitions--) {
-      used.add(new Used(in.integer(), readSpans(in), in.flag(), Extent.read(in)));
+      int partition = in.integer();
+      in.list(In::word); // The spans.
+      used.add(new Used(partition, in.flag(), Extent.read(in), false));
     }
     return used;
-  }
-
-  private static List<Long> readSpans(In in) {
-    List<Long> spans = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
-      spans.add(in.word());
-    }
-    return spans;
   }
 }

@@ -18,6 +18,15 @@ public record Extent(long from, long to, boolean closed) {
   /** That of every window before a partition was added. */
   public static final Extent BEFORE_FIRST_OFFSET = new Extent(0, 0, true);
 
+  public boolean hasStart() {
+    return from != UNKNOWN_START;
+  }
+
+  /** Whether both of its ends are known. */
+  public boolean isBounded() {
+    return hasStart() && closed;
+  }
+
   /** False if the next window is known to begin elsewhere than where this one ends. */
   public boolean adjoins(Extent next) {
     return next.from == UNKNOWN_START || (closed ? next.from == to : next.from >= to);

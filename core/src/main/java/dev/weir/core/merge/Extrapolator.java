@@ -1,9 +1,9 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.BlockSeries;
 import dev.weir.core.estimate.BlockWorth;
 import dev.weir.core.estimate.Confidence;
 import dev.weir.core.estimate.Extrapolation;
-import dev.weir.core.estimate.PartitionSample;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.wire.In;
@@ -15,13 +15,13 @@ import java.util.List;
  * Extrapolates one query's groups to the offsets that a window skipped, from that window alone.
  *
  * <p>It also decides where a group could be without having been seen. If keys are spread, that is
- * everywhere. If they are hashed, so that nearly all events are in their stratum's fullest
- * partition, it is only in those partitions; unless the group has fewer strata than others do,
- * since a stratum that was never seen could be anywhere.
+ * everywhere. If they are hashed, so that nearly all events are in their stratum's home partition,
+ * it is only in those partitions; unless the group has fewer strata than others do, since a stratum
+ * that was never seen could be anywhere.
  */
 final class Extrapolator {
 
-  /** With more of the events outside their stratum's fullest partition, keys count as spread. */
+  /** With more of the events outside their stratum's home partition, keys count as spread. */
   private static final double MOST_STRAYS = 0.01;
 
   /** Even if none was seen, this share of a group's events may be in other partitions. */
@@ -33,9 +33,15 @@ final class Extrapolator {
   /** Unequal prices can raise the dispersion this far without any runs. */
   private static final double DISPERSION_OF_PRICES = 4;
 
+  /** It takes this many groups for their dispersion to say anything of one more. */
+  private static final int ENOUGH_GROUPS = 20;
+
   private final Layout.Output output;
   private final Confidence confidence;
+  private final WindowSums sums;
+  private final Homes homes;
   private final BlockSamples samples;
+  private final BitSet thinReaders = new BitSet();
   private final double windowExposure;
   private final double skippedShare;
   private final int[] termOf;
@@ -53,12 +59,22 @@ final class Extrapolator {
   private final double[][] slots;
   private final BitSet[] seenIn;
   private final double[] ratios;
+
+  /** By source, what was read of it: in each partition's series, and in the strata of no home. */
+  private final double[][] worthAtHome;
+
+  private final double[] worthSpread;
   private final int[] sourcesFed;
 
   Extrapolator(Layout layout, Layout.Output output, WindowSums sums) {
     this.output = output;
     confidence = Confidence.stated(output.query().confidence());
+    this.sums = sums;
+    homes = sums.homes();
     samples = sums.samples();
+    for (int n = 0; n < samples.size(); n++) {
+      thinReaders.set(n, samples.partitionOf(n) == BlockSamples.NONE && samples.get(n).isThin());
+    }
     windowExposure = samples.exposure();
     skippedShare = sums.unopened().events() / (double) sums.counts().events();
     termOf = output.sources().stream().mapToInt(Layout.Source::term).toArray();
@@ -71,6 +87,8 @@ final class Extrapolator {
     seenIn = new BitSet[termOf.length];
     Arrays.setAll(seenIn, source -> new BitSet());
     ratios = new double[termOf.length];
+    worthAtHome = new double[termOf.length][samples.size()];
+    worthSpread = new double[termOf.length];
     sourcesFed = new int[termOf.length];
     firstMeasured = Arrays.stream(output.measuredSources()).min().orElseThrow();
   }
@@ -90,21 +108,38 @@ final class Extrapolator {
     groups.forEach(this::extrapolate);
     for (int source = 0; source < termOf.length; source++) {
       double run = runLength(groups, source);
+      double dispersion = commonDispersion(groups, source);
       for (Group group : groups) {
+        group.extrapolation(source).borrow(dispersion);
         allowForTheUnseen(group, source, run);
       }
     }
   }
 
   /**
-   * A cautious guess at how many events come together, from the median group. Thin samples are left
-   * out, since their variance is not in proportion to their amount.
+   * The upper quartile of the groups' dispersions, which is a little over the true one even if each
+   * rests on a single block. It is 0 if too few groups were seen.
+   */
+  private static double commonDispersion(List<Group> groups, int source) {
+    double[] dispersions =
+        groups.stream()
+            .map(group -> group.extrapolation(source))
+            .filter(sum -> sum.amount() > 0)
+            .mapToDouble(Extrapolation::dispersion)
+            .sorted()
+            .toArray();
+    return dispersions.length < ENOUGH_GROUPS ? 0 : dispersions[3 * dispersions.length / 4];
+  }
+
+  /**
+   * A cautious guess at how many events come together, from the median group. Groups that rest on
+   * thin series are left out, since their variance is not in proportion to their amount.
    */
   static double runLength(List<Group> groups, int source) {
     double[] dispersions =
         groups.stream()
             .map(group -> group.extrapolation(source))
-            .filter(sum -> sum.amount() > 0 && sum.thinAmount() == 0)
+            .filter(sum -> sum.amount() > 0 && 2 * sum.thinAmount() < sum.amount())
             .mapToDouble(Extrapolation::dispersion)
             .sorted()
             .toArray();
@@ -114,21 +149,21 @@ final class Extrapolator {
   }
 
   /**
-   * The share of a source's events that were outside their stratum's fullest partition: 0 if keys
-   * are hashed. A stratum with one event says nothing, and with no other keys count as spread.
+   * The share of a source's events that were outside their stratum's home partition: 0 if keys are
+   * hashed. A stratum with one event says nothing, and with no other keys count as spread.
    */
-  private static double strayShare(List<Group> groups, int source) {
+  private double strayShare(List<Group> groups, int source) {
     double events = 0;
-    double inFullest = 0;
+    double strays = 0;
     for (Group group : groups) {
       for (StratumSums stratum : group.strata()) {
         if (stratum.events() > 1 && group.addsTo(stratum, source)) {
           events += stratum.estimatedEvents();
-          inFullest += stratum.mostEventsInPartition();
+          strays += homes.strays(stratum);
         }
       }
     }
-    return events == 0 ? 1 : 1 - inFullest / events;
+    return events == 0 ? 1 : strays / events;
   }
 
   private void extrapolate(Group group) {
@@ -138,7 +173,13 @@ final class Extrapolator {
     for (int source = 0; source < termOf.length; source++) {
       Extrapolation sum = new Extrapolation();
       for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
-        samples.get(p).extrapolate(slots[source], sum);
+        int partition = samples.partitionOf(p);
+        boolean spread = partition == BlockSamples.NONE;
+        double worth = spread ? worthSpread[source] : worthAtHome[source][p];
+        double read = (double) (spread ? sums.coverage().read() : sums.coverage().read(partition));
+        samples
+            .get(p)
+            .extrapolate(slots[source], worth / read, read, group.tally(source).largest(), sum);
       }
       double value = group.tally(source).scannedEstimate();
       sum.describeEvents(value, group.events(source), typicalEvent[source]);
@@ -150,35 +191,62 @@ final class Extrapolator {
     for (int source = 0; source < termOf.length; source++) {
       for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
         Arrays.fill(slots[source], samples.get(p).firstSlot(), samples.get(p).endSlot(), 0);
+        worthAtHome[source][p] = 0;
       }
+      worthSpread[source] = 0;
       seenIn[source].clear();
     }
   }
 
-  /** Reads what {@link StratumSums} has kept of its blocks. */
   private void fillSlots(Group group, StratumSums stratum) {
+    int home = homes.of(stratum);
     int fed = 0;
     for (int source = firstMeasured; source < termOf.length; source++) {
       if (group.addsTo(stratum, source)) {
         sourcesFed[fed++] = source;
+        expect(source, home, stratum.tally(termOf[source]).scannedEstimate());
       }
     }
-    for (In in = stratum.blocks(); in.remaining() > 0; ) {
-      int firstSlot = in.integer();
-      int length = in.integer();
+    for (int cell = 0; fed > 0 && cell < stratum.cellsWithBlocks(); cell++) {
+      addBlocks(stratum, cell, home, fed);
+    }
+  }
+
+  /** A thin series is judged by what was expected of it, even if it saw nothing of the group. */
+  private void expect(int source, int home, double worth) {
+    if (home == Homes.NONE) {
+      worthSpread[source] += worth;
+      seenIn[source].or(thinReaders);
+    } else if (samples.seriesOf(home) != BlockSamples.NONE) {
+      worthAtHome[source][samples.seriesOf(home)] += worth;
+      seenIn[source].set(samples.seriesOf(home));
+    }
+  }
+
+  /** Adds the worth of each of a cell's blocks to its slot. Strays go to their reader's series. */
+  private void addBlocks(StratumSums stratum, int cell, int home, int fed) {
+    int place = stratum.placeOf(cell);
+    int[] ofReader = samples.readerSlots(place);
+    int[] atHome = home == Homes.NONE ? null : samples.partitionSlots(place, home);
+    int readerSlot = BlockSamples.NONE;
+    In in = sums.partials().get(place).sums();
+    in.skip(stratum.startOf(cell));
+    for (int end = in.remaining() - stratum.lengthOf(cell); in.remaining() > end; ) {
+      int block = in.integer();
+      int slot = atHome == null ? BlockSamples.NONE : atHome[block];
+      if (slot == BlockSamples.NONE) {
+        slot = readerSlot = ofReader[block];
+      }
+      for (BlockWorth worth : worths) {
+        worth.read(in);
+      }
       for (int i = 0; i < fed; i++) {
-        seenIn[sourcesFed[i]].set(samples.ownerOf(firstSlot));
+        int source = sourcesFed[i];
+        slots[source][slot] += worths[termOf[source]].at(ratios[source]);
       }
-      for (int end = in.remaining() - length; in.remaining() > end; ) {
-        int slot = firstSlot + in.integer();
-        for (BlockWorth worth : worths) {
-          worth.read(in);
-        }
-        for (int i = 0; i < fed; i++) {
-          int source = sourcesFed[i];
-          slots[source][slot] += worths[termOf[source]].at(ratios[source]);
-        }
-      }
+    }
+    for (int i = 0; readerSlot != BlockSamples.NONE && i < fed; i++) {
+      seenIn[sourcesFed[i]].set(samples.ownerOf(readerSlot));
     }
   }
 
@@ -193,7 +261,7 @@ final class Extrapolator {
     int bottom = output.sourceOf().get(measure.denominator().get());
     double sum = 0;
     for (int p = seenIn[top].nextSetBit(0); p >= 0; p = seenIn[top].nextSetBit(p + 1)) {
-      PartitionSample sample = samples.get(p);
+      BlockSeries sample = samples.get(p);
       double its = sample.covariance(slots[top], slots[bottom]);
       sum += sample.isThin() ? Math.min(0, its) : its;
     }
@@ -208,9 +276,9 @@ final class Extrapolator {
     for (StratumSums stratum : group.strata()) {
       if (group.addsTo(stratum, source)) {
         events += stratum.estimatedEvents();
-        strays += stratum.estimatedEvents() - stratum.mostEventsInPartition();
-        home =
-            Math.max(home, stratum.fullestPartition().map(PartitionSample::exposure).orElse(0.0));
+        strays += homes.strays(stratum);
+        int series = samples.seriesOf(stratum.home());
+        home = Math.max(home, series == BlockSamples.NONE ? 0 : samples.get(series).exposure());
       }
     }
     if (strayShare[source] > MOST_STRAYS || strays > MOST_STRAYS * events) {

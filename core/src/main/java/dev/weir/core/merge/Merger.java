@@ -4,12 +4,15 @@ import dev.weir.core.control.Plan;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Partial;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -17,9 +20,10 @@ import java.util.stream.IntStream;
  * and standby run the same logic on the same partials; the host does the fencing and the writing.
  * One thread owns an instance.
  *
- * <p>A window is due as soon as every partition is tiled. If it is not, it is due at the cutoff,
- * with input missing. But a window that is already late has no deadline left to meet, so it waits
- * for as long as readers are still sending what they owe.
+ * <p>A window is due as soon as its partials cover every partition. If they do not, it is due at
+ * the cutoff, with input missing, and by then it has asked the partitions' leaders how much. But a
+ * window that is already late has no deadline left to meet, so it waits for as long as readers are
+ * still sending what they owe.
  */
 public final class Merger {
 
@@ -31,6 +35,15 @@ public final class Merger {
 
   /** At the cutoff it must have read all but the partials of this last moment. */
   private static final long UNREAD_AT_CUTOFF_MS = 250;
+
+  /** A merger that was held up until the cutoff gives leaders this long to say what is missing. */
+  private static final long EDGES_WAIT_MS = 150;
+
+  /** Edges are looked up for the live window, and for so many of the oldest. */
+  private static final int OLD_WINDOWS_COUNTED = 4;
+
+  /** A window with fewer covered offsets for each missing one teaches nothing. */
+  private static final int COVERED_PER_MISSING = 10;
 
   // For a publisher that is alive and stuck. A dead one is found sooner, by its silence.
   private static final long STANDBY_WAIT_MS = 1000;
@@ -54,7 +67,7 @@ public final class Merger {
   private final Planner planner;
   private final Roster roster;
   private final long startedMs;
-  private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+  private final NavigableMap<Long, PendingWindow> pending = new TreeMap<>();
 
   private Ledger ledger;
   private int partitions;
@@ -65,6 +78,7 @@ public final class Merger {
   private long ledgerMovedMs;
   private long learnedWindowMs = -1;
   private Plan plan;
+  private PastRates pastRates = PastRates.NONE;
 
   /** Only ever for one window, so that a backlog takes no more memory than its partials. */
   private RunningSums running;
@@ -84,7 +98,7 @@ public final class Merger {
     schedule = new Schedule(layout.job());
     planner = new Planner(layout);
     roster = new Roster(layout, settings.room());
-    plan = Plan.of(new long[0], layout.channels(), List.of());
+    plan = Plan.of(new long[0], false, layout.channels(), List.of());
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;
     progressMs = startedMs;
@@ -114,29 +128,35 @@ public final class Merger {
   /** Takes the partial at an offset of the shard's partition of the partials topic. */
   public void accept(Partial partial, long offset, long nowMs) {
     nextOffset = offset + 1;
-    long windowMs = partial.span().windowMs();
+    long windowMs = partial.windowMs();
     if (ledger.has(windowMs) || isOverfull(windowMs)) {
       return;
     }
     if (windowMs > replacedMs) {
-      inputHas(partial.span().partition() + 1);
+      inputHas(partial.header().partitions());
     }
-    bytesHeld += pending(windowMs).add(partial, offset);
+    boolean isNew = pending(windowMs).add(partial, offset, partitions);
+    bytesHeld += isNew ? partial.bytes() : 0;
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
-    } else if (windowMs == schedule.liveWindow(nowMs) && windowMs > replacedMs) {
-      addAhead(windowMs, partial.span().partition());
+    } else if (isNew && windowMs <= schedule.windowOf(nowMs)) {
+      addAhead(partial);
     }
   }
 
-  private void addAhead(long windowMs, int partition) {
-    Tiling finished = pending(windowMs).finished.get(partition);
-    if (finished != null) {
-      if (running == null || running.windowMs() != windowMs) {
-        running = noSums(windowMs);
-      }
-      running.add(partition, finished);
+  /** Readers begin the next window while this one waits, so the sums stay with the older. */
+  private void addAhead(Partial partial) {
+    long windowMs = partial.windowMs();
+    if (running == null || !pending.containsKey(running.windowMs()) || isStale(running, windowMs)) {
+      running = noSums(windowMs);
+      pending(windowMs).partials().forEach(running::offer);
+    } else if (running.windowMs() == windowMs) {
+      running.offer(partial);
     }
+  }
+
+  private boolean isStale(RunningSums sums, long arrivingWindowMs) {
+    return sums.windowMs() < arrivingWindowMs - schedule.windowMs();
   }
 
   private RunningSums noSums(long windowMs) {
@@ -200,7 +220,52 @@ public final class Merger {
     return !settings.waitsForAll()
         && nowMs >= schedule.cutoffMs(windowMs)
         && readToMs >= schedule.cutoffMs(windowMs) - UNREAD_AT_CUTOFF_MS
-        && nowMs - startedMs > START_GRACE_MS;
+        && nowMs - startedMs > START_GRACE_MS
+        && nowMs >= pending(windowMs).askedMs + EDGES_WAIT_MS;
+  }
+
+  /** From when the edges of an unfinished window are looked up. By then most have finished. */
+  public long countsFromMs(long windowMs) {
+    return (schedule.endMs(windowMs) + schedule.cutoffMs(windowMs)) / 2;
+  }
+
+  /** What the host should ask of the input's leaders now, and answer with {@link #hear}. */
+  public List<Edges.Request> edgesWanted(long nowMs) {
+    SortedSet<Long> windows = new TreeSet<>(List.of(schedule.liveWindow(nowMs)));
+    for (int n = 0; n < OLD_WINDOWS_COUNTED; n++) {
+      windows.add(ledger.settledBeforeMs() + n * schedule.windowMs());
+    }
+    List<Edges.Request> requests = new ArrayList<>();
+    for (long windowMs : windows) {
+      boolean isOwed = !ledger.has(windowMs) && windowMs > replacedMs;
+      if (isOwed && nowMs >= countsFromMs(windowMs) && !pending(windowMs).isFinished(partitions)) {
+        requests.add(request(windowMs, nowMs));
+      }
+    }
+    return requests;
+  }
+
+  private Edges.Request request(long windowMs, long nowMs) {
+    PendingWindow window = pending(windowMs);
+    window.askedMs = window.askedMs == 0 ? nowMs : window.askedMs;
+    Set<Integer> wanted = new TreeSet<>();
+    Set<Integer> lackingStart = new TreeSet<>();
+    for (int p = 0; p < partitions; p++) {
+      if (!window.cover().isWhole(p) && !window.cover().isLossy(p)) {
+        wanted.add(p);
+        if (!window.cover().extent(p).hasStart() && !before(windowMs, p).closed()) {
+          lackingStart.add(p);
+        }
+      }
+    }
+    return new Edges.Request(windowMs, wanted, lackingStart);
+  }
+
+  /** Takes what leaders have said so far of a window's edges, by partition. */
+  public void hear(long windowMs, Map<Integer, Edges> found) {
+    if (!ledger.has(windowMs)) {
+      pending(windowMs).hear(found);
+    }
   }
 
   /** Whether the host should publish what is due before it reads more partials. */
@@ -209,7 +274,7 @@ public final class Merger {
   }
 
   private long markDue(long windowMs, long nowMs) {
-    Pending window = pending(windowMs);
+    PendingWindow window = pending(windowMs);
     window.dueSinceMs = Math.min(window.dueSinceMs, nowMs);
     return windowMs;
   }
@@ -228,12 +293,11 @@ public final class Merger {
 
   /** The same object until another partial of the window arrives. */
   public Draft draft(long windowMs) {
-    Pending window = pending(windowMs);
+    PendingWindow window = pending(windowMs);
     if (window.draft == null) {
-      List<Tiling> tilings =
-          IntStream.range(0, partitions).mapToObj(p -> judged(windowMs, p)).toList();
-      RunningSums all = addUp(windowMs, tilings);
-      WindowSums sums = all.sums();
+      List<Decision.Used> used = used(windowMs);
+      WindowSums sums = addUp(windowMs, window.cover().partials());
+      sums.close(used, pastRates);
       Doubts doubts = planner.doubts(sums, ledger.outliers());
       window.draft =
           new Draft(
@@ -242,9 +306,12 @@ public final class Merger {
                   windowMs,
                   settings.shard(),
                   Decision.METHOD,
-                  all.used(),
+                  "",
+                  used,
+                  sums.partials().stream().map(partial -> partial.header().id()).toList(),
                   settings.room(),
                   doubts,
+                  sums.past(),
                   List.of()),
               sums,
               window.isFinished(partitions));
@@ -252,30 +319,34 @@ public final class Merger {
     return window.draft;
   }
 
-  /** A partition's tiling, which is lossy if it does not carry on from the last window's. */
-  private Tiling judged(long windowMs, int partition) {
-    Tiling tiling = pending(windowMs).tiling(partition);
-    Pending unpublished = pending.get(windowMs - schedule.windowMs());
-    Extent before =
-        unpublished == null
-            ? ledger.boundaries().before(windowMs, partition)
-            : unpublished.tiling(partition).trustedExtent();
-    return windowMs > replacedMs && before.adjoins(tiling.extent())
-        ? tiling
-        : Tiling.chosen(tiling.partials(), true);
+  /** A partition is lossy if its window does not carry on from the last one. */
+  private List<Decision.Used> used(long windowMs) {
+    List<Decision.Used> all = new ArrayList<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      Extent before = before(windowMs, partition);
+      Decision.Used used = pending(windowMs).used(partition, before);
+      boolean carriesOn = windowMs > replacedMs && before.adjoins(used.extent());
+      all.add(carriesOn ? used : new Decision.Used(partition, true, used.extent(), false));
+    }
+    return all;
+  }
+
+  /** A partition's extent in the window before. */
+  private Extent before(long windowMs, int partition) {
+    PendingWindow unpublished = pending.get(windowMs - schedule.windowMs());
+    return unpublished == null
+        ? ledger.boundaries().before(windowMs, partition)
+        : unpublished.used(partition, Extent.UNKNOWN).trustedExtent();
   }
 
   /** Carries on from what was added ahead, unless a later partial has overturned some of that. */
-  private RunningSums addUp(long windowMs, List<Tiling> tilings) {
+  private WindowSums addUp(long windowMs, List<Partial> chosen) {
     RunningSums all = noSums(windowMs);
     if (running != null && running.windowMs() == windowMs) {
-      all = running.isPartOf(tilings) ? running : all;
+      all = running.isPartOf(chosen) ? running : all;
       running = null;
     }
-    for (int partition = 0; partition < tilings.size(); partition++) {
-      all.add(partition, tilings.get(partition));
-    }
-    return all;
+    return all.completedWith(chosen);
   }
 
   /** A draft's decision, with the late marks for a commit requested now. */
@@ -301,8 +372,8 @@ public final class Merger {
     OutlierMemory outliers = ledger.outliers();
     List<Extent> extents =
         IntStream.range(0, partitions)
-            .mapToObj(p -> windowMs > replacedMs ? pending(windowMs).tiling(p) : Tiling.EMPTY)
-            .map(Tiling::trustedExtent)
+            .mapToObj(p -> pending(windowMs).used(p, before(windowMs, p)))
+            .map(used -> windowMs > replacedMs ? used.trustedExtent() : Extent.UNKNOWN)
             .toList();
     return ledger
         .plus(windowMs, schedule.endMs(windowMs), resume)
@@ -316,17 +387,26 @@ public final class Merger {
     ledgerMovedMs = nowMs;
     for (long windowMs : List.copyOf(pending.keySet())) {
       if (committed.has(windowMs)) {
-        Pending window = pending.remove(windowMs);
+        PendingWindow window = pending.remove(windowMs);
         bytesHeld -= window.bytes;
-        if (window.draft != null && windowMs > learnedWindowMs && window.draft.isWhole()) {
+        if (window.draft != null && windowMs > learnedWindowMs && isWorthLearning(window.draft)) {
           learnedWindowMs = windowMs;
           plan = planner.learn(window.draft.sums());
+          pastRates = PastRates.of(layout, window.draft.sums());
           rowsKeptShare = window.draft.sums().rowsKeptShare();
         }
       } else if (committed.boundaries().byTime().containsKey(windowMs)) {
         pending.get(windowMs).draft = null; // It may not have known where the last one ends.
       }
     }
+  }
+
+  /** In a large cluster few windows may be whole, and one that lacks a little teaches as much. */
+  private static boolean isWorthLearning(Draft draft) {
+    Coverage coverage = draft.sums().coverage();
+    return draft.isWhole()
+        || (coverage.missing().isPresent()
+            && coverage.gaps() * COVERED_PER_MISSING <= coverage.covered());
   }
 
   public Ledger ledger() {
@@ -351,46 +431,7 @@ public final class Merger {
     return bytesHeld;
   }
 
-  private Pending pending(long windowMs) {
-    return pending.computeIfAbsent(windowMs, w -> new Pending());
-  }
-
-  /** The partials of a window that is not yet published. */
-  private static final class Pending {
-    private final Map<Integer, Map<Long, Partial>> byPartition = new HashMap<>();
-    private final Map<Integer, Tiling> finished = new HashMap<>();
-    private long firstOffset = Long.MAX_VALUE;
-    private long dueSinceMs = Long.MAX_VALUE;
-    private long bytes;
-    private Draft draft;
-
-    /** Gives the bytes that it now holds more. */
-    int add(Partial partial, long offset) {
-      int partition = partial.span().partition();
-      Map<Long, Partial> partials = byPartition.computeIfAbsent(partition, p -> new HashMap<>());
-      boolean needless = finished.containsKey(partition) && !partial.span().lossy();
-      if (needless || partials.putIfAbsent(partial.span().id(), partial) != null) {
-        return 0;
-      }
-      Tiling tiling = Tiling.of(partials.values());
-      if (tiling.isFinished() || finished.containsKey(partition)) {
-        finished.put(partition, tiling);
-      }
-      firstOffset = Math.min(firstOffset, offset);
-      draft = null;
-      bytes += partial.bytes();
-      return partial.bytes();
-    }
-
-    Tiling tiling(int partition) {
-      Tiling done = finished.get(partition);
-      return done != null
-          ? done
-          : Tiling.of(byPartition.getOrDefault(partition, Map.of()).values());
-    }
-
-    boolean isFinished(int partitions) {
-      return finished.size() >= partitions;
-    }
+  private PendingWindow pending(long windowMs) {
+    return pending.computeIfAbsent(windowMs, w -> new PendingWindow());
   }
 }

@@ -3,9 +3,12 @@ package dev.weir.core.merge;
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.core.job.Layout;
+import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The slow control loop. From each window it learns each group's {@link Roughness}, and works out
@@ -24,7 +27,6 @@ public final class Planner {
    */
   private static final double MOST_LEEWAY = 5;
 
-  private static final double MOST_BOOST = 20;
   private static final int INVALID_MEMORY_WINDOWS = 3;
 
   /** What one stratum asks for. */
@@ -34,10 +36,6 @@ public final class Planner {
     /** By channel, over all partitions. */
     final double[] capacities;
 
-    double decodes;
-    double decodesPerWorth;
-    double boost;
-
     Claim(StratumSums sums, int channels) {
       this.sums = sums;
       capacities = new double[channels];
@@ -45,7 +43,6 @@ public final class Planner {
   }
 
   private final Layout layout;
-  private final int spendChannel;
   private final double unplannedCapacity;
 
   // By query.
@@ -57,7 +54,6 @@ public final class Planner {
 
   public Planner(Layout layout) {
     this.layout = layout;
-    spendChannel = Math.min(1, layout.channels() - 1);
     unplannedCapacity = Plans.unplannedCapacity(layout);
     roughness = layout.outputs().stream().map(Roughness::new).toList();
     shares = layout.outputs().stream().map(PastShares::new).toList();
@@ -102,9 +98,14 @@ public final class Planner {
         shares.get(q).learn(sums.breakdown(output));
       }
     }
-    rank(claims);
-    List<Plan.Entry> entries = claims.stream().map(Planner::entry).toList();
-    return Plan.of(sums.partitionEvents(), layout.channels(), entries);
+    double mostRead = mostReadByOneReader(sums);
+    List<Plan.Entry> entries =
+        claims.stream()
+            .filter(claim -> claim.sums.events() > 0)
+            .map(claim -> entry(claim, largestShare(claim.sums, sums, mostRead)))
+            .toList();
+    return Plan.of(
+        sums.partitionEvents(), sums.homes().areKeysHashed(), layout.channels(), entries);
   }
 
   /** A stratum claims the most that any of its groups needs, and a breakdown needs its rows. */
@@ -121,51 +122,36 @@ public final class Planner {
     };
   }
 
+  private static double mostReadByOneReader(WindowSums sums) {
+    Map<Long, Long> bySource = new HashMap<>();
+    for (Partial partial : sums.partials()) {
+      bySource.merge(partial.header().source(), partial.counts().eventsRead(), Long::sum);
+    }
+    return bySource.values().stream().mapToDouble(events -> events).max().orElse(0);
+  }
+
   /**
-   * Ranks strata by what they are worth for each decode, which puts big spenders and cheap groups
-   * first. When effort falls short, those at the front keep their reservoirs longest, and those at
-   * the back still get the effort's share.
+   * The share of a stratum's events that its busiest reader has, and so the share of its capacity
+   * that each reader's reservoir needs. It is 1 if keys are hashed, and small if they are spread.
    */
-  private void rank(List<Claim> claims) {
-    double allSpend = 1 + claims.stream().mapToDouble(this::spend).sum();
-    claims.forEach(claim -> price(claim, 1.0 / claims.size() + spend(claim) / allSpend));
-    claims.sort((a, b) -> Double.compare(a.decodesPerWorth, b.decodesPerWorth));
-    double allDecodes = claims.stream().mapToDouble(claim -> claim.decodes).sum();
-    double decodesSoFar = 0;
-    for (Claim claim : claims) {
-      decodesSoFar += claim.decodes;
-      claim.boost = allDecodes / decodesSoFar;
-    }
+  private static double largestShare(StratumSums stratum, WindowSums sums, double mostRead) {
+    double evenShare = mostRead / (double) sums.counts().eventsRead();
+    return sums.homes().of(stratum) != Homes.NONE
+        ? 1
+        : Math.min(1, Math.max(evenShare, stratum.density() * mostRead / stratum.events()));
   }
 
-  private double spend(Claim claim) {
+  private Plan.Entry entry(Claim claim, double largestShare) {
     StratumSums sums = claim.sums;
-    return sums.tally(spendChannel).scannedEstimate() * sums.estimatedEvents() / sums.events();
-  }
-
-  private void price(Claim claim, double worth) {
-    double events = claim.sums.events();
-    double most = Math.max(unplannedCapacity, MOST_GROWTH * claim.sums.estimatedEvents());
-    for (int channel = 0; channel < claim.capacities.length; channel++) {
-      claim.capacities[channel] = Math.max(1, Math.min(most, claim.capacities[channel]));
-    }
-    double kept = Math.min(events, claim.capacities[spendChannel]);
-    claim.decodes = kept * (1 + Math.log(events / kept));
-    claim.decodesPerWorth = claim.decodes / worth;
-  }
-
-  private static Plan.Entry entry(Claim claim) {
-    StratumSums sums = claim.sums;
-    double[] needs = claim.capacities;
-    float[] capacities = new float[needs.length];
-    float[] meanSizes = new float[needs.length];
-    for (int channel = 0; channel < needs.length; channel++) {
+    double most = Math.max(unplannedCapacity, MOST_GROWTH * sums.estimatedEvents());
+    float[] capacities = new float[claim.capacities.length];
+    float[] meanSizes = new float[capacities.length];
+    for (int channel = 0; channel < capacities.length; channel++) {
+      double need = Math.max(1, Math.min(most, claim.capacities[channel]));
       double size = sums.tally(channel).size();
-      capacities[channel] = (float) (needs[channel] * sums.largestShare());
+      capacities[channel] = (float) (need * largestShare);
       meanSizes[channel] = size == 0 ? Float.POSITIVE_INFINITY : (float) (size / sums.events());
     }
-    float mostEvents = (float) sums.mostEventsInPartition();
-    float boost = (float) Math.max(1, Math.min(MOST_BOOST, claim.boost));
-    return new Plan.Entry(sums.stratum(), capacities, meanSizes, boost, mostEvents);
+    return new Plan.Entry(sums.stratum(), capacities, meanSizes);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
  *
  * @param eventsUnopened the events in blocks that intake shed
  * @param eventsMissing empty if even their number is unknown
+ * @param eventsUnread those of the missing events that have a learned allowance, not a worst case
  */
 public record Result(
     long windowMs,
@@ -21,6 +22,7 @@ public record Result(
     long eventsDecoded,
     long eventsUnopened,
     OptionalLong eventsMissing,
+    long eventsUnread,
     long eventsInvalid,
     List<Answer> answers) {
 

@@ -1,18 +1,19 @@
 package dev.weir.core.merge;
 
-import java.util.LinkedHashMap;
+import dev.weir.core.sample.Partial;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 
 /**
- * A window's sums, built a partition at a time as each closes. Adding them up can take a tenth of a
- * second or more, which is better spent waiting for the slowest reader than after it.
+ * A window's sums, built as its partials arrive, so that only the last ones are left to add when it
+ * closes. It takes each partial that fits beside those it has, which is nearly always what the
+ * {@link Cover} will choose.
  */
 final class RunningSums {
 
   private final long windowMs;
   private final WindowSums sums;
-  private final Map<Integer, Tiling> added = new LinkedHashMap<>();
+  private final Packing added = new Packing(Set.of());
 
   RunningSums(long windowMs, WindowSums empty) {
     this.windowMs = windowMs;
@@ -23,24 +24,20 @@ final class RunningSums {
     return windowMs;
   }
 
-  /** Does nothing if it has the partition already. */
-  void add(int partition, Tiling tiling) {
-    if (added.putIfAbsent(partition, tiling) == null) {
-      sums.add(tiling);
+  void offer(Partial partial) {
+    if (added.add(partial)) {
+      sums.add(partial);
     }
   }
 
-  /** Whether all that it has added is still among these tilings, which are by partition. */
-  boolean isPartOf(List<Tiling> tilings) {
-    return added.entrySet().stream().allMatch(e -> e.getValue().equals(tilings.get(e.getKey())));
+  /** Whether all that it has added is among these partials. */
+  boolean isPartOf(List<Partial> chosen) {
+    return Set.copyOf(chosen).containsAll(sums.partials());
   }
 
-  WindowSums sums() {
+  /** Adds the rest of them, and gives the sums. */
+  WindowSums completedWith(List<Partial> chosen) {
+    chosen.stream().filter(partial -> !added.has(partial)).forEach(sums::add);
     return sums;
-  }
-
-  /** In the order in which they were added, so that replay rounds the same way. */
-  List<Decision.Used> used() {
-    return added.entrySet().stream().map(e -> Decision.Used.of(e.getKey(), e.getValue())).toList();
   }
 }

@@ -1,44 +1,41 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.PartitionSample;
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.RowReservoir;
 import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
 import java.util.Arrays;
-import java.util.Optional;
 
 /** One stratum's sums for a window, over all partitions. */
 public final class StratumSums {
 
   private static final int NAME_BYTES_PER_ROW = 256;
-  private static final int FIRST_BLOCK_BYTES = 32;
+
+  // The columns of blocks.
+  private static final int PLACE = 0;
+  private static final int START = 1;
+  private static final int LENGTH = 2;
+  private static final int COLUMNS = 3;
+
+  private static final int[] NO_BLOCKS = {};
 
   private final Roster.Member member;
   private final int number;
   private final Tally[] tallies;
   private final RowReservoir[] rows;
 
-  /**
-   * Where a partial's cells come from.
-   *
-   * @param sample null if the partition skipped nothing
-   * @param firstSlot the sample's slot for the partial's first opened block
-   * @param opened how many blocks the partial opened that it might have skipped
-   * @param place the partial's place among its partition's
-   */
-  record Origin(int partition, PartitionSample sample, int firstSlot, int opened, int place) {}
+  /** For each cell that has blocks, where their worths are. They stay in their partial's bytes. */
+  private int[] blocks = NO_BLOCKS;
 
-  /** For each partial, a first slot and then what each slot from there on added to each term. */
-  private Out blocks;
+  private int cellsWithBlocks;
+  private double eventsSkipped;
+  private int home;
+  private double eventsAtHome;
 
-  private int partition = -1;
-  private double estimatedEvents;
-  private double eventsBeforePartition;
-  private double mostEventsInPartition;
-  private PartitionSample fullestPartition;
+  /** Σc(c − 1)/n over its cells, each with c of the n events that its partial read. */
+  private double pairs;
 
   StratumSums(Layout layout, Roster.Member member, int number, RowReservoir.Capacity rowCapacity) {
     this.member = member;
@@ -51,55 +48,67 @@ public final class StratumSums {
     }
   }
 
-  /** Adds a reader's cell. Call with one partition's cells after another's. */
-  void add(In cell, Origin origin) {
-    PartitionSample sample = origin.sample();
-    boolean needsWhole = sample != null && sample.isThin();
-    double eventsBefore = events();
+  /**
+   * Adds a reader's cell.
+   *
+   * @param place the partial's place among those of the window
+   */
+  void add(In cell, Partial partial, int place) {
+    double before = events();
     for (Tally tally : tallies) {
-      if (needsWhole) {
-        tally.beginBlock();
-      }
       tally.add(cell);
     }
-    count(events() - eventsBefore, origin);
+    double events = events() - before;
+    pairs += events * (events - 1) / (double) Math.max(1, partial.counts().eventsRead());
     for (RowReservoir reservoir : rows) {
       reservoir.add(cell);
     }
-    if (origin.opened() > 0) {
-      byte[] ofBlocks = cell.bytes();
-      if (sample != null) {
-        keep(origin.firstSlot(), ofBlocks);
+    vote(cell.integer(), (double) cell.number());
+    if (!partial.ranges().isEmpty()) {
+      eventsSkipped += cell.shortReal();
+      int length = cell.count();
+      keep(place, cell.skip(length), length);
+    }
+  }
+
+  /** The count is never too high, and is right if one partition has nearly all the events. */
+  private void vote(int partition, double events) {
+    if (partition == home) {
+      eventsAtHome += events;
+    } else if (events > eventsAtHome) {
+      home = partition;
+      eventsAtHome = events;
+    }
+  }
+
+  private void keep(int place, int start, int length) {
+    if (length > 0 && number >= 0) {
+      int at = COLUMNS * cellsWithBlocks++;
+      if (at == blocks.length) {
+        blocks = Arrays.copyOf(blocks, 2 * at + COLUMNS);
       }
-    }
-    if (needsWhole) {
-      Out whole = new Out(FIRST_BLOCK_BYTES).number(0);
-      Arrays.stream(tallies).forEach(tally -> tally.endBlock(whole));
-      keep(sample.slotOfPartial(origin.place()), whole.toBytes());
+      blocks[at + PLACE] = place;
+      blocks[at + START] = start;
+      blocks[at + LENGTH] = length;
     }
   }
 
-  private void count(double events, Origin origin) {
-    if (origin.partition() != partition) {
-      partition = origin.partition();
-      eventsBeforePartition = estimatedEvents;
-    }
-    estimatedEvents += origin.sample() == null ? events : events * origin.sample().scale();
-    if (estimatedEvents - eventsBeforePartition > mostEventsInPartition) {
-      mostEventsInPartition = estimatedEvents - eventsBeforePartition;
-      fullestPartition = origin.sample();
-    }
+  int cellsWithBlocks() {
+    return cellsWithBlocks;
   }
 
-  private void keep(int firstSlot, byte[] worths) {
-    if (worths.length > 0 && !stratum().equals(Stratum.OVERFLOW)) {
-      blocks = blocks == null ? new Out(FIRST_BLOCK_BYTES) : blocks;
-      blocks.number(firstSlot).bytes(worths);
-    }
+  /** Of the nth cell with blocks, its partial's place. */
+  int placeOf(int cell) {
+    return blocks[COLUMNS * cell + PLACE];
   }
 
-  In blocks() {
-    return new In(blocks == null ? new byte[0] : blocks.toBytes());
+  /** Where in that partial's sums the worths of its blocks begin. */
+  int startOf(int cell) {
+    return blocks[COLUMNS * cell + START];
+  }
+
+  int lengthOf(int cell) {
+    return blocks[COLUMNS * cell + LENGTH];
   }
 
   public Stratum stratum() {
@@ -137,28 +146,32 @@ public final class StratumSums {
     Arrays.stream(rows).forEach(each -> each.shrinkTo(capacity));
   }
 
-  /** Its events in opened blocks. */
+  /** Its events among the offsets that were read. */
   public double events() {
     return tallies[0].size();
   }
 
-  /** Roughly its events in all blocks, opened or not. */
+  /** Its events among those that were read or skipped. */
   double estimatedEvents() {
-    return estimatedEvents;
+    return events() + eventsSkipped;
   }
 
-  /** The same in its fullest partition. */
-  double mostEventsInPartition() {
-    return mostEventsInPartition;
+  /** Roughly what those events add to a term. */
+  double estimatedWorth(int term) {
+    return events() == 0 ? 0 : tallies[term].scannedEstimate() * estimatedEvents() / events();
   }
 
-  /** Empty if that partition skipped nothing. */
-  Optional<PartitionSample> fullestPartition() {
-    return Optional.ofNullable(fullestPartition);
+  /** The partition that has most of its events, if any has. */
+  int home() {
+    return home;
   }
 
-  /** The share of its events in its fullest partition: 1 if keys are hashed, small if spread. */
-  public double largestShare() {
-    return mostEventsInPartition / estimatedEvents;
+  double eventsAtHome() {
+    return eventsAtHome;
+  }
+
+  /** Its share of the events that a reader reads, on average over its own events. */
+  double density() {
+    return pairs / Math.max(1, events());
   }
 }

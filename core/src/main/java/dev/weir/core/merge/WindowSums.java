@@ -1,8 +1,8 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.PartitionSample;
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.estimate.Unopened;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Counts;
@@ -17,10 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 
 /**
- * One shard's view of one window: its tilings added up, in an order that replay repeats. Every
+ * One shard's view of one window: its partials added up, in an order that replay repeats. Every
  * offset is in exactly one of three places: a stratum's sums, the unopened blocks, or the missing
  * count.
  */
@@ -38,31 +37,43 @@ public final class WindowSums {
   private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
   private final StratumSums overflow;
   private final int room;
-  private final Map<Integer, Long> partitionEvents = new HashMap<>();
-  private final BlockSamples samples = new BlockSamples();
-  private int partitions;
+  private final List<Partial> partials = new ArrayList<>();
+  private final IdentityHashMap<StratumSums, PastRates.Rate> pastRates = new IdentityHashMap<>();
   private Counts counts = Counts.NONE;
   private long invalidHere;
-  private long gaps;
-  private long unread;
-  private boolean gapsAreAll = true;
   private long roomUsed;
   private long rowsHeld;
   private Capacity rowCapacity;
 
+  // Once it is closed.
+  private Coverage coverage;
+  private Homes homes;
+  private PastRates past;
+
+  // Made when first needed.
+  private BlockSamples samples;
+  private LastPartials lastPartials;
+
   /**
-   * Adds up the partials.
+   * Adds up a window's partials, with nothing known of earlier windows or from the log's leaders.
    *
-   * @param tilings one for each partition of the input
+   * @param partitions how many the input has
    * @param room how many strata it may hold; the rest overflow. It bounds their rows too, and a
    *     long name takes the room of several.
    */
-  public WindowSums(Layout layout, List<Tiling> tilings, int room) {
-    this(layout, new Roster(layout, room), room);
-    tilings.forEach(this::add);
+  public WindowSums(Layout layout, Cover cover, int partitions, int room) {
+    this(layout, cover.partials(), cover.used(partitions), PastRates.NONE, room);
   }
 
-  /** Has no partition yet. */
+  /** Adds up partials in the order given, as a {@link Decision} records them. */
+  public WindowSums(
+      Layout layout, List<Partial> partials, List<Decision.Used> used, PastRates past, int room) {
+    this(layout, new Roster(layout, room), room);
+    partials.forEach(this::add);
+    close(used, past);
+  }
+
+  /** Has no partial yet. */
   WindowSums(Layout layout, Roster roster, int room) {
     this.layout = layout;
     this.roster = roster;
@@ -71,45 +82,38 @@ public final class WindowSums {
     this.room = room;
   }
 
-  /** Adds one more partition. Not after any group has been asked for. */
-  void add(Tiling tiling) {
-    partitions++;
-    gaps += tiling.gaps();
-    gapsAreAll &= tiling.bounded() && !tiling.lossy();
-    List<Partial> partials = tiling.partials();
-    Counts all = partials.stream().map(Partial::counts).reduce(Counts.NONE, Counts::plus);
-    long skipped = all.unopened().events();
-    boolean readAny = partials.stream().anyMatch(Partial::readAny);
-    // With nothing to extrapolate from, skipped offsets are as good as missing.
-    counts = counts.plus(readAny ? all : new Counts(all.events(), 0, 0, Unopened.NONE));
-    unread += readAny ? 0 : skipped;
-    PartitionSample sample = readAny && skipped > 0 ? samples.add(partials) : null;
-    int slot = sample == null ? 0 : sample.firstSlot();
-    for (int place = 0; place < partials.size(); place++) {
-      Partial partial = partials.get(place);
-      int opened = partial.opened().size();
-      add(partial, new StratumSums.Origin(partial.span().partition(), sample, slot, opened, place));
-      slot += opened;
-    }
-  }
-
-  private void add(Partial partial, StratumSums.Origin origin) {
+  /** Adds one more partial, which must not overlap any other. */
+  void add(Partial partial) {
+    counts = counts.plus(partial.counts());
     invalidHere += partial.invalidHere();
-    partitionEvents.merge(origin.partition(), partial.counts().events(), Long::sum);
     In in = partial.sums();
     for (int i = 0; i < partial.strata(); i++) {
-      addCell(in, origin);
+      addCell(in, partial);
+    }
+    partials.add(partial);
+  }
+
+  /** Ends the adding. A stratum that is likely to be in the unread offsets alone gets sums too. */
+  void close(List<Decision.Used> used, PastRates known) {
+    coverage = new Coverage(partials, used, layout.job().bounds() == Job.Bounds.LEARNED);
+    homes = new Homes(strata.values(), coverage);
+    past = known.neededBy(coverage);
+    for (PastRates.Rate rate : past.strata()) {
+      StratumSums sums = strata.get(rate.stratum());
+      if (sums != null || roomUsed < room) {
+        pastRates.put(sums != null ? sums : enter(rate.stratum()), rate);
+      }
     }
   }
 
-  private void addCell(In cell, StratumSums.Origin origin) {
+  private void addCell(In cell, Partial partial) {
     Stratum stratum = new Stratum(cell.bytes());
     StratumSums sums = strata.get(stratum);
     if (sums == null) {
       sums = admit(stratum, cell);
     }
     rowsHeld -= sums.rowsHeld();
-    sums.add(cell, origin);
+    sums.add(cell, partial, partials.size());
     rowsHeld += sums.rowsHeld();
     while (hasTooManyRows() && !rowCapacity.equals(Capacity.LEAST)) {
       halveReservoirs();
@@ -124,6 +128,10 @@ public final class WindowSums {
     if (!hasRoomFor(cell) || hasTooManyRows() || stratum.equals(Stratum.OVERFLOW)) {
       return overflow;
     }
+    return enter(stratum);
+  }
+
+  private StratumSums enter(Stratum stratum) {
     var sums = new StratumSums(layout, roster.memberFor(stratum), strata.size(), rowCapacity);
     strata.put(sums.stratum(), sums);
     roomUsed += roster.roomFor(sums.member());
@@ -152,7 +160,10 @@ public final class WindowSums {
     }
   }
 
-  /** A query's groups that have, or may have, events in the opened blocks. */
+  /**
+   * A query's groups that have, or may have, events among the offsets that were read, or that
+   * earlier windows lead it to expect among the unread ones.
+   */
   List<Group> groups(Layout.Output output) {
     return groups.computeIfAbsent(output, this::group);
   }
@@ -176,7 +187,7 @@ public final class WindowSums {
           }
           group.add(sums);
         });
-    all.removeIf(group -> !group.total(output.sources()));
+    all.removeIf(group -> !group.total(output.sources()) && !isExpected(group));
     for (int number = 0; number < all.size(); number++) {
       all.get(number).numbered(number);
     }
@@ -186,13 +197,60 @@ public final class WindowSums {
     return all;
   }
 
+  private boolean isExpected(Group group) {
+    for (StratumSums stratum : pastRates.isEmpty() ? List.<StratumSums>of() : group.strata()) {
+      if (pastRates.containsKey(stratum) && group.addsTo(stratum, 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether some offsets were skipped, and answers are extrapolated to them. */
   boolean skipsAny() {
     return unopened().events() > 0;
   }
 
   BlockSamples samples() {
+    if (samples == null) {
+      samples = new BlockSamples(partials);
+    }
     return samples;
+  }
+
+  LastPartials lastPartials() {
+    if (lastPartials == null) {
+      lastPartials = new LastPartials(layout, this);
+    }
+    return lastPartials;
+  }
+
+  /** In the order in which they were added. */
+  List<Partial> partials() {
+    return partials;
+  }
+
+  Coverage coverage() {
+    return coverage;
+  }
+
+  Homes homes() {
+    return homes;
+  }
+
+  /** What earlier windows stand in for in this one. */
+  PastRates past() {
+    return past;
+  }
+
+  /** Null unless the past stands in for the stratum. */
+  PastRates.Rate pastRate(StratumSums stratum) {
+    return pastRates.isEmpty() ? null : pastRates.get(stratum);
+  }
+
+  /** Null if it has no sums of its own. */
+  StratumSums find(Stratum stratum) {
+    return strata.get(stratum);
   }
 
   public Collection<StratumSums> strata() {
@@ -208,9 +266,7 @@ public final class WindowSums {
   }
 
   public long[] partitionEvents() {
-    return IntStream.range(0, partitions)
-        .mapToLong(p -> partitionEvents.getOrDefault(p, 0L))
-        .toArray();
+    return coverage.offsets();
   }
 
   long invalidHere() {
@@ -219,19 +275,25 @@ public final class WindowSums {
 
   /** The offsets known to be in the window, read or not. */
   long events() {
-    return counts.events() + gaps;
+    return counts.events() + coverage.gaps();
   }
 
   /**
    * The events that are neither read nor extrapolated to; empty if even their number is unknown.
    */
   OptionalLong missing() {
-    return gapsAreAll ? OptionalLong.of(gaps + unread) : OptionalLong.empty();
+    return coverage.missing();
   }
 
-  /** The most that missing events, and those that overflowed, can add to a channel of any group. */
+  /**
+   * The most that can be added to a channel of any group by the events that overflowed, and by the
+   * missing ones that are not merely unread.
+   */
   double worstCase(int channel) {
-    double missing = gapsAreAll ? (gaps + unread) * layout.cap(channel) : Double.POSITIVE_INFINITY;
+    double missing =
+        missing().isPresent()
+            ? (coverage.gaps() - coverage.unread()) * layout.cap(channel)
+            : Double.POSITIVE_INFINITY;
     return missing + overflow.tally(channel).most() / unopened().leastKeep();
   }
 

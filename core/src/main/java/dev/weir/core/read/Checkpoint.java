@@ -15,14 +15,29 @@ import java.util.regex.Pattern;
  * @param topicId the topic that the offset is of, or empty if that is not known
  * @param lastEpoch the leader epoch of the record before the offset, if known. With it a broker can
  *     tell that its log has since lost that record.
+ * @param owedOffset how far the window at {@code owedFromMs} is reported, or {@link #UNLOCATED} if
+ *     none of it is
  */
 public record Checkpoint(
-    long windowMs, long offset, boolean opens, long owedFromMs, String topicId, int lastEpoch) {
+    long windowMs,
+    long offset,
+    boolean opens,
+    long owedFromMs,
+    String topicId,
+    int lastEpoch,
+    long owedOffset) {
 
   public static final long UNLOCATED = -1;
 
   private static final Pattern TEXT =
-      Pattern.compile("\\d{1,18},-?\\d{1,18},(true|false),\\d{1,18},[\\w-]{0,64},-?\\d{1,9}");
+      Pattern.compile(
+          "\\d{1,18},-?\\d{1,18},(true|false),\\d{1,18},[\\w-]{0,64},-?\\d{1,9}(,\\d{1,18})?");
+
+  /** One that has reported nothing of the oldest window that it owes. */
+  public Checkpoint(
+      long windowMs, long offset, boolean opens, long owedFromMs, String topicId, int lastEpoch) {
+    this(windowMs, offset, opens, owedFromMs, topicId, lastEpoch, UNLOCATED);
+  }
 
   /** One that says nothing of which log it was made in. */
   public Checkpoint(long windowMs, long offset, boolean opens, long owedFromMs) {
@@ -31,6 +46,27 @@ public record Checkpoint(
 
   public static Checkpoint startOf(long windowMs) {
     return new Checkpoint(windowMs, UNLOCATED, true, windowMs);
+  }
+
+  /** The same place, for a partition in which an older cursor has got only so far. */
+  Checkpoint owing(Checkpoint older) {
+    String topic = topicId.isEmpty() ? older.topicId : topicId;
+    boolean isPartWay = older.windowMs < windowMs && !older.opens && older.topicId.equals(topic);
+    return new Checkpoint(
+        windowMs,
+        offset,
+        opens,
+        older.windowMs,
+        topic,
+        lastEpoch,
+        isPartWay ? older.offset : UNLOCATED);
+  }
+
+  /** Where the backlog starts. */
+  Checkpoint owed() {
+    return owedOffset == UNLOCATED
+        ? startOf(owedFromMs)
+        : new Checkpoint(owedFromMs, owedOffset, false, owedFromMs, topicId, Block.UNKNOWN_EPOCH);
   }
 
   public String toText() {
@@ -44,7 +80,8 @@ public record Checkpoint(
         + ","
         + topicId
         + ","
-        + lastEpoch;
+        + lastEpoch
+        + (owedOffset == UNLOCATED ? "" : "," + owedOffset);
   }
 
   /** Empty for anything else, such as an offset that was reset by hand. */
@@ -60,6 +97,7 @@ public record Checkpoint(
             Boolean.parseBoolean(parts[2]),
             Long.parseLong(parts[3]),
             parts[4],
-            Integer.parseInt(parts[5])));
+            Integer.parseInt(parts[5]),
+            parts.length > 6 ? Long.parseLong(parts[6]) : UNLOCATED));
   }
 }

@@ -1,65 +1,53 @@
 package dev.weir.core.read;
 
-import dev.weir.core.control.Decay;
 import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Budget;
-import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Slice;
 import dev.weir.core.sample.Span;
 
 /**
  * A place in one partition, and the window that it is in. It does no I/O: the host asks the log
  * what the cursor needs to know, and reports back.
  *
- * <p>A window closes only on proof: a block that a broker stamped at or after its end, or {@link
- * #provenEnd}.
+ * <p>A cursor moves in two ways. It takes the block at its position, or it passes a whole range of
+ * offsets by reading an {@link Arc} of them. A window closes only on proof: a record that a broker
+ * stamped at or after its end, or {@link #provenEnd}.
  */
 public final class Cursor {
 
-  /** What a cursor needs of its reader. */
-  interface Owner {
-    void begin(Scanner scanner, long windowMs, long readFrom);
-
-    long newSpanId();
-
-    void report(Cursor cursor, Scanner.Output output);
-
-    void straggled(int events);
+  /** What a search by time found: the offsets before {@code until} are in no later window. */
+  private record Searched(long windowMs, long until, boolean isWindowEnd, boolean isProof) {
+    static final Searched NOTHING = new Searched(-1, 0, false, false);
   }
-
-  /** What the log last said: offsets before {@code until} are not in any window after this. */
-  private record Vouched(long windowMs, long until, boolean isWindowEnd) {
-    static final Vouched NOTHING = new Vouched(-1, 0, false);
-  }
-
-  private static final double RATE_HALF_LIFE_MS = 150;
-  private static final double USUAL_RATE_HALF_LIFE_MS = 1000;
 
   /** A wild timestamp closes windows no faster than the clock does, beyond this. */
   private static final long MOST_AHEAD_MS = 60_000;
 
-  private final Owner owner;
-  private final Scanner scanner;
+  final Arrivals arrivals = new Arrivals();
+  final Pace.History pace = new Pace.History();
+
   private final int partition;
   private final long windowLengthMs;
+  private OpenPartials partials;
 
   private long windowMs;
   private long untilMs = Long.MAX_VALUE;
   private long position;
-
-  /** Where it began to read this window. */
-  private long enteredAt;
+  private Arc arc;
+  private Checkpoint reported;
 
   // Which log the position is in, and the epoch of its present leader.
   private String topicId;
   private int lastEpoch;
   private int leaderEpoch = Block.UNKNOWN_EPOCH;
 
+  /** Whether the present leader has confirmed that its log leads up to the position. */
+  private boolean isConfirmed;
+
   // The span in hand.
   private long from;
   private int epochBeforeFrom;
   private boolean opens;
   private boolean lossy;
-  private long beganMs;
 
   /** Windows that start at or before this may have lost events that nobody counted. */
   private long blindUntilMs = -1;
@@ -70,31 +58,37 @@ public final class Cursor {
   /** Whether the last window was closed at this one's start, so no older block should follow. */
   private boolean startWasProven;
 
-  private long visibleEnd = -1;
   private long readToMs;
-  private long heardMs;
-  private double eventsPerSecond;
-  private double usualEventsPerSecond;
-  private double blockOffsets;
-  private Vouched vouched = Vouched.NOTHING;
+  private Searched searched = Searched.NOTHING;
   private long parkedUntilMs;
 
-  Cursor(Owner owner, Scanner scanner, int partition, long windowLengthMs, Checkpoint at) {
-    this.owner = owner;
-    this.scanner = scanner;
+  Cursor(int partition, long windowLengthMs, Checkpoint at) {
     this.partition = partition;
     this.windowLengthMs = windowLengthMs;
-    moveTo(at);
+    startAt(at);
   }
 
-  /** Forgets whatever is not reported yet. */
+  /** Says where its events and spans go from now on. Its span in hand must be empty. */
+  void reportTo(OpenPartials newPartials) {
+    partials = newPartials;
+  }
+
+  /** Ends the span in hand, and carries on elsewhere. */
   void moveTo(Checkpoint at) {
+    endSpan();
+    startAt(at);
+  }
+
+  private void startAt(Checkpoint at) {
     windowMs = at.windowMs();
-    position = enteredAt = at.offset();
+    position = at.offset();
     topicId = at.topicId();
     lastEpoch = at.lastEpoch();
     startWasProven = isLocated() && at.opens();
-    vouched = Vouched.NOTHING;
+    isConfirmed = false;
+    searched = Searched.NOTHING;
+    arc = null;
+    reported = at;
     beginSpan(at.opens());
   }
 
@@ -110,7 +104,7 @@ public final class Cursor {
     return windowMs + windowLengthMs;
   }
 
-  /** The next offset to read, once it is located. */
+  /** The first offset that it has not passed, once it is located. */
   public long position() {
     return position;
   }
@@ -125,6 +119,29 @@ public final class Cursor {
     return lastEpoch;
   }
 
+  /** The timestamp of the last block that it read. */
+  public long readToMs() {
+    return readToMs;
+  }
+
+  public boolean isLocated() {
+    return position != Checkpoint.UNLOCATED;
+  }
+
+  /** The offsets that were visible when it last heard from the log, and are not passed. */
+  public long backlog() {
+    return isLocated() ? Math.max(0, arrivals.visibleEnd() - position) : 0;
+  }
+
+  public double eventsPerSecond() {
+    return arrivals.eventsPerSecond();
+  }
+
+  /** Notes how far the log could be read at a time. */
+  public void sawEnd(long offset, long timeMs) {
+    arrivals.sawEnd(offset, timeMs);
+  }
+
   /**
    * Tells it which topic has the input's name now. Call it before asking the log anything.
    *
@@ -136,25 +153,13 @@ public final class Cursor {
       truncated(0, nowMs);
     }
     if (currentLeaderEpoch != leaderEpoch) {
-      vouched = Vouched.NOTHING; // A new leader may not have all that the last one had.
+      searched = Searched.NOTHING; // A new leader may not have all that the last one had.
+      isConfirmed = false;
+      endArc();
     }
     topicId = currentTopicId;
     leaderEpoch = currentLeaderEpoch;
     return same;
-  }
-
-  /** The timestamp of the last block that it read. */
-  public long readToMs() {
-    return readToMs;
-  }
-
-  public boolean isLocated() {
-    return position != Checkpoint.UNLOCATED;
-  }
-
-  /** The offsets that were visible when it last heard from the log, and are not read. */
-  public long backlog() {
-    return isLocated() ? Math.max(0, visibleEnd - position) : 0;
   }
 
   /**
@@ -171,54 +176,38 @@ public final class Cursor {
     beginSpan(true);
   }
 
-  /** Notes how far the log can be read. */
-  public void sawEnd(long offset, long nowMs) {
-    if (visibleEnd >= 0 && nowMs > heardMs) {
-      double elapsedMs = (double) (nowMs - heardMs);
-      double seen = Math.max(0, offset - visibleEnd) * 1e3 / elapsedMs;
-      eventsPerSecond = Decay.toward(eventsPerSecond, seen, elapsedMs, RATE_HALF_LIFE_MS);
-      usualEventsPerSecond =
-          Decay.toward(usualEventsPerSecond, seen, elapsedMs, USUAL_RATE_HALF_LIFE_MS);
-    }
-    if (visibleEnd < 0 || nowMs > heardMs) {
-      visibleEnd = offset;
-      heardMs = nowMs;
-    }
-  }
-
   /**
-   * Reads the next block of the log.
+   * Reads the block at its position.
    *
    * @return false if it was not taken, and neither will any after it be
    */
-  boolean take(Block block, Budget budget, long nowMs) {
+  boolean take(Block block, boolean decodesAll, long nowMs) {
+    isConfirmed = true;
     if (block.baseOffset() > position || !block.isSound()) {
       // Compaction has left a gap, or no broker has said when these events came.
-      blindUntilMs = Math.max(nowMs, windowMs);
-      lossy |= !isAtStart();
+      goBlind(nowMs);
     }
-    if (!block.isSound()) {
-      return passOver(block);
-    }
-    if (!closeBefore(block, nowMs)) {
+    if (block.isSound() ? !closeBefore(block, nowMs) : isDone()) {
       return false;
     }
-    boolean first = isAtStart();
-    boolean beforeWindow = first && block.timestampMs() < windowMs;
+    boolean beforeWindow = isAtStart() && (!block.isSound() || block.timestampMs() < windowMs);
     position = block.nextOffset();
     lastEpoch = block.leaderEpoch();
-    readToMs = block.timestampMs();
     if (beforeWindow) {
-      if (startWasProven) {
-        owner.straggled(block.events());
+      if (startWasProven && block.isSound()) {
+        partials.straggled(block.events());
       }
       beginSpan(true);
-    } else {
-      beganMs = beganMs == 0 ? nowMs : beganMs;
-      // The first block had to be fetched anyway. With it, no partition's sample is ever empty.
-      scanner.offer(block, first ? new Budget(1, budget.effort()) : budget);
+    } else if (block.isSound()) {
+      readToMs = block.timestampMs();
+      partials.read(this, block, decodesAll);
     }
     return true;
+  }
+
+  private void goBlind(long nowMs) {
+    blindUntilMs = Math.max(nowMs, windowMs);
+    lossy |= !isAtStart();
   }
 
   /**
@@ -240,103 +229,93 @@ public final class Cursor {
     return !isDone();
   }
 
-  private boolean passOver(Block unsound) {
-    if (isDone()) {
-      return false;
-    }
-    boolean atStart = isAtStart();
-    position = unsound.nextOffset();
-    lastEpoch = unsound.leaderEpoch();
-    if (atStart) {
-      beginSpan(true);
-    }
-    return true;
-  }
-
-  /** Moves on without seeing a block. Its epoch is then known only if the leader is the same. */
-  private void moveUnseen(long offset) {
-    position = offset;
-    lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : Block.UNKNOWN_EPOCH;
-  }
-
   /**
-   * Takes the log's word on where a window ends, by which offsets can be passed without their
-   * blocks.
+   * Takes the leader's word on where a window ends, by which offsets can be passed unseen.
    *
    * @param until the first offset stamped at or after the end, or the visible end if there is none
+   * @param isProof whether the record that was found may close the window without being fetched
    */
-  public void vouch(long ofWindowMs, long until, long logVisibleEnd) {
-    vouched = new Vouched(ofWindowMs, until, until < logVisibleEnd);
+  public void searched(long ofWindowMs, long until, long visibleEnd, boolean isProof) {
+    searched = new Searched(ofWindowMs, until, until < visibleEnd, isProof);
   }
 
-  /**
-   * The offsets from the position up to this one are known to be in the window. None is before the
-   * window's first block has been seen.
-   */
-  long vouchedUntil() {
-    return isVouchedFor() ? Math.max(position, vouched.until()) : position;
-  }
-
-  /** Whether {@link #vouchedUntil} is where the window ends. */
+  /** Whether it has learned where its window ends. */
   public boolean knowsWindowEnd() {
-    return isVouchedFor() && vouched.isWindowEnd() && position <= vouched.until();
-  }
-
-  /** False if it has read past what the log called the window's end, as a false stamp can cause. */
-  boolean maySkip() {
-    return isLocated() && !(isVouchedFor() && vouched.isWindowEnd() && position > vouched.until());
-  }
-
-  private boolean isVouchedFor() {
-    return vouched.windowMs() == windowMs && isLocated() && !isAtStart();
-  }
-
-  /** The part of the {@link #backlog} that may be in this window. */
-  public long backlogInWindow() {
-    return knowsWindowEnd() ? vouchedUntil() - position : backlog();
-  }
-
-  /** Passes the offsets that are vouched for and shed, up to the next that must be read. */
-  void skip(Budget budget, long nowMs) {
-    long reached = scanner.skip(position, vouchedUntil(), budget);
-    if (reached > position) {
-      moveUnseen(reached);
-      beganMs = beganMs == 0 ? nowMs : beganMs;
-    }
+    return searched.windowMs() == windowMs && searched.isWindowEnd();
   }
 
   /**
-   * How many offsets to fetch for a cursor that sheds ranges, after {@link #skip}. It is 0 if the
-   * cursor must first hear more of where its window ends. A window is opened and closed by a block
-   * that was seen, so one is fetched at each edge.
+   * How many offsets from its position are known to be in the window. None is before it has seen
+   * the window's first block, or while the leader's log may differ from the one that it has read.
    */
-  long offsetsToFetch() {
-    if (isAtStart() || (knowsWindowEnd() && position == vouchedUntil())) {
-      return 1;
-    }
-    return Math.min(scanner.offsetsToRead(position), backlogInWindow());
-  }
-
-  /** Notes the length of a block that was fetched. */
-  void sawBlock(Block block) {
-    blockOffsets += (block.nextOffset() - block.baseOffset() - blockOffsets) / 8;
-  }
-
-  /** A budget with ranges that suit this partition's windows. */
-  Budget inRanges(Budget budget) {
-    return budget.inRangesFor((double) (position - enteredAt) + leftOfWindow(), blockOffsets);
+  long passable() {
+    boolean isSameLog = isConfirmed || (lastEpoch == leaderEpoch && lastEpoch >= 0);
+    return searched.windowMs() == windowMs && isLocated() && !isAtStart() && isSameLog
+        ? Math.max(0, searched.until() - position)
+        : 0;
   }
 
   /** About how many offsets of its window it has yet to pass, whether or not they have come. */
   double leftOfWindow() {
-    if (knowsWindowEnd()) {
-      return (double) backlogInWindow();
+    long heardMs = arrivals.heardMs();
+    if (knowsWindowEnd() && position <= searched.until()) {
+      return (double) (searched.until() - position);
     } else if (heardMs > windowEndMs()) {
       long fromMs = Math.max(windowMs, Math.min(readToMs, windowEndMs() - 1));
       return (double) backlog() * (double) (windowEndMs() - fromMs) / (double) (heardMs - fromMs);
     }
-    return (double) backlog()
-        + eventsPerSecond * (double) Math.min(windowLengthMs, windowEndMs() - heardMs) / 1e3;
+    double toComeMs = (double) Math.min(windowLengthMs, windowEndMs() - heardMs);
+    return (double) backlog() + eventsPerSecond() * toComeMs / 1e3;
+  }
+
+  /** Starts to pass a range of {@link #passable} offsets, of which it will read {@code length}. */
+  void beginArc(long range, long length) {
+    arc = new Arc(position, position + range, length, partials.rankOf(partition, position));
+  }
+
+  /** The arc that it is reading, or null. */
+  Arc arc() {
+    return arc;
+  }
+
+  /**
+   * Reads what a block has of the arc's present piece.
+   *
+   * @return whether that piece goes on after the block
+   */
+  boolean takeInArc(Block block, boolean decodesAll, long nowMs) {
+    long pieceEnd = arc.pieceEnd();
+    if (block.baseOffset() > arc.next() || !block.isSound()) {
+      goBlind(nowMs);
+    }
+    Block part = Slice.of(block, arc.next(), pieceEnd);
+    if (block.isSound()) {
+      readToMs = Math.max(readToMs, block.timestampMs());
+      partials.readInRange(this, part, decodesAll);
+    }
+    if (block.leaderEpoch() == leaderEpoch) {
+      lastEpoch = leaderEpoch; // Then so is the epoch of every later record in the range.
+    }
+    arc.readTo(Math.min(pieceEnd, part.nextOffset()));
+    if (arc.isComplete()) {
+      endArc();
+    }
+    return block.nextOffset() < pieceEnd;
+  }
+
+  /** Passes the arc's range with as much as has been read, or forgets the arc if nothing has. */
+  public void endArc() {
+    Arc ended = arc;
+    arc = null;
+    if (ended == null || ended.read() == 0) {
+      return;
+    }
+    partials.endRange(this, ended);
+    position = ended.rangeTo();
+    lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : Block.UNKNOWN_EPOCH;
+    if (knowsWindowEnd() && searched.isProof() && position == searched.until()) {
+      close();
+    }
   }
 
   /**
@@ -345,39 +324,21 @@ public final class Cursor {
    * passed that time before it said so, and it was the leader all along.
    */
   public void provenEnd(long offset, long clockMs) {
-    while (position == offset && windowEndMs() <= clockMs && !isDone()) {
+    while (position == offset && arc == null && windowEndMs() <= clockMs && !isDone()) {
       close();
     }
   }
 
-  /** Skips offsets that cannot be read: deleted by retention, or corrupt. */
+  /** Passes offsets that cannot be read: deleted by retention, or corrupt. */
   public void lost(long resumeAt, long nowMs) {
-    flush();
+    goBlind(nowMs);
+    endArc();
     boolean atStart = isAtStart();
-    position = resumeAt;
+    position = Math.max(position, resumeAt);
     lastEpoch = Block.UNKNOWN_EPOCH;
-    blindUntilMs = nowMs;
     if (atStart) {
       beginSpan(true);
-    } else {
-      lossy = true;
-      owner.begin(scanner, windowMs, position);
     }
-  }
-
-  /** Whether the log has answered it, and has shown no sign of having lost any of its window. */
-  boolean trustsLog() {
-    return isLocated() && visibleEnd >= 0 && !lossy && windowMs > blindUntilMs;
-  }
-
-  /** Whether the span in hand is its window's first. */
-  boolean holdsWindowStart() {
-    return opens;
-  }
-
-  /** Whether it has yet to meet a block of its window. */
-  boolean isAtStart() {
-    return opens && from == position;
   }
 
   /**
@@ -386,62 +347,79 @@ public final class Cursor {
    * @param keptTo where the log was cut back to
    */
   public void truncated(long keptTo, long nowMs) {
+    searched = Searched.NOTHING;
     blindUntilMs = nowMs;
+    partials.sendAll();
     cutAt = keptTo;
-    visibleEnd = -1;
-    moveTo(Checkpoint.startOf(windowMs));
-    owner.begin(scanner, windowMs, 0);
-    finish(new Span(owner.newSpanId(), windowMs, partition, 0, 0, true, true, true), true);
+    arrivals.forgetEnd();
+    startAt(Checkpoint.startOf(windowMs));
+    partials.add(windowMs, new Span(partition, 0, 0, true, true, true));
+    partials.sendAll();
   }
 
   private void close() {
-    Span span = span(true);
-
+    partials.add(windowMs, span(true));
     windowMs += windowLengthMs;
     startWasProven = true;
-    finish(span, true);
+    beginSpan(true);
   }
 
-  /** Reports the offsets read so far, if there are any. */
-  void flush() {
-    if (isLocated() && position > from) {
-      report();
+  /** Hands the span in hand to its window's partial, if it has anything to say. */
+  void endSpan() {
+    if (arc != null && arc.read() > 0) {
+      endArc();
+    }
+    if (isLocated() && !isDone() && (position > from || isBlind())) {
+      partials.add(windowMs, span(false));
+      beginSpan(isAtStart());
     }
   }
 
-  /** Reports the span in hand, even if it is empty. */
-  void report() {
-    finish(span(false), false);
+  /** Tells mergers that the window is still being read, when there is nothing else to tell. */
+  void remind() {
+    partials.add(windowMs, span(false));
+    beginSpan(isAtStart());
   }
 
   private Span span(boolean closes) {
-    boolean blind = lossy || windowMs <= blindUntilMs;
-    return new Span(owner.newSpanId(), windowMs, partition, from, position, opens, closes, blind);
-  }
-
-  private void finish(Span span, boolean nextOpens) {
-    Scanner.Output output = scanner.finish(span);
-    beginSpan(nextOpens);
-    owner.report(this, output);
+    return new Span(partition, from, position, opens, closes, isBlind());
   }
 
   private void beginSpan(boolean opensWindow) {
     from = position;
-    if (opensWindow) {
-      enteredAt = position;
-    }
     epochBeforeFrom = lastEpoch;
     opens = opensWindow;
     lossy = false;
-    beganMs = 0;
-    owner.begin(scanner, windowMs, position);
   }
 
-  /** Where the span in hand began. A successor must find a loss, or the window, for itself. */
-  Checkpoint checkpoint(long owedFromMs) {
-    return windowMs <= blindUntilMs || (isAtStart() && !startWasProven)
-        ? new Checkpoint(windowMs, Checkpoint.UNLOCATED, true, owedFromMs)
-        : new Checkpoint(windowMs, from, opens, owedFromMs, topicId, epochBeforeFrom);
+  /** Whether it has seen a sign that the log has lost some of its window. */
+  boolean isBlind() {
+    return lossy || windowMs <= blindUntilMs;
+  }
+
+  /** Whether it has yet to meet a block of its window. */
+  boolean isAtStart() {
+    return opens && from == position;
+  }
+
+  boolean hasUnreportedOffsets() {
+    return position > from;
+  }
+
+  /**
+   * Notes that everything before the span in hand has been sent. A successor must find a loss, or
+   * the window's start, for itself.
+   */
+  void markReported() {
+    reported =
+        windowMs <= blindUntilMs || (isAtStart() && !startWasProven)
+            ? Checkpoint.startOf(windowMs)
+            : new Checkpoint(windowMs, from, opens, windowMs, topicId, epochBeforeFrom);
+  }
+
+  /** Where a successor would start, once all that has been sent is saved. */
+  Checkpoint reported() {
+    return reported;
   }
 
   /** Makes it stop at the start of a window. */
@@ -449,39 +427,20 @@ public final class Cursor {
     untilMs = windowStartMs;
   }
 
-  /** Lets a successor in the same partition start with what this one knows of the load. */
-  void passRateTo(Cursor successor) {
-    successor.eventsPerSecond = eventsPerSecond;
-    successor.usualEventsPerSecond = usualEventsPerSecond;
+  long stopsAtMs() {
+    return untilMs;
   }
 
   boolean isDone() {
     return windowMs >= untilMs;
   }
 
+  /** Whether it is done, and has nothing left to send. */
+  boolean isSpent() {
+    return reported.windowMs() >= untilMs;
+  }
+
   boolean isParked(long nowMs) {
     return nowMs < parkedUntilMs;
-  }
-
-  long heardMs() {
-    return heardMs;
-  }
-
-  public double eventsPerSecond() {
-    return eventsPerSecond;
-  }
-
-  /** A steadier figure, by which partitions are compared. */
-  double usualEventsPerSecond() {
-    return usualEventsPerSecond;
-  }
-
-  /** How long the span in hand has had events. */
-  long spanAgeMs(long nowMs) {
-    return beganMs == 0 ? 0 : nowMs - beganMs;
-  }
-
-  Scanner scanner() {
-    return scanner;
   }
 }

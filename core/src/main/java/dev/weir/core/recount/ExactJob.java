@@ -5,9 +5,10 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Answering;
 import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.PastRates;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Partial;
 import java.util.List;
 
 /** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
@@ -21,13 +22,13 @@ public final class ExactJob {
   }
 
   /**
-   * Adds up one shard's partials.
+   * Adds up one shard's partials, which the caller knows to leave no gap and not to overlap.
    *
    * @param room how many strata it may hold
    */
   public static Result result(
-      Layout layout, long windowMs, int shard, List<Tiling> tilings, int room) {
-    WindowSums sums = new WindowSums(layout, tilings, room);
+      Layout layout, long windowMs, int shard, List<Partial> partials, int room) {
+    WindowSums sums = new WindowSums(layout, partials, List.of(), PastRates.NONE, room);
     return Answering.result(layout, windowMs, shard, sums, Doubts.none(layout));
   }
 

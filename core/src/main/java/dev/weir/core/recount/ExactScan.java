@@ -4,7 +4,6 @@ import dev.weir.core.control.Plans;
 import dev.weir.core.merge.Extent;
 import dev.weir.core.sample.Allocation;
 import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
@@ -56,14 +55,14 @@ public final class ExactScan {
   /**
    * Begins a scan, which is done at once if the range is known to be empty.
    *
-   * @param spanId marks all its partials, to tell them from those of other attempts
+   * @param spanId is the source of all its partials, to tell them from those of other attempts
    * @param sink gets each span's partials, one for each shard; they are void if an obstacle follows
    */
   public ExactScan(Scanner.Setup setup, Range range, long spanId, Consumer<List<Partial>> sink) {
     this.range = range;
     this.spanId = spanId;
     this.sink = sink;
-    scanner = new Scanner(setup, range.partition());
+    scanner = new Scanner(setup);
     allocation = new Plans(setup.layout(), setup.shards());
     double largestValue = 1;
     for (int channel = 1; channel < setup.layout().channels(); channel++) {
@@ -131,12 +130,12 @@ public final class ExactScan {
     if (!started) {
       beginSpan();
     } else if (scanner.strata() > ROOM / 2
-        || scanner.rowBytes() > MOST_ROW_BYTES
-        || (double) scanner.events() > mostEvents) {
+        || scanner.detailBytes() > MOST_ROW_BYTES
+        || (double) scanner.eventsRead() > mostEvents) {
       finishSpan(false);
       beginSpan();
     }
-    scanner.offer(block, Budget.EXACT);
+    scanner.read(range.partition(), block, true);
     position = block.nextOffset();
   }
 
@@ -167,22 +166,14 @@ public final class ExactScan {
   private void beginSpan() {
     started = true;
     spanFrom = position;
-    scanner.begin(range.fromMs(), position, ROOM, allocation);
+    scanner.begin(range.fromMs(), ROOM, allocation);
   }
 
   private void finishSpan(boolean closes) {
-    Span span =
-        new Span(
-            spanId,
-            range.fromMs(),
-            range.partition(),
-            spanFrom,
-            position,
-            spanOpens,
-            closes,
-            false);
+    Span span = new Span(range.partition(), spanFrom, position, spanOpens, closes, false);
+    var header = new Partial.Header(spanId + spanFrom, spanId, range.fromMs(), List.of(span));
     spanOpens = false;
-    sink.accept(scanner.finish(span).partials());
+    sink.accept(scanner.finish(header).partials());
   }
 
   public void fail(Obstacle why) {

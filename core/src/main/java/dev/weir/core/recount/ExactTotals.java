@@ -7,9 +7,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Span;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,9 +65,7 @@ public final class ExactTotals {
 
   /** Adds a partial, unless it is {@linkplain Obstacle#TOO_LARGE too large} to be exact. */
   public boolean add(Partial partial) {
-    Span span = partial.span();
-    Tiling alone = new Tiling(List.of(partial), 0, true, false);
-    Result result = ExactJob.result(layout, span.windowMs(), 0, List.of(alone), ROOM);
+    Result result = ExactJob.result(layout, partial.windowMs(), 0, List.of(partial), ROOM);
     if (!ExactJob.isExact(result.answers().get(0))) {
       return false;
     }

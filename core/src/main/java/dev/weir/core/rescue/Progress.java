@@ -19,11 +19,6 @@ public record Progress(String node, double cpus, Map<Integer, Checkpoint> checkp
 
   private static final int VERSION = 1;
 
-  /** Whether every shard has been sent all that this node owes for a window. */
-  boolean hasFinished(long windowMs) {
-    return checkpoints.values().stream().allMatch(at -> at.windowMs() > windowMs);
-  }
-
   public byte[] toBytes() {
     Out out = new Out().number(VERSION).text(node).real(cpus).number(checkpoints.size());
     checkpoints.forEach((partition, at) -> out.number(partition).text(at.toText()));

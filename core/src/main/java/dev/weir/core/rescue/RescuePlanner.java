@@ -12,11 +12,11 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
- * Reads all nodes' {@link Progress}, notices partitions that will not be reported by the cutoff,
- * and gives them to other nodes. One thread owns an instance.
+ * Reads all nodes' {@link Progress}, notices partitions whose readers are dead or frozen, and gives
+ * them to other nodes. A reader that is only slow sheds, and needs no help. One thread owns an
+ * instance.
  *
  * <p>It has no clock: time is what the log stamped on the reports. So two planners that read the
  * same reports make the same plans, and either may die. A node's silence is counted in rounds in
@@ -86,26 +86,17 @@ public final class RescuePlanner {
     alive().forEach(node -> beingRead.addAll(node.checkpoints().keySet()));
     Map<Integer, Task> next = new TreeMap<>();
     Map<Integer, Checkpoint> orphaned = new TreeMap<>();
-    Map<Integer, Checkpoint> slow = new TreeMap<>();
     unfinished(window)
         .forEach(
             (partition, from) -> {
               Task task = tasks.get(partition);
               if (task != null && task.from().windowMs() == window && isAlive(task.node())) {
                 next.put(partition, task);
-              } else {
-                (beingRead.contains(partition) ? slow : orphaned).put(partition, from);
+              } else if (!beingRead.contains(partition)) {
+                orphaned.put(partition, from);
               }
             });
     share(orphaned, alive(), next);
-    if (nowMs >= times.slowFromMs(window)) {
-      // A slow reader may yet finish, so it gets help only from nodes with nothing more urgent.
-      Set<String> busy = next.values().stream().map(Task::node).collect(Collectors.toSet());
-      share(
-          slow,
-          alive().stream().filter(n -> n.hasFinished(window) && !busy.contains(n.node())).toList(),
-          next);
-    }
     boolean changed = !next.equals(tasks);
     tasks = next;
     return changed ? Optional.of(new RescuePlan(nowMs, next)) : Optional.empty();

@@ -10,7 +10,13 @@ import java.util.List;
 /** What one scanner knows of one stratum's keyed events, or of its unkeyed ones. */
 final class Cell {
 
-  private static final int FIRST_BLOCK_BYTES = 32;
+  private static final int FIRST_BLOCK_BYTES = 64;
+
+  /**
+   * Peeking first pays only if fewer than about half of the events are then decoded, which is so
+   * once a reservoir has seen this many times its capacity.
+   */
+  private static final double CAPACITIES_DECODED_UNPEEKED = 2;
 
   final Stratum stratum;
   final int shard;
@@ -18,20 +24,25 @@ final class Cell {
   final Reservoir[] reservoirs;
   final Tally[] tallies;
   final RowReservoir[] rows;
-
   private final List<Layout.Term> terms;
+  private final boolean sizesArePeeked;
 
-  /** Where its table holds it. */
-  int slot;
+  /** Its place among its scanner's cells. */
+  int number;
 
   /** Whether it has events in the current partial. */
   boolean inPartial;
 
-  /** Whether it has events in the current block; kept only while blocks are being shed. */
-  boolean inBlock;
+  /** The partition of its first event in the partial. With hashed keys, all come from there. */
+  int home;
 
-  /** For each block of the partial in which it had events: its number, and what each term got. */
+  long eventsAtHome;
+
+  /** For each block of the partial in which it had events: its number, and each term's worth. */
   private Out blocks;
+
+  /** Its estimated events among the offsets that the partial skipped. */
+  double eventsSkipped;
 
   long windowMs;
   long invalid;
@@ -45,13 +56,14 @@ final class Cell {
     tallies = new Tally[layout.terms().size()];
     Arrays.setAll(tallies, term -> new Tally());
     terms = layout.terms();
+    sizesArePeeked = layout.job().peek();
     rows = new RowReservoir[layout.divisions().size()];
   }
 
   /** Whether every channel would shed the next event. Sizes go by channel, here and below. */
-  boolean sheds(double[] sizes, double rank, double effort) {
+  boolean sheds(double[] sizes, double rank) {
     for (int channel = 0; channel < sizes.length; channel++) {
-      double threshold = reservoirs[channel].thresholdFor(sizes[channel], effort);
+      double threshold = reservoirs[channel].thresholdFor(sizes[channel]);
       if (!Reservoir.sheds(sizes[channel], rank, threshold)) {
         return false;
       }
@@ -60,12 +72,21 @@ final class Cell {
   }
 
   /** The keep probability of the event last filled in: the highest that any channel asks for. */
-  double keep(double[] sizes, double effort) {
+  double keep(double[] sizes) {
     double keep = 0;
     for (int channel = 0; channel < sizes.length; channel++) {
-      keep = Math.max(keep, sizes[channel] / reservoirs[channel].threshold(effort));
+      keep = Math.max(keep, sizes[channel] / reservoirs[channel].threshold());
     }
     return Math.min(1, keep);
+  }
+
+  /** How many more of its events are so likely to be drawn that a peek would be wasted. */
+  double eventsNotWorthPeeking() {
+    double events = 0;
+    for (Reservoir reservoir : reservoirs) {
+      events = Math.max(events, reservoir.eventsUntil(CAPACITIES_DECODED_UNPEEKED));
+    }
+    return events;
   }
 
   /** Counts one or more events towards the thresholds. Their size in channel 0 is their number. */
@@ -76,46 +97,41 @@ final class Cell {
   }
 
   /** Takes events that were certain to be decoded, and were worth their sizes in every term. */
-  void know(double[] sizes) {
+  void know(double[] sizes, double[] largest) {
     fill(sizes);
     for (int term = 0; term < tallies.length; term++) {
-      tallies[term].addKnown(sizes[terms.get(term).channel()]);
+      int channel = terms.get(term).channel();
+      tallies[term].addKnown(sizes[channel]);
+      tallies[term].noteEvent(largest[channel]);
     }
   }
 
   /**
-   * Takes events that were shed at one effort. An event's reach is at most its threshold less half
-   * its size, and the last threshold is the highest.
+   * Takes events that were shed. An event's reach is at most its threshold less half its size, and
+   * the last threshold is the highest.
    */
-  void shed(double[] sizes, boolean withKeys, double effort) {
+  void shed(double[] sizes, double[] largest, boolean withKeys) {
     fill(sizes);
-    if (withKeys) {
-      tallies[0].addKnown(sizes[0]);
-    }
-    for (int term = withKeys ? 1 : 0; term < tallies.length; term++) {
+    for (int term = 0; term < tallies.length; term++) {
       int channel = terms.get(term).channel();
-      double threshold = reservoirs[channel].threshold(effort);
-      tallies[term].addShed(sizes[channel], channel == 0 ? threshold - 0.5 : threshold);
+      double threshold = reservoirs[channel].threshold();
+      if (term == 0 && withKeys) {
+        tallies[0].addKnown(sizes[0]);
+      } else {
+        tallies[term].addShed(sizes[channel], channel == 0 ? threshold - 0.5 : threshold);
+      }
+      if (sizesArePeeked && term == channel) { // Then the size is the value, if it is valid.
+        tallies[term].noteEvent(largest[channel]);
+      }
     }
   }
 
-  void beginBlock() {
-    inBlock = true;
-    for (Tally tally : tallies) {
-      tally.beginBlock();
+  /** Where the worth of each block in which it has events is written. */
+  Out blocks() {
+    if (blocks == null) {
+      blocks = new Out(FIRST_BLOCK_BYTES);
     }
-  }
-
-  /** Gives the bytes that the block took. */
-  int endBlock(int number) {
-    inBlock = false;
-    blocks = blocks == null ? new Out(FIRST_BLOCK_BYTES) : blocks;
-    int before = blocks.size();
-    blocks.number(number);
-    for (Tally tally : tallies) {
-      tally.endBlock(blocks);
-    }
-    return blocks.size() - before;
+    return blocks;
   }
 
   /** Writes its share of a partial, as the merger's {@code StratumSums} reads it. */
@@ -127,10 +143,9 @@ final class Cell {
     for (RowReservoir reservoir : rows) {
       reservoir.write(out);
     }
-    if (withBlocks && blocks == null) {
-      out.number(0);
-    } else if (withBlocks) {
-      out.number(blocks.size()).append(blocks);
+    out.number(home).number(eventsAtHome);
+    if (withBlocks) {
+      out.shortReal((float) eventsSkipped).number(blocks().size()).append(blocks);
     }
   }
 
@@ -142,8 +157,8 @@ final class Cell {
     if (blocks != null) {
       blocks.cutTo(0);
     }
-    inBlock = false;
     inPartial = false;
-    invalid = 0;
+    invalid = eventsAtHome = 0;
+    eventsSkipped = 0;
   }
 }

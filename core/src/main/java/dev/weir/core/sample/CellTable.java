@@ -4,16 +4,21 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.Predicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
- * Finds a cell from a slice of bytes without copying or parsing them. It runs for every event.
+ * Finds a cell's number from a slice of bytes without copying or parsing them. It runs for every
+ * event.
  *
  * <p>Open addressing with linear probing. The first 32 bytes of a name are read as four masked
- * words, so that names of different lengths take the same branches; a slot holds those words and
- * the length side by side. Buffers must have 32 readable bytes from the start of a name.
+ * words, so that names of different lengths take the same branches; a slot holds those words, the
+ * length and the number side by side. Buffers must have 32 readable bytes from the start of a name.
  */
 final class CellTable {
+
+  /** No cell in a table has this number. */
+  static final int ABSENT = 0;
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -33,65 +38,64 @@ final class CellTable {
   }
 
   private long[] heads = new long[FIRST_SLOTS * STRIDE];
-  private Cell[] cells = new Cell[FIRST_SLOTS];
   private byte[][] names = new byte[FIRST_SLOTS][];
   private int size;
 
-  /** The cell with this name, or null. */
-  Cell get(byte[] buffer, int start, int length) {
-    return cells[slot(buffer, start, length)];
+  /** The number of the cell with this name, or {@link #ABSENT}. */
+  int find(byte[] buffer, int start, int length) {
+    return numberAt(slot(buffer, start, length));
+  }
+
+  /** The number of the cell in a slot, or {@link #ABSENT}. */
+  int numberAt(int slot) {
+    return (int) (heads[slot * STRIDE + HEAD_WORDS] >>> Integer.SIZE);
   }
 
   /** Adds a name that is not in the table. */
-  void put(byte[] buffer, int start, int length, Cell cell) {
-    if (isFull()) {
-      rebuild(2 * cells.length, any -> true);
+  void put(byte[] buffer, int start, int length, int number) {
+    // It is kept sparse, because a second probe is a mispredicted branch.
+    if (4 * (size + 1) > names.length) {
+      rebuild(2 * names.length, IntUnaryOperator.identity());
     }
     byte[] name = new byte[Math.max(length, HEAD_BYTES)];
     System.arraycopy(buffer, start, name, 0, length);
-    place(name, length, cell);
+    place(name, length, number);
   }
 
-  void retain(Predicate<Cell> wanted) {
-    long kept = Arrays.stream(cells).filter(cell -> cell != null && wanted.test(cell)).count();
-    if (kept < size) {
-      rebuild(Math.max(FIRST_SLOTS, 8 * Integer.highestOneBit((int) kept)), wanted);
-    }
+  /** Gives each cell a new number, and drops those whose new number is {@link #ABSENT}. */
+  void renumber(IntUnaryOperator renumbering) {
+    long kept =
+        IntStream.range(0, names.length)
+            .filter(slot -> names[slot] != null && renumbering.applyAsInt(numberAt(slot)) != ABSENT)
+            .count();
+    rebuild(Math.max(FIRST_SLOTS, 8 * Integer.highestOneBit((int) kept)), renumbering);
   }
 
   int size() {
     return size;
   }
 
-  int slots() {
-    return cells.length;
-  }
-
-  /** It is kept sparse, because a second probe is a mispredicted branch. */
-  boolean isFull() {
-    return 4 * (size + 1) > cells.length;
-  }
-
   /** The slot that has a name, or else an empty one. */
-  int slot(byte[] buffer, int start, int length) {
+  private int slot(byte[] buffer, int start, int length) {
     int masks = Math.min(length, HEAD_BYTES) * HEAD_WORDS;
     long w0 = word(buffer, start, masks, 0);
     long w1 = word(buffer, start, masks, 1);
     long w2 = word(buffer, start, masks, 2);
     long w3 = word(buffer, start, masks, 3);
-    int last = cells.length - 1;
+    int last = names.length - 1;
     for (int slot = home(buffer, start, length); ; slot = (slot + 1) & last) {
       int at = slot * STRIDE;
+      long tail = heads[at + HEAD_WORDS];
       long difference =
           (heads[at] ^ w0)
               | (heads[at + 1] ^ w1)
               | (heads[at + 2] ^ w2)
               | (heads[at + 3] ^ w3)
-              | (heads[at + HEAD_WORDS] ^ length);
+              | ((int) tail ^ length);
       if (difference == 0 && (length <= HEAD_BYTES || sameName(slot, buffer, start, length))) {
         return slot;
       }
-      if (cells[slot] == null) {
+      if (tail == 0) {
         return slot;
       }
     }
@@ -107,7 +111,7 @@ final class CellTable {
     for (int at = HEAD_BYTES; at < length; at += Long.BYTES) {
       hash = stir(hash + (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));
     }
-    return (int) stir(hash) & (cells.length - 1);
+    return (int) stir(hash) & (names.length - 1);
   }
 
   /** A number of no meaning, which cannot be had without bringing a slot into the cache. */
@@ -128,29 +132,27 @@ final class CellTable {
     return product ^ (product >>> 32);
   }
 
-  private void place(byte[] name, int length, Cell cell) {
+  private void place(byte[] name, int length, int number) {
     int slot = slot(name, 0, length);
     for (int word = 0; word < HEAD_WORDS; word++) {
       heads[slot * STRIDE + word] = (long) WORD.get(name, word * Long.BYTES);
     }
-    heads[slot * STRIDE + HEAD_WORDS] = length;
+    heads[slot * STRIDE + HEAD_WORDS] = (long) number << Integer.SIZE | length;
     names[slot] = name;
-    cells[slot] = cell;
-    cell.slot = slot;
     size++;
   }
 
-  private void rebuild(int slots, Predicate<Cell> wanted) {
+  private void rebuild(int slots, IntUnaryOperator renumbering) {
     long[] oldHeads = heads;
-    Cell[] oldCells = cells;
     byte[][] oldNames = names;
     heads = new long[slots * STRIDE];
-    cells = new Cell[slots];
     names = new byte[slots][];
     size = 0;
-    for (int slot = 0; slot < oldCells.length; slot++) {
-      if (oldCells[slot] != null && wanted.test(oldCells[slot])) {
-        place(oldNames[slot], (int) oldHeads[slot * STRIDE + HEAD_WORDS], oldCells[slot]);
+    for (int slot = 0; slot < oldNames.length; slot++) {
+      long tail = oldHeads[slot * STRIDE + HEAD_WORDS];
+      int number = tail == 0 ? ABSENT : renumbering.applyAsInt((int) (tail >>> Integer.SIZE));
+      if (number != ABSENT) {
+        place(oldNames[slot], (int) tail, number);
       }
     }
   }

@@ -9,6 +9,10 @@ public record Counts(long events, long decoded, long invalid, Unopened unopened)
 
   public static final Counts NONE = new Counts(0, 0, 0, Unopened.NONE);
 
+  public long eventsRead() {
+    return events - unopened.events();
+  }
+
   public Counts plus(Counts other) {
     return new Counts(
         events + other.events,

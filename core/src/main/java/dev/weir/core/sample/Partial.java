@@ -1,42 +1,57 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.estimate.OpenedBlock;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * One shard's share of a span: sums for each of its strata. Its size follows the number of strata
- * and of opened blocks, not of events. Every shard gets a partial of every span, so that each can
- * tile the window alone.
+ * One shard's share of what a reader has read since it last reported: sums for each of the shard's
+ * strata, over all the reader's partitions together. Every shard gets a partial each time, so that
+ * each can account for the window's offsets alone.
  */
 public final class Partial {
 
-  private static final int VERSION = 4;
+  /**
+   * Which offsets a partial accounts for. A merger uses all of them or none.
+   *
+   * @param id is the same for every shard, and differs from that of any other report
+   * @param source is the same in the reports that one reader makes in a row of the same partitions
+   */
+  public record Header(long id, long source, long windowMs, List<Span> spans) {
 
-  private final Span span;
+    /** How many offsets it accounts for. */
+    public long offsets() {
+      return spans.stream().mapToLong(Span::length).sum();
+    }
+
+    /** How many partitions the input must have. */
+    public int partitions() {
+      return spans.stream().mapToInt(Span::partition).max().orElse(-1) + 1;
+    }
+
+    void write(Out out) {
+      out.word(id).word(source).number(windowMs).list(spans, Span::write);
+    }
+
+    static Header read(In in) {
+      return new Header(in.word(), in.word(), in.number(), in.list(Span::read));
+    }
+  }
+
+  private static final int VERSION = 5;
+
+  private final Header header;
   private final Counts counts;
-  private final List<OpenedBlock> opened;
-  private final long invalidHere;
-  private final int strata;
-  private final byte[] sums;
+  private final List<SampledRange> ranges;
+  private final Strata.Share share;
 
-  Partial(
-      Span span,
-      Counts counts,
-      List<OpenedBlock> opened,
-      long invalidHere,
-      int strata,
-      byte[] sums) {
-    this.span = span;
+  Partial(Header header, Counts counts, List<SampledRange> ranges, Strata.Share share) {
+    this.header = header;
     this.counts = counts;
-    this.opened = opened;
-    this.invalidHere = invalidHere;
-    this.strata = strata;
-    this.sums = sums;
+    this.ranges = ranges;
+    this.share = share;
   }
 
   /** Empty if the bytes are corrupt. The offsets are then missing, like any other gap. */
@@ -46,75 +61,72 @@ public final class Partial {
 
   private static Partial read(In in) {
     return new Partial(
-        Span.read(in), Counts.read(in), opened(in), in.number(), in.integer(), in.bytes());
-  }
-
-  private static List<OpenedBlock> opened(In in) {
-    List<OpenedBlock> opened = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
-      opened.add(OpenedBlock.read(in));
-    }
-    return opened;
+        Header.read(in),
+        Counts.read(in),
+        in.list(SampledRange::read),
+        new Strata.Share(in.number(), in.integer(), in.bytes()));
   }
 
   public byte[] toBytes() {
-    Out out = new Out().number(VERSION);
-    span.write(out);
+    Out out = new Out(bytes()).number(VERSION);
+    header.write(out);
     counts.write(out);
-    out.number(opened.size());
-    opened.forEach(block -> block.write(out));
-    return out.number(invalidHere).number(strata).bytes(sums).seal();
+    out.list(ranges, SampledRange::write);
+    return out.number(share.invalid()).number(share.strata()).bytes(share.sums()).seal();
   }
 
-  /** Tells apart two readings of a span that would lead to different results. */
+  /** Tells apart two readings of the same offsets that would lead to different results. */
   static long checksum(List<Partial> partials) {
     CRC32C crc = new CRC32C();
     for (Partial partial : partials) {
-      Out counts = new Out().number(partial.invalidHere);
+      Out counts = new Out().number(partial.invalidHere());
       partial.counts.write(counts);
       crc.update(counts.toBytes());
-      crc.update(partial.sums);
+      crc.update(partial.share.sums());
     }
     return crc.getValue();
   }
 
-  public Span span() {
-    return span;
+  public Header header() {
+    return header;
+  }
+
+  public long windowMs() {
+    return header.windowMs();
+  }
+
+  public List<Span> spans() {
+    return header.spans();
   }
 
   public Counts counts() {
     return counts;
   }
 
-  /** The blocks that might have been skipped and were not, in log order. */
-  public List<OpenedBlock> opened() {
-    return opened;
-  }
-
-  /** Whether it has anything from which to extrapolate. */
-  public boolean readAny() {
-    return counts.events() > counts.unopened().events() || !opened.isEmpty();
+  /** The ranges in which offsets were skipped, in the order of their blocks. */
+  public List<SampledRange> ranges() {
+    return ranges;
   }
 
   /** The invalid events that are this shard's to count. */
   public long invalidHere() {
-    return invalidHere;
+    return share.invalid();
   }
 
   public int strata() {
-    return strata;
+    return share.strata();
   }
 
   /**
-   * For each stratum: its name, a tally for each term, rows for each division and, if any block was
-   * {@link #opened}, what each of those added.
+   * For each stratum: its name, a tally for each term, rows for each division, its home partition
+   * and, if there are any {@link #ranges}, its worth in each block.
    */
   public In sums() {
-    return new In(sums);
+    return new In(share.sums());
   }
 
   /** About how much memory it takes. */
   public int bytes() {
-    return sums.length + 256 + 48 * opened.size();
+    return share.sums().length + 256 + 48 * (ranges.size() + spans().size());
   }
 }

@@ -4,9 +4,10 @@ import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 
 /**
- * Stage 2: the threshold that decides which events of one stratum, channel and partition are
- * decoded. An event is kept with probability size/threshold, and is decoded at once and never
- * evicted, so its weight comes from the threshold in force when it arrived.
+ * Stage 2: the threshold that decides which of a stratum's events one scanner decodes, for one
+ * channel. This is Poisson sampling with probability proportional to size: an event is kept with
+ * probability size/threshold. It is decoded at once and never evicted, so its weight comes from the
+ * threshold in force when it arrived.
  *
  * <p>The threshold is the size seen so far in the window divided by the capacity. It needs no
  * forecast: however the window turns out, and even if the group stops at this very event, no event
@@ -17,21 +18,26 @@ public final class Reservoir {
 
   private float capacity;
   private float meanSize;
-  private float boost;
   private double sizeSoFar;
   private double eventsSoFar;
 
   /**
-   * Takes a plan's word.
+   * Sets the capacity that a plan has chosen.
    *
-   * @param meanSize the size expected of an event, or infinity. It stops one very dear event from
-   *     raising the threshold of a partition that sees little of the stratum.
-   * @param boost at least 1: the reservoir keeps its capacity until effort falls under 1/boost
+   * @param meanSize the size expected of an event, or infinity. It stops one very large event from
+   *     raising the threshold of a scanner that sees little of the stratum.
    */
-  public void resize(float capacity, float meanSize, float boost) {
-    this.boost = boost;
+  public void resize(float capacity, float meanSize) {
     this.capacity = capacity;
     this.meanSize = meanSize;
+  }
+
+  public float capacity() {
+    return capacity;
+  }
+
+  public float meanSize() {
+    return meanSize;
   }
 
   /** Whether an event is shed under a threshold. All who decide that must round alike. */
@@ -45,19 +51,23 @@ public final class Reservoir {
   }
 
   /** The threshold that the last event met. */
-  double threshold(double effort) {
-    return threshold(sizeSoFar, eventsSoFar, effort);
+  double threshold() {
+    return threshold(sizeSoFar, eventsSoFar);
   }
 
   /** The threshold that the next event meets, which counts its own size. */
-  double thresholdFor(double size, double effort) {
-    return threshold(sizeSoFar + size, eventsSoFar + 1, effort);
+  double thresholdFor(double size) {
+    return threshold(sizeSoFar + size, eventsSoFar + 1);
   }
 
-  private double threshold(double size, double events, double effort) {
+  private double threshold(double size, double events) {
     double expected = events * meanSize;
-    double share = effort * boost;
-    return ((expected < size ? expected : size) + 1) / (capacity * (share < 1 ? share : 1));
+    return ((expected < size ? expected : size) + 1) / capacity;
+  }
+
+  /** How many more events it takes to have seen a multiple of the capacity; 0 if none has size. */
+  double eventsUntil(double capacities) {
+    return sizeSoFar == 0 ? 0 : Math.floor(capacities * capacity - eventsSoFar);
   }
 
   double typicalSize() {
@@ -70,12 +80,11 @@ public final class Reservoir {
   }
 
   void write(Out out) {
-    out.shortReal(capacity).shortReal(meanSize).shortReal(boost);
-    out.number((long) sizeSoFar).number((long) eventsSoFar);
+    out.shortReal(capacity).shortReal(meanSize).number((long) sizeSoFar).number((long) eventsSoFar);
   }
 
   void read(In in) {
-    resize(in.shortReal(), in.shortReal(), in.shortReal());
+    resize(in.shortReal(), in.shortReal());
     sizeSoFar = (double) in.number();
     eventsSoFar = (double) in.number();
   }

@@ -2,24 +2,22 @@ package dev.weir.core.sample;
 
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
+import dev.weir.core.sample.UnweightedEvents.PendingRow;
+import java.util.List;
 
-/** Offers one partition's decoded events to their strata's {@link RowReservoir}s. */
+/** Offers a scanner's decoded events to their strata's {@link RowReservoir}s. */
 final class RowSampler {
 
   private static final int ROW_BYTES = 40;
 
   private final Layout layout;
-  private final long stream;
-  private final int partition;
   private final Layout.Term[] terms;
   private final int[][] fields;
   private final Row row = new Row();
   private long bytes;
 
-  RowSampler(Layout layout, long seed, int partition) {
+  RowSampler(Layout layout) {
     this.layout = layout;
-    this.partition = partition;
-    stream = Stage.MERGE.stream(seed, partition);
     var divisions = layout.divisions();
     terms = divisions.stream().map(d -> layout.terms().get(d.term())).toArray(Layout.Term[]::new);
     fields =
@@ -33,26 +31,45 @@ final class RowSampler {
     bytes = 0;
   }
 
-  void beginBlock(long baseOffset, double keep) {
-    row.block = ((long) partition << 48) ^ baseOffset;
-    row.blockKeep = keep;
-  }
-
-  void offer(Cell cell, Event event, double decodeKeep, long offset) {
+  /**
+   * Offers an event's rows.
+   *
+   * @param range where rows wait for their weight; null if the event was certain to be read
+   */
+  void offer(Cell cell, Event event, double decodeKeep, double rank, UnweightedEvents range) {
     for (int division = 0; division < terms.length; division++) {
       int channel = terms[division].channel();
       row.value = channel == 0 ? 1 : (double) event.number(layout.fieldOf(channel));
       if (row.value > 0 && terms[division].residual().test(event)) {
         row.label.spell(fields[division], event);
-        row.rank = Stage.rank(stream, offset);
-        row.weight = Stage.weight(row.value, row.blockKeep, decodeKeep);
+        row.rank = rank;
+        row.weight = row.value / decodeKeep;
         row.variance = row.weight * row.weight * (1 - decodeKeep);
-        RowReservoir reservoir = cell.rows[division];
-        long before = reservoir.size();
-        reservoir.add(row);
-        bytes += (reservoir.size() - before) * (ROW_BYTES + row.label.length());
+        if (range == null) {
+          add(cell.rows[division], row);
+        } else {
+          range.rows.add(new PendingRow(cell.rows[division], row.copy()));
+        }
       }
     }
+  }
+
+  /** Weights and offers the rows of a range that has ended. The name tells it from all others. */
+  void offerAll(List<PendingRow> pending, long rangeName, double keep) {
+    for (PendingRow each : pending) {
+      Row weighted = each.row();
+      weighted.block = rangeName;
+      weighted.blockKeep = keep;
+      weighted.weight /= keep;
+      weighted.variance /= keep * keep;
+      add(each.reservoir(), weighted);
+    }
+  }
+
+  private void add(RowReservoir reservoir, Row offered) {
+    long before = reservoir.size();
+    reservoir.add(offered);
+    bytes += (reservoir.size() - before) * (ROW_BYTES + offered.label.length());
   }
 
   long bytes() {

@@ -4,42 +4,30 @@ import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 
 /**
- * The offsets [from, to) of one partition and window that a partial accounts for.
+ * The offsets [from, to) of one partition that a partial accounts for, by reading or by skipping
+ * them. They are all in the partial's window.
  *
- * @param id tells apart partials that different readers made of the same offsets
  * @param opens whether {@code from} is the window's first offset
  * @param closes whether {@code to} is proven to be the window's end
  * @param lossy whether an unknown number of the window's events were gone before they were read
  */
 public record Span(
-    long id,
-    long windowMs,
-    int partition,
-    long from,
-    long to,
-    boolean opens,
-    boolean closes,
-    boolean lossy) {
+    int partition, long from, long to, boolean opens, boolean closes, boolean lossy) {
+
+  public long length() {
+    return to - from;
+  }
 
   /** Whether it says that nothing is known of the window, whatever other spans claim. */
   public boolean voidsWindow() {
     return lossy && opens && closes && from == to;
   }
 
-  public void write(Out out) {
-    out.word(id).number(windowMs).number(partition).number(from).number(to);
-    out.flag(opens).flag(closes).flag(lossy);
+  void write(Out out) {
+    out.number(partition).number(from).number(to).flag(opens).flag(closes).flag(lossy);
   }
 
-  public static Span read(In in) {
-    return new Span(
-        in.word(),
-        in.number(),
-        in.integer(),
-        in.number(),
-        in.number(),
-        in.flag(),
-        in.flag(),
-        in.flag());
+  static Span read(In in) {
+    return new Span(in.integer(), in.number(), in.number(), in.flag(), in.flag(), in.flag());
   }
 }

@@ -1,8 +1,7 @@
 package dev.weir.core.sample;
 
 /**
- * The three stages that shed, the ranks by which they choose, and the only code that combines their
- * keep probabilities.
+ * The three stages that shed, and the seeded random numbers, or ranks, by which they choose.
  *
  * <p>Each stage has its own hash, so probabilities of different stages multiply. Readers and
  * mergers both thin rows by the {@link #MERGE} hash, so there the stricter threshold alone counts.
@@ -28,11 +27,6 @@ public enum Stage {
   /** Uniform on (0, 1], and a pure function of seed, stage, partition and offset (SplitMix64). */
   public static double rank(long stream, long offset) {
     return (double) ((mix(stream + offset * GOLDEN) >>> 11) + 1) * 0x1p-53;
-  }
-
-  /** What a decoded value stands for, after intake and decode. */
-  public static double weight(double value, double blockKeep, double decodeKeep) {
-    return value / (blockKeep * decodeKeep);
   }
 
   /** The keep probability over all stages of a row whose reservoir ended at a threshold. */

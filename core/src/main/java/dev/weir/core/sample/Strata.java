@@ -1,6 +1,5 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.estimate.OpenedBlock;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
@@ -10,6 +9,7 @@ import dev.weir.core.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -18,131 +18,149 @@ import java.util.stream.IntStream;
  * <p>Cells outlive partials, so a steady stream allocates nothing. Replay starts with no cells, so
  * nothing may depend on which ones exist: admission counts only those in the current partial, and
  * the state that a cell carries into a partial is written down as it enters.
+ *
+ * <p>The overflow cell has the number {@link CellTable#ABSENT}, and its gate is never opened. So an
+ * unknown name needs no test of its own: it finds a closed gate.
  */
 final class Strata {
 
-  private static final int FEWEST_ROWS = 16;
+  /** One shard's part of a partial. */
+  @SuppressWarnings("ArrayRecordComponent") // Only carried to the partial.
+  record Share(long invalid, int strata, byte[] sums) {}
+
   private static final int NAME_BYTES_PER_ROOM = 64;
+
+  /** With fewer names than this, the table and the gates stay in the cache by themselves. */
+  private static final int MANY = 2048;
+
+  private static final int AHEAD = 64;
 
   private final Layout layout;
   private final Decoder decoder;
   private final int shards;
   private final int[] stratumFields;
-  private final Sieve keyed;
-  private final Sieve unkeyed;
+  private final CellTable keyed = new CellTable();
+  private final CellTable unkeyed = new CellTable();
+  private final Gates gates;
   private final Cell overflow;
   private final Event keyFields;
   private final byte[] name = new byte[Stratum.MAX_BYTES + Decoder.PADDING];
+
+  /** By number. */
+  private final List<Cell> cells = new ArrayList<>();
+
   private final List<Cell> entered = new ArrayList<>();
+
+  private final int[] startsAhead = new int[AHEAD];
+  private final int[] lengthsAhead = new int[AHEAD];
+  private final int[] slotsAhead = new int[AHEAD];
+
+  /** Written only so that the compiler cannot drop the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   private long windowMs;
   private int roomLeft;
-  private double rowShare;
   private Allocation allocation;
   private In recorded;
-  private Out record;
+  private Out record = new Out();
 
-  Strata(Layout layout, Decoder decoder, int shards) {
+  Strata(Layout layout, Decoder decoder, int shards, Gates gates) {
     this.layout = layout;
     this.decoder = decoder;
     this.shards = shards;
+    this.gates = gates;
     stratumFields = layout.job().strata().stream().mapToInt(Integer::intValue).toArray();
-    keyed = new Sieve(layout.channels());
-    unkeyed = new Sieve(layout.channels());
-    overflow = new Cell(layout, Stratum.OVERFLOW, 0, false);
+    overflow = register(new Cell(layout, Stratum.OVERFLOW, 0, false));
     keyFields = new Event(layout.job().fields().size());
   }
 
   /** Reservoirs are sized by {@code allocation}, or restored from {@code recorded} if not null. */
   void beginPartial(long windowMs, int room, Allocation allocation, In recorded) {
-    closeGates();
+    gates.closeAll();
     entered.forEach(Cell::leavePartial);
     entered.clear();
-    boolean crowded = keyed.size() + unkeyed.size() > room;
-    if (crowded || windowMs != this.windowMs) {
-      long lastWindowMs = this.windowMs;
-      keyed.retain(cell -> !crowded && cell.windowMs == lastWindowMs);
-      unkeyed.retain(cell -> !crowded && cell.windowMs == lastWindowMs);
+    long lastWindowMs = this.windowMs;
+    if (cells.size() > room + 1) {
+      retain(cell -> false);
+    } else if (windowMs > lastWindowMs) {
+      retain(cell -> cell.windowMs >= lastWindowMs);
     }
     this.windowMs = windowMs;
     this.roomLeft = room;
     this.allocation = allocation;
     this.recorded = recorded;
-    record = new Out();
+    record.cutTo(0);
   }
 
-  /** Fewer rows are held as fewer ranges are read, and as fewer events are decoded. */
-  void effort(double effort, double blockKeep) {
-    rowShare = Math.min(1, effort) * blockKeep;
-    keyed.effort(effort);
-    unkeyed.effort(effort);
+  /** Drops the other cells, if they are enough to be worth rebuilding the tables for. */
+  private void retain(Predicate<Cell> wanted) {
+    List<Cell> kept = cells.stream().filter(cell -> cell == overflow || wanted.test(cell)).toList();
+    if (kept.size() < cells.size() * 3 / 4) {
+      int[] numbers = new int[cells.size()];
+      cells.clear();
+      for (Cell cell : kept) {
+        numbers[cell.number] = cells.size();
+        register(cell);
+      }
+      keyed.renumber(old -> numbers[old]);
+      unkeyed.renumber(old -> numbers[old]);
+    }
   }
 
-  /** See {@link Sieve#prefetch}. */
+  private Cell register(Cell cell) {
+    cell.number = cells.size();
+    cells.add(cell);
+    gates.reserve(cells.size());
+    return cell;
+  }
+
+  /**
+   * Brings the slots and gates of the next events' keys into the cache. Java has no prefetch, but
+   * in loops this short the processor waits for all their loads at once.
+   *
+   * @return how many events to take before calling again
+   */
   int prefetch(Block.Events at) {
-    return keyed.prefetch(at);
+    if (keyed.size() < MANY) {
+      return AHEAD;
+    }
+    int keys = at.keysAhead(startsAhead, lengthsAhead);
+    for (int i = 0; i < keys; i++) {
+      slotsAhead[i] = keyed.home(at.buffer(), startsAhead[i], lengthsAhead[i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < keys; i++) {
+      sum += keyed.touch(slotsAhead[i]);
+    }
+    for (int i = 0; i < keys; i++) {
+      sum += gates.touch(keyed.numberAt(slotsAhead[i]));
+    }
+    touched = sum;
+    return keys;
   }
 
-  /** The sieve, turned to this key's gate, if that is open; else null. */
-  Sieve gateOfKey(byte[] buffer, int start, int length) {
-    return length > 0 && keyed.seek(buffer, start, length) ? keyed : null;
+  /** The number of a key's cell, or {@link CellTable#ABSENT}. */
+  int numberOfKey(byte[] buffer, int start, int length) {
+    return length > 0 ? keyed.find(buffer, start, length) : CellTable.ABSENT;
   }
 
   /** The same for an event without a key, whose stratum fields have been read. */
-  Sieve gateOfFields(Event event) {
+  int numberOfFields(Event event) {
     int length = Stratum.spell(stratumFields, event, name);
-    return length >= 0 && unkeyed.seek(name, 0, length) ? unkeyed : null;
+    return length >= 0 ? unkeyed.find(name, 0, length) : CellTable.ABSENT;
   }
 
-  /** Lets a cell's next events use its gate. The overflow has none. */
-  void open(Cell cell) {
-    if (cell != overflow) {
-      (cell.keyed ? keyed : unkeyed).open(cell);
+  /**
+   * The cell for a key, up to date, or null if the key is not well formed.
+   *
+   * @param number what {@link #numberOfKey} gave
+   */
+  Cell ofKey(int number, byte[] buffer, int start, int length, int partition) {
+    if (number != CellTable.ABSENT) {
+      return known(cells.get(number), partition);
     }
-  }
-
-  /** Call before reading any cell but one that was just found. */
-  void closeGates() {
-    keyed.closeAll();
-    unkeyed.closeAll();
-  }
-
-  /** The cell for a key, or null if the key is not well formed. */
-  Cell ofKey(byte[] buffer, int start, int length) {
-    if (length == 0) {
-      return null;
-    }
-    Cell cell = keyed.get(buffer, start, length);
-    if (cell != null && cell.inPartial) {
-      keyed.collect(cell);
-      return cell;
-    }
-    return admitKey(cell, buffer, start, length);
-  }
-
-  /** The cell for an event without a key, whose stratum fields have been read. */
-  Cell ofFields(Event event) {
-    int length = Stratum.spell(stratumFields, event, name);
-    Cell cell = length < 0 ? null : unkeyed.get(name, 0, length);
-    if (cell != null && cell.inPartial) {
-      unkeyed.collect(cell);
-      return cell;
-    }
-    if (!takeRoom(length)) {
-      return overflow();
-    }
-    if (cell == null) {
-      cell = create(length, false);
-      unkeyed.put(name, 0, length, cell);
-    }
-    return enter(cell);
-  }
-
-  private Cell admitKey(Cell known, byte[] buffer, int start, int length) {
-    if (known != null) {
-      return takeRoom(known.stratum.name().length) ? enter(known) : overflow();
-    }
-    if (!decoder.readKey(buffer, start, length, keyFields)) {
+    if (length == 0 || !decoder.readKey(buffer, start, length, keyFields)) {
       return null;
     }
     int nameLength = Stratum.spell(stratumFields, keyFields, name);
@@ -150,12 +168,35 @@ final class Strata {
       return overflow();
     }
     Cell cell = create(nameLength, true);
-    keyed.put(buffer, start, length, cell);
-    return enter(cell);
+    keyed.put(buffer, start, length, cell.number);
+    return enter(cell, partition);
+  }
+
+  /** The cell for an event without a key, whose stratum fields have been read. */
+  Cell ofFields(Event event, int partition) {
+    int length = Stratum.spell(stratumFields, event, name);
+    int number = length < 0 ? CellTable.ABSENT : unkeyed.find(name, 0, length);
+    if (number != CellTable.ABSENT) {
+      return known(cells.get(number), partition);
+    }
+    if (!takeRoom(length)) {
+      return overflow();
+    }
+    Cell cell = create(length, false);
+    unkeyed.put(name, 0, length, cell.number);
+    return enter(cell, partition);
+  }
+
+  private Cell known(Cell cell, int partition) {
+    if (cell.inPartial) {
+      gates.collect(cell);
+      return cell;
+    }
+    return takeRoom(cell.stratum.name().length) ? enter(cell, partition) : overflow();
   }
 
   private boolean takeRoom(int nameLength) {
-    int needed = roomFor(nameLength);
+    int needed = 1 + nameLength / NAME_BYTES_PER_ROOM;
     if (nameLength < 0 || needed > roomLeft) {
       return false;
     }
@@ -163,20 +204,16 @@ final class Strata {
     return true;
   }
 
-  private static int roomFor(int nameLength) {
-    return 1 + nameLength / NAME_BYTES_PER_ROOM;
-  }
-
   private Cell create(int nameLength, boolean hasKey) {
     Stratum stratum = new Stratum(Arrays.copyOf(name, nameLength));
-    return new Cell(layout, stratum, layout.shardOf(stratum, shards), hasKey);
+    return register(new Cell(layout, stratum, layout.shardOf(stratum, shards), hasKey));
   }
 
   private Cell overflow() {
-    return overflow.inPartial ? overflow : enter(overflow);
+    return overflow.inPartial ? overflow : enter(overflow, 0);
   }
 
-  private Cell enter(Cell cell) {
+  private Cell enter(Cell cell, int partition) {
     for (int channel = 0; channel < layout.channels(); channel++) {
       Reservoir reservoir = cell.reservoirs[channel];
       if (recorded == null) {
@@ -190,17 +227,21 @@ final class Strata {
       reservoir.write(record);
     }
     for (int division = 0; division < cell.rows.length; division++) {
-      cell.rows[division] = new RowReservoir(rowCapacity());
+      cell.rows[division] =
+          new RowReservoir(
+              new RowReservoir.Capacity(
+                  layout.job().labelsPerStratum(), layout.job().rowsPerStratum()));
     }
     cell.windowMs = windowMs;
+    cell.home = partition;
     cell.inPartial = true;
     entered.add(cell);
     return cell;
   }
 
-  private RowReservoir.Capacity rowCapacity() {
-    int rows = (int) Math.ceil(layout.job().rowsPerStratum() * rowShare);
-    return new RowReservoir.Capacity(layout.job().labelsPerStratum(), Math.max(FEWEST_ROWS, rows));
+  /** Every cell, by number. */
+  List<Cell> cells() {
+    return cells;
   }
 
   /** How many cells the current partial has. */
@@ -208,25 +249,24 @@ final class Strata {
     return entered.size();
   }
 
-  /** Each shard's share of the cells, in the order of their first events. All get the overflow. */
-  List<Partial> partials(Span span, Counts counts, List<OpenedBlock> opened) {
-    closeGates();
+  /** Each shard's cells, in the order of their first events. All shards get the overflow. */
+  List<Share> shares(long allInvalid, boolean withBlocks) {
+    gates.closeAll();
     Out[] sums = IntStream.range(0, shards).mapToObj(shard -> new Out()).toArray(Out[]::new);
-    int[] cells = new int[shards];
+    int[] strata = new int[shards];
     long[] invalid = new long[shards];
-    invalid[0] = counts.invalid(); // Shard 0 counts those that belong to no group.
+    invalid[0] = allInvalid; // Shard 0 counts those that belong to no group.
     for (Cell cell : entered) {
       invalid[0] -= cell.invalid;
       invalid[cell.shard] += cell.invalid;
       int last = isOverflow(cell) ? shards - 1 : cell.shard;
       for (int shard = cell.shard; shard <= last; shard++) {
-        cell.write(sums[shard], !opened.isEmpty());
-        cells[shard]++;
+        cell.write(sums[shard], withBlocks);
+        strata[shard]++;
       }
     }
     return IntStream.range(0, shards)
-        .mapToObj(
-            at -> new Partial(span, counts, opened, invalid[at], cells[at], sums[at].toBytes()))
+        .mapToObj(shard -> new Share(invalid[shard], strata[shard], sums[shard].toBytes()))
         .toList();
   }
 

@@ -2,83 +2,118 @@ package dev.weir.core.sample;
 
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
- * Every decision behind a span's partials that did not follow from the seed and the log. With it, a
- * {@link Scanner} makes the same partials again, bit for bit.
+ * Every decision behind a report's partials that did not follow from the seed and the log. With it,
+ * a {@link Scanner} makes the same partials again, bit for bit.
  *
- * @param readFrom the first offset that was read; after the span's start only if input was lost
  * @param room how many strata there was room for
- * @param firstDraw the state of the draw of ranges at {@code readFrom}
- * @param budgets the budget in force from each offset on
+ * @param steps what the scanner did, in order. The order matters, since partitions share
+ *     reservoirs.
  * @param reservoirs each reservoir's state when its stratum first appeared, in that order; empty if
  *     every event was decoded and valid
  * @param checksum of the partials, by which replay knows that the log still holds the same events
  */
 @SuppressWarnings("ArrayRecordComponent") // Opaque bytes; trails are compared in their wire form.
 public record Trail(
-    Span span,
-    long readFrom,
-    int room,
-    RangeDraw firstDraw,
-    NavigableMap<Long, Budget> budgets,
-    byte[] reservoirs,
-    long checksum) {
+    Partial.Header header, int room, List<Step> steps, byte[] reservoirs, long checksum) {
 
-  private static final int VERSION = 3;
+  /** The input log, as replay needs it. */
+  public interface Log {
+    /** Hands over, in order, each block of a partition that has an offset in [from, to). */
+    void read(int partition, long from, long to, Consumer<Block> each);
+  }
 
-  /** Offers a scanner the span's share of a block, cut where the reader's budget changed. */
-  public void replay(Block block, Scanner scanner) {
-    long until = Math.min(span.to(), block.nextOffset());
-    long from = Math.max(readFrom, block.baseOffset());
-    while (block.isSound() && from < until) {
-      Long change = budgets.higherKey(from);
-      long to = change == null ? until : Math.min(until, change);
-      Map.Entry<Long, Budget> budget =
-          budgets.floorEntry(from); // None only if the log has changed.
-      scanner.offer(Slice.of(block, from, to), budget == null ? Budget.EXACT : budget.getValue());
-      from = to;
+  /** One call on a scanner, or several in a row that read adjoining offsets. */
+  public sealed interface Step {}
+
+  /** The offsets [from, to) were read. */
+  public record Read(int partition, long from, long to, boolean decodesAll, boolean inRange)
+      implements Step {
+
+    boolean isContinuedBy(int nextPartition, long nextFrom, boolean all, boolean nextInRange) {
+      return partition == nextPartition
+          && to == nextFrom
+          && decodesAll == all
+          && inRange == nextInRange;
+    }
+  }
+
+  /** See {@link Scanner#endRange}. */
+  public record EndOfRange(int partition, long from, long read, long skipped) implements Step {}
+
+  /** See {@link Scanner#endBlock}. */
+  public record EndOfBlock() implements Step {}
+
+  private static final int VERSION = 4;
+
+  private static final int READ = 0;
+  private static final int END_OF_RANGE = 1;
+  private static final int END_OF_BLOCK = 2;
+
+  /** Repeats the steps. If the log has changed, the output's trail differs from this one. */
+  public Scanner.Output replay(Scanner scanner, Log log) {
+    scanner.begin(this);
+    for (Step step : steps) {
+      if (step instanceof Read read) {
+        log.read(read.partition(), read.from(), read.to(), block -> repeat(read, block, scanner));
+      } else if (step instanceof EndOfRange end) {
+        scanner.endRange(end.partition(), end.from(), end.read(), end.skipped());
+      } else {
+        scanner.endBlock();
+      }
+    }
+    return scanner.finish(header);
+  }
+
+  private static void repeat(Read read, Block block, Scanner scanner) {
+    Block part = Slice.of(block, read.from(), read.to());
+    if (block.isSound() && read.inRange()) {
+      scanner.readInRange(read.partition(), part, read.decodesAll());
+    } else if (block.isSound()) {
+      scanner.read(read.partition(), part, read.decodesAll());
     }
   }
 
   public byte[] toBytes() {
     Out out = new Out().number(VERSION);
-    span.write(out);
-    firstDraw.write(out.number(readFrom).number(room));
-    out.number(budgets.size());
-    budgets.forEach(
-        (at, budget) ->
-            out.number(at)
-                .real(budget.blockKeep())
-                .real(budget.effort())
-                .number(budget.rangeOffsets()));
-    return out.bytes(reservoirs).word(checksum).seal();
+    header.write(out);
+    return out.number(room).list(steps, Trail::write).bytes(reservoirs).word(checksum).seal();
+  }
+
+  private static void write(Step step, Out out) {
+    if (step instanceof Read read) {
+      out.number(READ).number(read.partition()).number(read.from());
+      out.number(read.to() - read.from()).flag(read.decodesAll()).flag(read.inRange());
+    } else if (step instanceof EndOfRange end) {
+      out.number(END_OF_RANGE).number(end.partition()).number(end.from());
+      out.number(end.read()).number(end.skipped());
+    } else {
+      out.number(END_OF_BLOCK);
+    }
   }
 
   public static Optional<Trail> parse(byte[] bytes) {
-    return In.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+    return In.parse(bytes, in -> in.number() == VERSION ? in.last(read(in)) : null);
   }
 
   private static Trail read(In in) {
     return new Trail(
-        Span.read(in),
-        in.number(),
-        in.integer(),
-        RangeDraw.read(in),
-        budgets(in),
-        in.bytes(),
-        in.word());
+        Partial.Header.read(in), in.integer(), in.list(Trail::readStep), in.bytes(), in.word());
   }
 
-  private static NavigableMap<Long, Budget> budgets(In in) {
-    NavigableMap<Long, Budget> budgets = new TreeMap<>();
-    for (int left = in.integer(); left > 0; left--) {
-      budgets.put(in.number(), new Budget(in.real(), in.real(), in.integer()));
+  private static Step readStep(In in) {
+    int kind = in.integer();
+    if (kind == END_OF_BLOCK) {
+      return new EndOfBlock();
     }
-    return budgets;
+    int partition = in.integer();
+    long from = in.number();
+    return kind == READ
+        ? new Read(partition, from, from + in.number(), in.flag(), in.flag())
+        : new EndOfRange(partition, from, in.number(), in.number());
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -69,6 +71,14 @@ public final class In {
   /** The number of some items that follow, each of which takes at least a byte. */
   public int count() {
     return Objects.checkIndex(integer(), remaining() + 1);
+  }
+
+  public <T> List<T> list(Function<In, T> reader) {
+    List<T> items = new ArrayList<>();
+    for (int left = count(); left > 0; left--) {
+      items.add(reader.apply(this));
+    }
+    return items;
   }
 
   public boolean flag() {

@@ -3,6 +3,8 @@ package dev.weir.core.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 
 /** Writes the compact form in which nodes talk to each other. {@link In} reads it. */
@@ -65,6 +67,13 @@ public final class Out {
     reserve(length);
     System.arraycopy(buffer, start, bytes, size, length);
     size += length;
+    return this;
+  }
+
+  /** Writes how many items there are, and then each. */
+  public <T> Out list(List<T> items, BiConsumer<T, Out> writer) {
+    number(items.size());
+    items.forEach(item -> writer.accept(item, this));
     return this;
   }
 

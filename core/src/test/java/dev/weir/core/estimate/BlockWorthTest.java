@@ -11,23 +11,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BlockWorthTest {
 
   @ParameterizedTest
-  @CsvSource({
-    "7, 7, 7, 1",
-    "90000, 0, 0, 3",
-    "90000, 120000.5, 120000.5, 7",
-    "90000, 120000.5, 64000.25, 11",
-    "9e18, 8e18, 1e18, 22"
-  })
-  void eachFormIsShortAndReadsBack(double size, double weightedSize, double value, int bytes) {
+  @CsvSource({"7, 0", "0, 90000", "120000.5, -30000.5", "1e18, 1e18"})
+  void readsBackAtAnyRatio(double value, double undecodedSize) {
     Out out = new Out();
-    BlockWorth.write(out, size, weightedSize, value);
+    BlockWorth.write(out, value, undecodedSize);
     In in = new In(out.toBytes());
     BlockWorth worth = new BlockWorth();
     worth.read(in);
 
-    assertThat(worth.at(0.5))
-        .isCloseTo(value + 0.5 * (size - weightedSize), withinPercentage(1e-4));
-    assertThat(out.size()).isEqualTo(bytes);
+    assertThat(worth.at(1)).isCloseTo(value + undecodedSize, withinPercentage(1e-4));
+    assertThat(worth.at(0.9)).isCloseTo(value + 0.9 * undecodedSize, withinPercentage(0.05));
+    assertThat(out.size()).isLessThanOrEqualTo(7);
     assertThat(in.remaining()).isZero();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Toy;
 import dev.weir.core.control.Plan;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Edges;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.Result;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -158,8 +160,10 @@ class MergerReplicaTest {
   }
 
   private void finish(int window) {
-    Span span = new Span(window, window(window), 0, 0, 10, true, true, false);
-    log.unread.add(listener -> listener.partial(Optional.of(Toy.partial(span)), window));
+    Span span = new Span(0, 0, 10, true, true, false);
+    log.unread.add(
+        listener ->
+            listener.partial(Optional.of(Toy.partial(window, window(window), span)), window));
   }
 
   private void hear(Heartbeat heartbeat) {
@@ -244,6 +248,11 @@ class MergerReplicaTest {
     @Override
     public long ledgerPosition() {
       return claimsRead;
+    }
+
+    @Override
+    public Map<Integer, Edges> edges(Edges.Request request) {
+      return Map.of();
     }
 
     @Override

@@ -24,7 +24,7 @@ class MergerTest {
   private Merger merger = merger(false, Ledger.startingAt(window(0)), window(-5));
 
   @Test
-  void aWindowIsDueAsSoonAsEveryPartitionIsTiled() {
+  void aWindowIsDueAsSoonAsEveryPartitionIsCovered() {
     send(0, 0, 0, 10, true, true);
     send(0, 1, 0, 5, true, false);
     assertThat(due(window(1) + 10)).isEmpty();
@@ -36,21 +36,19 @@ class MergerTest {
   }
 
   @Test
-  void partitionsAreAddedAsTheyCloseAndTheDecisionKeepsThatOrder() {
+  void partialsAreAddedAsTheyComeAndTheDecisionKeepsThatOrder() {
     send(0, 1, 0, 20, true, true);
     send(0, 0, 0, 10, true, true);
 
-    assertThat(merger.draft(window(0)).decision().used())
-        .extracting(Decision.Used::partition)
-        .containsExactly(1, 0);
+    assertThat(merger.draft(window(0)).decision().partials()).containsExactly(0L, 1L);
     assertThat(merger.draft(window(0)).sums().partitionEvents()).containsExactly(10, 20);
   }
 
   @Test
   void aPartitionThatWasAddedAndThenWithdrawnIsNotCounted() {
     send(0, 1, 0, 20, true, true);
-    Span withdrawal = new Span(99, window(0), 1, 0, 0, true, true, true);
-    merger.accept(Toy.partial(withdrawal), 1, window(1));
+    Span withdrawal = new Span(1, 0, 0, true, true, true);
+    merger.accept(Toy.partial(99, window(0), withdrawal), 1, window(1));
     send(0, 0, 0, 10, true, true);
 
     assertThat(sum(0).estimate()).isEqualTo(Toy.sum(0, 10));
@@ -83,7 +81,7 @@ class MergerTest {
   }
 
   @Test
-  void aGapIsCountedAndPricedAtTheCapButNeverEstimated() {
+  void aGapThatNoLeaderHasVouchedForIsPricedAtTheCapAndNeverEstimated() {
     send(0, 0, 0, 0, true, true);
     send(0, 1, 0, 5, true, false);
     send(0, 1, 8, 20, false, true);
@@ -135,7 +133,7 @@ class MergerTest {
     assertThat(sum(0).isExact()).isTrue();
 
     merger.accept(
-        Toy.partial(new Span(99, window(0), 1, 10, 10, false, false, true)), 2, window(1));
+        Toy.partial(99, window(0), new Span(1, 10, 10, false, false, true)), 2, window(1));
     assertThat(sum(0).high()).isInfinite();
   }
 
@@ -157,7 +155,7 @@ class MergerTest {
   @Test
   void aLateWindowWaitsWhileReadersMakeProgressButNotForEver() {
     long heardMs = window(10) + 3000;
-    merger.accept(Toy.partial(new Span(1, window(0), 0, 0, 5, true, false, false)), 0, heardMs);
+    merger.accept(Toy.partial(1, window(0), new Span(0, 0, 5, true, false, false)), 0, heardMs);
 
     assertThat(due(heardMs + Merger.PATIENCE_MS)).isEmpty();
     assertThat(due(heardMs + Merger.PATIENCE_MS + 1)).contains(window(0));
@@ -330,8 +328,8 @@ class MergerTest {
   }
 
   private void send(int n, int partition, long from, long to, boolean opens, boolean closes) {
-    Span span = new Span(topic.size(), window(n), partition, from, to, opens, closes, false);
-    topic.add(Partial.parse(Toy.partial(span).toBytes()).orElseThrow());
+    Span span = new Span(partition, from, to, opens, closes, false);
+    topic.add(Partial.parse(Toy.partial(topic.size(), window(n), span).toBytes()).orElseThrow());
     merger.accept(topic.get(topic.size() - 1), topic.size() - 1, window(n + 1));
   }
 

@@ -6,19 +6,15 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.control.Controller;
-import dev.weir.core.control.LoadShedder;
 import dev.weir.core.control.Plans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Layout;
-import dev.weir.core.job.Schedule;
 import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Cover;
 import dev.weir.core.merge.Doubts;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
@@ -33,8 +29,12 @@ import org.junit.jupiter.api.Test;
 
 class ReaderTest {
 
+  private static final int LIVE = 0;
+  private static final int LATE = 2;
+
   private final List<Partial> partials = new ArrayList<>();
   private final List<Checkpoint> checkpoints = new ArrayList<>();
+  private final List<Integer> partialsAtCheckpoint = new ArrayList<>();
   private long spanIds;
   private long nowMs = window(0);
   private Reader reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
@@ -44,7 +44,7 @@ class ReaderTest {
     read(block(0, 5, window(0)), block(5, 9, window(1) - 1));
     nowMs = window(1) + 1000;
     reader.tick(nowMs, 1);
-    assertThat(tiling(0).bounded()).isFalse();
+    assertThat(cover(0).isFinished(1)).isFalse();
 
     read(block(9, 12, window(1)));
     assertExact(0, 0, 9);
@@ -76,14 +76,14 @@ class ReaderTest {
 
     assertExact(1, 5, 5);
     assertExact(2, 5, 5);
-    assertThat(tiling(3).bounded()).isFalse();
+    assertThat(cover(3).isFinished(1)).isFalse();
   }
 
   @Test
   void markersTakeOffsetsAndCloseWindowsButAreNotEvents() {
     read(block(0, 5, window(0)), marker(5, window(0)), marker(6, window(1)));
 
-    assertThat(tiling(0).isFinished()).isTrue();
+    assertThat(cover(0).isFinished(1)).isTrue();
     assertThat(result(0).events()).isEqualTo(5);
     assertThat(result(0).eventsMissing()).hasValue(0);
   }
@@ -93,27 +93,27 @@ class ReaderTest {
     read(block(0, 1, window(1_000_000)));
 
     assertThat(partials).hasSizeLessThan(10);
-    assertThat(reader.liveToRead(nowMs)).isEmpty();
-    assertThat(reader.liveToRead(nowMs + Toy.WINDOW_MS)).hasSize(1);
+    assertThat(ready(LIVE, nowMs)).isEmpty();
+    assertThat(ready(LIVE, nowMs + Toy.WINDOW_MS)).hasSize(1);
   }
 
   @Test
   void anIdleWindowClosesOnlyOnceTheLogIsReadToItsProvenEnd() {
     read(block(0, 5, window(0)));
-    live().provenEnd(6, window(2));
-    live().provenEnd(5, window(1) - 1);
+    proveEnd(6, window(2));
+    proveEnd(5, window(1) - 1);
     assertThat(partials).isEmpty();
 
-    live().provenEnd(5, window(2));
+    proveEnd(5, window(2));
     assertExact(0, 0, 5);
     assertExact(1, 5, 5);
-    assertThat(tiling(2).bounded()).isFalse();
+    assertThat(cover(2).isFinished(1)).isFalse();
   }
 
   @Test
   void eventsStampedInsideAProvenWindowAreReportedAndJoinNoOther() {
     read(block(0, 5, window(0)));
-    live().provenEnd(5, window(1));
+    proveEnd(5, window(1));
     read(block(5, 8, window(1) - 1), block(8, 9, window(1)), block(9, 10, window(2)));
 
     assertThat(reader.stats().stragglers()).isEqualTo(3);
@@ -123,7 +123,7 @@ class ReaderTest {
   @Test
   void aSuccessorStillCountsEventsStampedInsideAProvenWindow() {
     read(block(0, 5, window(0)));
-    live().provenEnd(5, window(1));
+    proveEnd(5, window(1));
     takeOverFrom(checkpoints.size() - 1);
     read(block(5, 8, window(1) - 1), block(8, 9, window(1)));
 
@@ -134,7 +134,7 @@ class ReaderTest {
   void aCursorThatIsHandedOverWhileItSeeksItsWindowFindsNoStragglers() {
     Block[] log = {block(0, 5, window(0) - 2), block(5, 8, window(0) - 1), block(8, 9, window(0))};
     read(log[0]);
-    reader = reader(Toy.LAYOUT, reader.release(0).orElseThrow());
+    reader = reader(Toy.LAYOUT, reader.release(List.of(0)).get(0));
     read(log);
 
     assertThat(reader.stats().stragglers()).isZero();
@@ -148,10 +148,11 @@ class ReaderTest {
     read(block(0, 600, nowMs));
     live().sawEnd(600, nowMs);
     for (; nowMs < window(1) + 800; nowMs += Reader.TICK_MS) {
+      reader.schedule(nowMs);
       reader.tick(nowMs, 1);
     }
 
-    assertThat(partials).extracting(partial -> partial.span().to()).containsExactly(600L);
+    assertThat(partials).extracting(partial -> partial.spans().get(0).to()).containsExactly(600L);
   }
 
   @Test
@@ -178,8 +179,8 @@ class ReaderTest {
   @Test
   void aPartitionMovedToAnotherReaderCarriesOnWhereItWas() {
     read(block(0, 5, window(0)));
-    Checkpoint next = reader.release(0).orElseThrow();
-    assertThat(reader.release(0)).isEmpty();
+    Checkpoint next = reader.release(List.of(0)).get(0);
+    assertThat(reader.release(List.of(0))).isEmpty();
 
     reader = reader(Toy.LAYOUT, next);
     assertThat(live().position()).isEqualTo(5);
@@ -189,22 +190,11 @@ class ReaderTest {
   }
 
   @Test
-  void whatHasComeSinceTheLogWasLastHeardFromCountsAsBacklog() {
-    live().located(0, 0, nowMs);
-    for (int tenth = 0; tenth <= 20; tenth++) {
-      live().sawEnd(1000L * tenth, nowMs + 100L * tenth);
-    }
-    reader.tick(nowMs + 2300, 1);
-
-    assertThat(reader.stats().backlogEvents()).isBetween(22_900L, 23_000L);
-  }
-
-  @Test
   void aLossIsNotForgottenWhenThePartitionChangesHands() {
     read(block(0, 5, window(0)));
     nowMs = window(5);
     live().lost(50, nowMs);
-    reader.release(0);
+    reader.release(List.of(0));
 
     takeOverFrom(checkpoints.size() - 1);
     if (!live().isLocated()) {
@@ -262,7 +252,7 @@ class ReaderTest {
   void aSuccessorKnowsTheTopicAndTheEpochOfTheLastRecordRead() {
     live().follows("first", 7, nowMs);
     read(new Odd(block(0, 9, window(0)), true, 6));
-    reader.release(0);
+    reader.release(List.of(0));
     takeOverFrom(checkpoints.size() - 1);
 
     assertThat(live().lastEpoch()).isEqualTo(6);
@@ -324,10 +314,11 @@ class ReaderTest {
   }
 
   private static Trail trailOf(Block block) {
-    Scanner scanner = new Scanner(Toy.scanning(Toy.LAYOUT), 0);
-    scanner.begin(window(0), 0, 1, new Plans(Toy.LAYOUT, 1));
-    scanner.offer(block, Budget.EXACT);
-    return scanner.finish(new Span(1, window(0), 0, 0, 6, true, true, false)).trail();
+    Scanner scanner = new Scanner(Toy.scanning(Toy.LAYOUT));
+    scanner.begin(window(0), 1, new Plans(Toy.LAYOUT, 1));
+    scanner.read(0, block, true);
+    Span span = new Span(0, 0, 6, true, true, false);
+    return scanner.finish(new Partial.Header(1, 1, window(0), List.of(span))).trail();
   }
 
   private record Odd(Block plain, boolean isSound, int leaderEpoch) implements Block {
@@ -373,12 +364,35 @@ class ReaderTest {
     assertExact(3, 9, 12);
     assertThat(checkpoints.get(checkpoints.size() - 1).owedFromMs()).isEqualTo(window(0));
 
-    read(reader.lateToRead(nowMs).get(0), log);
+    read(ready(LATE, nowMs).get(0), log);
     assertExact(0, 0, 5);
     assertExact(1, 5, 9);
     assertExact(2, 9, 9);
-    assertThat(reader.lateToRead(nowMs)).isEmpty();
+    assertThat(ready(LATE, nowMs)).isEmpty();
     assertThat(reader.stats().events()).as("each read once").isEqualTo(13);
+  }
+
+  @Test
+  void aSuccessorCarriesOnWithALateWindowWhereItWas() {
+    Block[] log = {block(0, 5, window(0)), block(5, 9, window(0)), block(9, 12, window(1))};
+    read(log[0]);
+    nowMs = window(1) + 5000;
+    reader.tick(nowMs, 1);
+    Checkpoint next = reader.release(List.of(0)).get(0);
+    reader = reader(Toy.LAYOUT, Checkpoint.parse(next.toText()).orElseThrow());
+
+    assertThat(ready(LATE, nowMs)).extracting(Cursor::position).containsExactly(5L);
+    read(ready(LATE, nowMs).get(0), log);
+    assertExact(0, 0, 9);
+  }
+
+  @Test
+  void aLongOutageLeavesOneLateCursorForEachPartition() {
+    for (; nowMs < window(100); nowMs += 1000) {
+      reader.tick(nowMs, 0);
+    }
+
+    assertThat(reader.bundles().get(LATE).cursors()).hasSize(1);
   }
 
   @Test
@@ -387,7 +401,7 @@ class ReaderTest {
     reader.follow(new Plans(Toy.LAYOUT, 1), window(7));
     reader.tick(nowMs, 1);
 
-    assertThat(reader.lateToRead(nowMs)).extracting(Cursor::windowMs).containsExactly(window(7));
+    assertThat(ready(LATE, nowMs)).extracting(Cursor::windowMs).containsExactly(window(7));
   }
 
   @Test
@@ -396,8 +410,8 @@ class ReaderTest {
     live().sawEnd(100, nowMs);
     reader.assign(1, Checkpoint.startOf(window(1)));
 
-    assertThat(reader.liveToRead(nowMs)).extracting(Cursor::partition).containsExactly(0);
-    assertThat(reader.liveToRead(nowMs + 1000)).hasSize(2);
+    assertThat(ready(LIVE, nowMs)).extracting(Cursor::partition).containsExactly(0);
+    assertThat(ready(LIVE, nowMs + 1000)).hasSize(2);
   }
 
   @Test
@@ -421,6 +435,7 @@ class ReaderTest {
     Random random = new Random(seed);
     partials.clear();
     checkpoints.clear();
+    partialsAtCheckpoint.clear();
     nowMs = window(0);
     reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
     List<Block> log = new ArrayList<>();
@@ -452,12 +467,13 @@ class ReaderTest {
 
   private void changeHands(Random random) {
     if (random.nextBoolean()) {
-      reader.release(0);
+      reader.release(List.of(0));
     }
     int committed = Math.max(0, checkpoints.size() - 1 - random.nextInt(4));
     int saved = committed + 1 + random.nextInt(checkpoints.size() - committed);
-    partials.subList(saved, partials.size()).clear();
+    partials.subList(partialsAtCheckpoint.get(saved - 1), partials.size()).clear();
     checkpoints.subList(saved, checkpoints.size()).clear();
+    partialsAtCheckpoint.subList(saved, partialsAtCheckpoint.size()).clear();
     takeOverFrom(committed);
   }
 
@@ -468,25 +484,35 @@ class ReaderTest {
 
   private Reader reader(Layout layout, Checkpoint from) {
     Reader.Outbox outbox =
-        (output, checkpoint) -> {
+        (output, reached) -> {
           partials.add(output.partials().get(0));
-          checkpoint.ifPresent(checkpoints::add);
+          if (reached.containsKey(0)) {
+            checkpoints.add(reached.get(0));
+            partialsAtCheckpoint.add(partials.size());
+          }
         };
-    Controller neverSheds = new LoadShedder(new Schedule(layout.job()), true);
     Reader made =
-        new Reader(
-            new Reader.Setup(
-                Toy.scanning(layout), neverSheds, false, outbox, () -> ++spanIds, () -> 0));
+        new Reader(new Reader.Setup(Toy.scanning(layout), false, outbox, () -> ++spanIds));
     made.assign(0, from);
     return made;
   }
 
+  private List<Cursor> ready(int bundle, long atMs) {
+    reader.schedule(atMs);
+    return reader.bundles().get(bundle).ready();
+  }
+
   private Cursor live() {
-    return reader.liveToRead(nowMs).get(0);
+    return reader.liveCursors().get(0);
+  }
+
+  private void proveEnd(long offset, long clockMs) {
+    live().provenEnd(offset, clockMs);
+    reader.bundles().get(LIVE).sendDue(nowMs);
   }
 
   private Stream<Cursor> cursors() {
-    return Stream.concat(reader.liveToRead(nowMs).stream(), reader.lateToRead(nowMs).stream());
+    return reader.bundles().stream().flatMap(bundle -> bundle.cursors().stream());
   }
 
   private void read(Block... log) {
@@ -499,7 +525,7 @@ class ReaderTest {
       cursor.located(late ? firstOffset(List.of(log), cursor.windowMs()) : 0, 0, nowMs);
     }
     List<Block> unread = Stream.of(log).filter(b -> b.nextOffset() > cursor.position()).toList();
-    reader.deliver(cursor, unread, nowMs);
+    Delivery.to(reader, cursor, unread, nowMs);
   }
 
   /** The contract's definition of where a window starts; the log's end if it has not. */
@@ -511,12 +537,12 @@ class ReaderTest {
         .orElse(log.get(log.size() - 1).nextOffset());
   }
 
-  private Tiling tiling(int n) {
-    return Tiling.of(partials.stream().filter(p -> p.span().windowMs() == window(n)).toList());
+  private Cover cover(int n) {
+    return Cover.of(partials.stream().filter(p -> p.windowMs() == window(n)).toList());
   }
 
   private Result result(int n) {
-    WindowSums sums = new WindowSums(Toy.LAYOUT, List.of(tiling(n)), 10);
+    WindowSums sums = new WindowSums(Toy.LAYOUT, cover(n), 1, 10);
     return Answering.result(Toy.LAYOUT, window(n), 0, sums, Doubts.none(Toy.LAYOUT));
   }
 

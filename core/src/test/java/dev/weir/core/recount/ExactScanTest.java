@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.merge.Cover;
 import dev.weir.core.merge.Extent;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.sample.Block;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ class ExactScanTest {
     ExactScan scan = scan(new Extent(10, 10, true));
 
     assertThat(scan.isDone()).isTrue();
-    assertThat(Tiling.of(partials).isFinished()).isTrue();
+    assertThat(Cover.of(partials).isFinished(1)).isTrue();
   }
 
   @Test
@@ -168,10 +168,8 @@ class ExactScanTest {
   private void assertExact(ExactScan scan, double sum) {
     assertThat(scan.isDone()).isTrue();
     assertThat(scan.obstacle()).isEmpty();
-    Result.Answer answer =
-        ExactJob.result(Toy.LAYOUT, window(1), 0, List.of(Tiling.of(partials)), 10)
-            .answers()
-            .get(0);
+    assertThat(Cover.of(partials).isFinished(1)).isTrue();
+    Result.Answer answer = ExactJob.result(Toy.LAYOUT, window(1), 0, partials, 10).answers().get(0);
     assertThat(ExactJob.isExact(answer)).isTrue();
     assertThat(answer.rows().get(0).measures()).containsExactly(Bound.exact(sum));
   }

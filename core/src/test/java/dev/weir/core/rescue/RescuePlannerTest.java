@@ -65,12 +65,19 @@ class RescuePlannerTest {
   }
 
   @Test
-  void aSlowReaderIsRescuedByOneThatHasFinishedUntilItFinishesAfterAll() {
-    rounds(-400, 900, node("slow", READING, 0), node("done", FINISHED, 1, 2, 3));
-    assertThat(last().madeMs()).isEqualTo(CLOSE_MS + 800);
+  void aReaderThatIsOnlySlowIsLeftToShed() {
+    rounds(-400, 1300, node("slow", READING, 0), node("done", FINISHED, 1, 2, 3));
+
+    assertThat(plans).isEmpty();
+  }
+
+  @Test
+  void aFrozenReaderIsRescuedUntilItFinishesAfterAll() {
+    rounds(-900, -400, node("frozen", READING, 0), node("done", FINISHED, 1));
+    rounds(-400, 500, node("done", FINISHED, 1));
     assertThat(last().tasksOf("done")).containsOnlyKeys(0);
 
-    rounds(900, 1000, node("slow", FINISHED, 0));
+    rounds(500, 700, node("frozen", FINISHED, 0), node("done", FINISHED, 1));
     assertThat(last().tasks()).isEmpty();
   }
 

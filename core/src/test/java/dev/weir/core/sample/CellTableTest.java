@@ -3,12 +3,9 @@ package dev.weir.core.sample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.Toy;
 import dev.weir.core.job.Decoder;
-import dev.weir.core.job.Stratum;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -25,7 +22,7 @@ class CellTableTest {
   void behavesAsAMapWhateverSurroundsTheName(@ForAll long seed) {
     Random random = new Random(seed);
     CellTable subject = new CellTable();
-    Map<ByteBuffer, Cell> model = new HashMap<>();
+    Map<ByteBuffer, Integer> model = new HashMap<>();
     for (int step = 0; step < 2000; step++) {
       byte[] name = nearlyAllZeros(random);
       int start = random.nextInt(9);
@@ -33,17 +30,18 @@ class CellTableTest {
       random.nextBytes(buffer);
       System.arraycopy(name, 0, buffer, start, name.length);
 
-      Cell expected = model.get(ByteBuffer.wrap(name));
-      assertThat(subject.get(buffer, start, name.length)).isSameAs(expected);
-      if (expected == null) {
-        Cell cell = cell(random.nextInt(4));
-        subject.put(buffer, start, name.length, cell);
-        model.put(ByteBuffer.wrap(name), cell);
+      int expected = model.getOrDefault(ByteBuffer.wrap(name), CellTable.ABSENT);
+      assertThat(subject.find(buffer, start, name.length)).isEqualTo(expected);
+      if (expected == CellTable.ABSENT) {
+        int number = 1 + random.nextInt(1000);
+        subject.put(buffer, start, name.length, number);
+        model.put(ByteBuffer.wrap(name), number);
       }
       if (random.nextInt(300) == 0) {
-        int keptShards = random.nextInt(5);
-        subject.retain(cell -> cell.shard < keptShards);
-        model.values().removeIf(cell -> cell.shard >= keptShards);
+        int dropped = random.nextInt(1200);
+        subject.renumber(number -> Math.max(CellTable.ABSENT, number - dropped));
+        model.values().removeIf(number -> number <= dropped);
+        model.replaceAll((same, number) -> number - dropped);
       }
       assertThat(subject.size()).isEqualTo(model.size());
     }
@@ -51,11 +49,10 @@ class CellTableTest {
 
   @Test
   void longNamesThatDifferOnlyInTheirTailsAreToldApart() {
-    List<Cell> cells = IntStream.range(0, 5000).mapToObj(CellTableTest::cell).toList();
     IntFunction<byte[]> name = n -> "%050d".formatted(n).getBytes(UTF_8);
-    cells.forEach(cell -> table.put(name.apply(cell.shard), 0, 50, cell));
+    IntStream.range(1, 5000).forEach(n -> table.put(name.apply(n), 0, 50, n));
 
-    assertThat(cells).allMatch(cell -> table.get(name.apply(cell.shard), 0, 50) == cell);
+    assertThat(IntStream.range(1, 5000)).allMatch(n -> table.find(name.apply(n), 0, 50) == n);
   }
 
   /** Zeros are what masks and empty slots hold, so these names are the easiest to confuse. */
@@ -65,9 +62,5 @@ class CellTableTest {
       name[random.nextInt(name.length)] = (byte) -random.nextInt(2);
     }
     return name;
-  }
-
-  private static Cell cell(int shard) {
-    return new Cell(Toy.LAYOUT, Stratum.OVERFLOW, shard, true);
   }
 }

@@ -83,7 +83,7 @@ class RowReservoirTest {
 
   @Test
   void stagesMultiplyButARowThresholdOnlyRaisesTheWeight() {
-    double weight = Stage.weight(10, 0.5, 0.1);
+    double weight = 10 / (0.5 * 0.1);
 
     assertThat(Stage.keep(10, weight, 100)).isEqualTo(0.05);
     assertThat(Stage.keep(10, weight, 1000)).isEqualTo(0.01);

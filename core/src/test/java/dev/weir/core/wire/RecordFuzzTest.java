@@ -8,10 +8,12 @@ import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Stratum;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Doubts;
 import dev.weir.core.merge.Extent;
 import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.PastRates;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.recount.Obstacle;
 import dev.weir.core.recount.RecountBacklog;
@@ -19,7 +21,6 @@ import dev.weir.core.recount.Report;
 import dev.weir.core.recount.Request;
 import dev.weir.core.rescue.Progress;
 import dev.weir.core.rescue.RescuePlan;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
@@ -91,18 +92,25 @@ class RecordFuzzTest {
   }
 
   private static List<Kind> kinds() {
-    Scanner scanner = new Scanner(Toy.scanning(Toy.LAYOUT), 0);
-    scanner.begin(window(0), 0, 1, new Plans(Toy.LAYOUT, 1));
-    scanner.offer(Toy.block(0, 9, window(0)), Budget.EXACT);
-    Scanner.Output read = scanner.finish(new Span(1, window(0), 0, 0, 9, true, true, false));
+    Scanner scanner = new Scanner(Toy.scanning(Toy.LAYOUT));
+    scanner.begin(window(0), 1, new Plans(Toy.LAYOUT, 1));
+    scanner.read(0, Toy.block(0, 9, window(0)), true);
+    scanner.readInRange(0, Toy.block(12, 15, window(0)), false);
+    scanner.endRange(0, 9, 3, 8);
+    Span span = new Span(0, 0, 20, true, true, false);
+    Scanner.Output read = scanner.finish(new Partial.Header(1, 1, window(0), List.of(span)));
+    var rate = new PastRates.Rate(new Stratum(new byte[2]), 0, List.of(1f, 2f), List.of(1f, 3f));
     Decision decision =
         new Decision(
             window(0),
             0,
             Decision.METHOD,
-            List.of(new Decision.Used(0, List.of(1L), false, Extent.UNKNOWN)),
+            "topic",
+            List.of(new Decision.Used(0, false, Extent.UNKNOWN, false)),
+            List.of(1L),
             10,
             Doubts.none(Toy.LAYOUT),
+            new PastRates(List.of(9L), true, List.of(rate)),
             List.of(false));
     Checkpoint at = Checkpoint.startOf(window(0));
     RescuePlan rescue = new RescuePlan(window(1), Map.of(0, new RescuePlan.Task("node", at)));
@@ -119,7 +127,7 @@ class RecordFuzzTest {
         new Kind("trail", read.trail().toBytes(), Trail::parse),
         new Kind("decision", decision.toBytes(), Decision::parse),
         new Kind("ledger", Ledger.startingAt(window(0)).toBytes(), Ledger::parse),
-        new Kind("plan", Plan.of(new long[] {9}, 2, List.of()).toBytes(), Plan::parse),
+        new Kind("plan", Plan.of(new long[] {9}, true, 2, List.of()).toBytes(), Plan::parse),
         new Kind("heartbeat", new Heartbeat("node", true, window(1)).toBytes(), Heartbeat::parse),
         new Kind("progress", new Progress("node", 1, Map.of(0, at)).toBytes(), Progress::parse),
         new Kind("rescue plan", rescue.toBytes(), RescuePlan::parse));

@@ -38,12 +38,21 @@ import org.slf4j.LoggerFactory;
  * <p>No promise rests on the group. If two nodes read a partition, the merger uses each offset
  * once; if two publish a shard, Kafka fences one. So work never stops for a rebalance, and a node
  * that has lost touch carries on with what it had until it is told otherwise.
+ *
+ * <p>A partial covers many partitions and is used whole or not at all, so overlaps are worth
+ * avoiding. A partition's new owner therefore waits a little for the old one to send what it has
+ * read and to commit a checkpoint that is marked as its last.
  */
 public final class Membership implements Worker.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
   private static final long POLL_MS = 250;
+  private static final long POLL_IN_HANDOVER_MS = 40;
+  private static final long HANDOVER_PATIENCE_MS = 2000;
+
+  /** Follows a checkpoint after which its writer reads no more of the partition. */
+  private static final String LAST = " last";
 
   /** What this node offers. */
   public record Offer(double cpus, boolean reads, boolean merges, int sessionTimeoutMs) {}
@@ -54,7 +63,12 @@ public final class Membership implements Worker.Task {
   private final MergerReplicas replicas;
   private final Supplier<Plans> plans;
   private final WarmUp warmUp;
-  private final Map<Integer, Checkpoint> uncommitted = new HashMap<>();
+  private final Map<Integer, OffsetAndMetadata> uncommitted = new HashMap<>();
+
+  /** The partitions that it must hand over, and until when it waits for each of the others. */
+  private final Set<Integer> toHandOver = new HashSet<>();
+
+  private final Map<Integer, Long> awaitedUntilMs = new HashMap<>();
 
   /** Tells this job's checkpoints from those of an earlier one with the same names. */
   private final String stamp;
@@ -66,6 +80,7 @@ public final class Membership implements Worker.Task {
   private boolean applied = true;
   private long takeAtMs;
   private long releaseAtMs = Long.MAX_VALUE;
+  private long handedOverMs;
   private boolean committing;
   private boolean joinedCold;
   private final AtomicLong assignments = new AtomicLong();
@@ -162,12 +177,29 @@ public final class Membership implements Worker.Task {
     generation = newGeneration;
     applied = false;
     releaseAtMs = new Schedule(context.layout().job()).handoverMs(context.clock().nowMs());
+    Set<Integer> stale = new HashSet<>(share.awaited());
+    stale.removeAll(toHandOver);
+    toHandOver.addAll(share.given());
+    toHandOver.removeAll(share.partitions());
+    share.awaited().forEach(p -> awaitedUntilMs.put(p, releaseAtMs + HANDOVER_PATIENCE_MS));
+    dropStale(stale);
     boolean mayWait = !context.exact() && !lanes.partitions().isEmpty();
     takeAtMs =
         mayWait
             ? new RescueSchedule(context.layout().job()).takeoverMs(context.clock().nowMs())
             : 0;
     assignments.incrementAndGet();
+  }
+
+  /** A node that was thought dead still has cursors in partitions that others have taken over. */
+  private void dropStale(Set<Integer> stale) {
+    lanes.partitions().stream()
+        .filter(p -> !share.partitions().contains(p) && !toHandOver.contains(p))
+        .forEach(stale::add);
+    stale.retainAll(lanes.partitions());
+    lanes.drop(stale);
+    uncommitted.keySet().removeAll(stale);
+    awaitedUntilMs.keySet().retainAll(share.partitions());
   }
 
   public long assignments() {
@@ -178,16 +210,18 @@ public final class Membership implements Worker.Task {
   public void step() {
     followInput();
     try {
-      consumer.poll(Duration.ofMillis(POLL_MS));
+      boolean isHandingOver =
+          !applied || !toHandOver.isEmpty() || context.clock().nowMs() < handedOverMs + 2 * POLL_MS;
+      consumer.poll(Duration.ofMillis(isHandingOver ? POLL_IN_HANDOVER_MS : POLL_MS));
     } catch (WakeupException e) {
       // An assignment has come, and should not wait for the rest of the poll.
     }
     try {
+      release();
+      commit();
       if (!applied) {
         apply();
       }
-      release();
-      commit();
       evenOut();
       askForWorkOnceWarm();
     } catch (RetriableException | WakeupException e) {
@@ -204,6 +238,7 @@ public final class Membership implements Worker.Task {
     if (!topicId.isEmpty() && !topicId.equals(current)) {
       consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
       committing = false;
+      uncommitted.clear();
       subscribe();
     }
     topicId = current;
@@ -211,7 +246,7 @@ public final class Membership implements Worker.Task {
 
   private void apply() {
     replicas.take(share.seats());
-    if (context.clock().nowMs() < takeAtMs) {
+    if (context.clock().nowMs() < takeAtMs && awaitedUntilMs.isEmpty()) {
       return;
     }
     Set<Integer> gained = new HashSet<>(share.partitions());
@@ -219,45 +254,64 @@ public final class Membership implements Worker.Task {
     Set<TopicPartition> asked =
         gained.stream().map(p -> new TopicPartition(topic(), p)).collect(Collectors.toSet());
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
-    for (TopicPartition partition : asked) {
-      lanes.assign(
-          partition.partition(),
-          Optional.ofNullable(saved.get(partition))
-              .map(OffsetAndMetadata::metadata)
-              .filter(text -> text.startsWith(stamp))
-              .flatMap(text -> Checkpoint.parse(text.substring(stamp.length())))
-              .orElse(Checkpoint.startOf(context.charter().firstWindowMs())));
-    }
     applied = true;
+    for (TopicPartition partition : asked) {
+      String text = Optional.ofNullable(saved.get(partition)).map(at -> at.metadata()).orElse("");
+      long untilMs = awaitedUntilMs.getOrDefault(partition.partition(), 0L);
+      if (!text.endsWith(LAST) && context.clock().nowMs() < untilMs) {
+        applied = false;
+      } else {
+        awaitedUntilMs.remove(partition.partition());
+        lanes.assign(partition.partition(), checkpointIn(text));
+      }
+    }
+  }
+
+  private Checkpoint checkpointIn(String text) {
+    return Optional.of(text)
+        .filter(any -> any.startsWith(stamp))
+        .flatMap(own -> Checkpoint.parse(own.substring(stamp.length()).replace(LAST, "")))
+        .orElse(Checkpoint.startOf(context.charter().firstWindowMs()));
   }
 
   /** Lets go of the partitions that have been given to others. */
   private void release() {
-    if (context.clock().nowMs() >= releaseAtMs) {
-      releaseAtMs = Long.MAX_VALUE;
-      lanes.partitions().stream()
-          .filter(p -> !share.partitions().contains(p))
-          .forEach(lanes::release);
+    if (context.clock().nowMs() >= releaseAtMs && !toHandOver.isEmpty()) {
+      handedOverMs = context.clock().nowMs();
+      lanes.handOver(toHandOver);
+      toHandOver.clear();
     }
   }
 
-  /** One at a time. Any checkpoint is safe to resume from, so a lost one only costs reading. */
+  /** One at a time. A commit is refused during a rebalance, and is then made again. */
   private void commit() {
-    uncommitted.putAll(lanes.takeCheckpoints());
+    collectCheckpoints();
     if (!committing && !uncommitted.isEmpty()) {
       committing = true;
-      consumer.commitAsync(drainOffsets(), (offsets, error) -> committing = false);
+      Map<Integer, OffsetAndMetadata> sent = Map.copyOf(uncommitted);
+      consumer.commitAsync(
+          offsets(),
+          (offsets, error) -> {
+            committing = false;
+            if (error == null) {
+              sent.forEach(uncommitted::remove);
+            }
+          });
     }
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> drainOffsets() {
+  private void collectCheckpoints() {
+    lanes.takeHandedOver().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST)));
+    lanes.takeCheckpoints().forEach((p, at) -> uncommitted.put(p, offsetOf(at, "")));
+  }
+
+  private OffsetAndMetadata offsetOf(Checkpoint at, String mark) {
+    return new OffsetAndMetadata(Math.max(0, at.offset()), stamp + at.toText() + mark);
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> offsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    uncommitted.forEach(
-        (partition, at) ->
-            offsets.put(
-                new TopicPartition(topic(), partition),
-                new OffsetAndMetadata(Math.max(0, at.offset()), stamp + at.toText())));
-    uncommitted.clear();
+    uncommitted.forEach((partition, at) -> offsets.put(new TopicPartition(topic(), partition), at));
     return offsets;
   }
 
@@ -285,8 +339,9 @@ public final class Membership implements Worker.Task {
   @Override
   public void finish() {
     try {
-      uncommitted.putAll(lanes.takeCheckpoints());
-      consumer.commitSync(drainOffsets(), Duration.ofMillis(500));
+      collectCheckpoints();
+      lanes.saved().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST)));
+      consumer.commitSync(offsets(), Duration.ofMillis(500));
     } catch (KafkaException e) {
       LOG.debug("The last checkpoints were not saved", e);
     } finally {

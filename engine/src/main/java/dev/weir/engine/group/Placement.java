@@ -69,18 +69,25 @@ public final class Placement {
    * @param seats for each of its shards, the nodes that sit in it
    * @param speed what it was taken to have, which it passes on to the next leader
    * @param dryRun for a cold node without partitions, those of others on which to warm up
+   * @param awaited those of its partitions that another member must hand over first
+   * @param given the partitions that it must hand over to other members
    */
   public record Share(
       List<Integer> partitions,
       Map<Integer, List<String>> seats,
       double speed,
-      List<Integer> dryRun) {
+      List<Integer> dryRun,
+      List<Integer> awaited,
+      List<Integer> given) {
 
-    public static final Share NOTHING = new Share(List.of(), Map.of(), 1, List.of());
+    public static final Share NOTHING =
+        new Share(List.of(), Map.of(), 1, List.of(), List.of(), List.of());
 
-    /** An older version sends no dry run. */
+    /** An older version sends none of the last three. */
     public Share {
       dryRun = dryRun == null ? List.of() : dryRun;
+      awaited = awaited == null ? List.of() : awaited;
+      given = given == null ? List.of() : given;
     }
   }
 
@@ -109,6 +116,9 @@ public final class Placement {
   private final List<Holder> readers;
   private final List<List<Holder>> seats = new ArrayList<>();
   private final double peakBefore;
+
+  /** By partition: the member that has been reading it. */
+  private final Map<Integer, Holder> lastHolders = new TreeMap<>();
 
   /**
    * Works it out.
@@ -166,17 +176,15 @@ public final class Placement {
   }
 
   private void placePartitions() {
-    boolean[] placed = new boolean[loads.length];
     for (Holder reader : readers) {
       for (int partition : reader.member.partitions()) {
-        if (partition < placed.length && !placed[partition]) {
-          placed[partition] = true;
+        if (partition < loads.length && lastHolders.putIfAbsent(partition, reader) == null) {
           give(partition, reader);
         }
       }
     }
     busiestFirst()
-        .filter(partition -> !placed[partition])
+        .filter(partition -> !lastHolders.containsKey(partition))
         .forEachOrdered(
             partition ->
                 give(
@@ -309,7 +317,14 @@ public final class Placement {
               holder.partitions.stream().sorted().toList(),
               own,
               holder.member.speed(),
-              dryRunFor(holder)));
+              dryRunFor(holder),
+              holder.partitions.stream()
+                  .filter(p -> lastHolders.getOrDefault(p, holder) != holder)
+                  .sorted()
+                  .toList(),
+              holder.member.partitions().stream()
+                  .filter(p -> lastHolders.get(p) == holder && !holder.partitions.contains(p))
+                  .toList()));
     }
     return shares;
   }

@@ -3,12 +3,14 @@ package dev.weir.engine.merge;
 import dev.weir.core.control.Plan;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Edges;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.CloseReport;
 import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -29,6 +31,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final int shard;
   private final ShardConsumer consumer;
   private final InputWidth width;
+  private final EdgeLookups edges;
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
   private Publisher publisher;
@@ -40,7 +43,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** The offset of its claim, until it is sure to know all that was published before that. */
   private long unvouchedClaim = NONE;
 
-  KafkaShardLog(Context context, int shard) {
+  KafkaShardLog(Context context, int shard, EdgeLookups edges) {
+    this.edges = edges;
     this.context = context;
     this.shard = shard;
     consumer = ShardConsumer.open(context, shard);
@@ -75,6 +79,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public long inputReplacedMs() {
     return width.replacedMs();
+  }
+
+  @Override
+  public Map<Integer, Edges> edges(Edges.Request request) {
+    return edges.find(request);
   }
 
   @Override

@@ -26,6 +26,10 @@ public final class MergerReplicas implements AutoCloseable {
   private final long startedMs;
   private final Map<Integer, Running> running = new TreeMap<>();
 
+  // Started with the first shard, since a node may never have one.
+  private EdgeLookups edges;
+  private Worker edgeWorker;
+
   public MergerReplicas(Context context) {
     this.context = context;
     meters = new MergeMeters(context.meters(), context.layout().job().queries());
@@ -67,7 +71,7 @@ public final class MergerReplicas implements AutoCloseable {
             context.charter().firstWindowMs(),
             startedMs,
             ThreadLocalRandom.current().nextLong());
-    var log = new KafkaShardLog(context, shard);
+    var log = new KafkaShardLog(context, shard, edges());
     var task = new ReplicaTask(setup, nodes, log, meters, context.closeTimes());
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
@@ -75,6 +79,14 @@ public final class MergerReplicas implements AutoCloseable {
         List.of(
             context.start("shard-" + shard, task),
             context.start("heartbeat-" + shard, heartbeats)));
+  }
+
+  private EdgeLookups edges() {
+    if (edges == null) {
+      edges = new EdgeLookups(context);
+      edgeWorker = context.start("edges", edges);
+    }
+    return edges;
   }
 
   public synchronized List<Integer> shards() {
@@ -97,5 +109,8 @@ public final class MergerReplicas implements AutoCloseable {
     running.values().forEach(each -> each.workers().forEach(Worker::stop));
     running.values().forEach(each -> each.workers().forEach(Worker::close));
     running.clear();
+    if (edgeWorker != null) {
+      edgeWorker.close();
+    }
   }
 }

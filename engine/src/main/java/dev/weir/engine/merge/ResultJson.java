@@ -110,7 +110,7 @@ public final class ResultJson {
       }
     }
     var answer = new Result.Answer(query, List.of(), open, Set.of(Result.Reason.MISSING_INPUT));
-    var nothing = new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, List.of(answer));
+    var nothing = new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of(answer));
     ResultJson writer = new ResultJson(job, nothing, query, false);
     writer.window(answer, shards);
     return writer.end(writer.field("unrecountable").string(why.code()), answer.reasons()).take();
@@ -150,6 +150,9 @@ public final class ResultJson {
     field("events_unopened").number(result.eventsUnopened());
     field("events_missing");
     result.eventsMissing().ifPresentOrElse(json::number, () -> json.raw("null"));
+    if (result.eventsUnread() > 0) {
+      field("events_unread").number(result.eventsUnread());
+    }
     field("events_invalid").number(result.eventsInvalid());
     field("unlisted").raw("{");
     String comma = "";

@@ -37,7 +37,7 @@ final class DeadLetters implements Scanner.Rejects {
       sent++;
       Letter letter = new Letter(context.layout().job().topic(), partition, offset, reason);
       context
-          .producer()
+          .bulkProducer()
           .send(new ProducerRecord<>(context.topics().deadLetters(), Json.write(letter)));
     }
   }

@@ -17,7 +17,10 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.Node;
 
 /** The input topic in Kafka. Handlers are called from {@link Brokers#exchange}. */
-final class KafkaInputLog implements InputLog {
+public final class KafkaInputLog implements InputLog {
+
+  /** Searches have a connection to themselves, so that they never wait behind a large fetch. */
+  private static final int SEARCH_CONNECTION = 7;
 
   private final Brokers brokers;
   private final LogClock clock;
@@ -31,7 +34,7 @@ final class KafkaInputLog implements InputLog {
   /** Every broker that has been named as a leader or as in sync. */
   private final Map<Integer, Node> addresses = new HashMap<>();
 
-  KafkaInputLog(Brokers brokers, LogClock clock, InputWatch input) {
+  public KafkaInputLog(Brokers brokers, LogClock clock, InputWatch input) {
     this.brokers = brokers;
     this.clock = clock;
     this.input = input;
@@ -113,7 +116,7 @@ final class KafkaInputLog implements InputLog {
 
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    offsets.locate(addresses.get(broker), questions, handler);
+    offsets.locate(address(new Connection(broker, SEARCH_CONNECTION)), questions, handler);
   }
 
   @Override

@@ -9,16 +9,16 @@ import dev.weir.engine.kafka.Topics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Saves a lane's output in the order that makes every crash safe: the trail, so that no result can
- * rest on a partial that replay could not make again; then the partials; then the checkpoint.
+ * rest on a partial that replay could not make again; then the partials; then the checkpoints.
  */
 final class KafkaOutbox implements Reader.Outbox {
 
@@ -26,46 +26,44 @@ final class KafkaOutbox implements Reader.Outbox {
 
   private static final class Parcel {
     final Scanner.Output output;
-    final Optional<Checkpoint> checkpoint;
+    final Map<Integer, Checkpoint> checkpoints;
     final long bytes;
-    final long madeNs = System.nanoTime();
     final AtomicInteger unacknowledged = new AtomicInteger();
     volatile boolean refused;
     final List<Runnable> then = new ArrayList<>();
 
-    Parcel(Scanner.Output output, Optional<Checkpoint> checkpoint) {
+    Parcel(Scanner.Output output, Map<Integer, Checkpoint> checkpoints) {
       this.output = output;
-      this.checkpoint = checkpoint;
+      this.checkpoints = checkpoints;
       bytes = output.partials().stream().mapToLong(Partial::bytes).sum();
     }
   }
 
   private final Context context;
-  private final BiConsumer<Integer, Checkpoint> checkpoints;
+  private final Consumer<Map<Integer, Checkpoint>> onSaved;
   private final Runnable wakeLane;
   private final long maxBytes;
   private final ArrayDeque<Parcel> savingTrail = new ArrayDeque<>();
   private final ArrayDeque<Parcel> savingPartials = new ArrayDeque<>();
   private long bytes;
-  private double saveNs;
 
   KafkaOutbox(
       Context context,
-      BiConsumer<Integer, Checkpoint> checkpoints,
+      Consumer<Map<Integer, Checkpoint>> onSaved,
       Runnable wakeLane,
       long maxBytes) {
     this.context = context;
-    this.checkpoints = checkpoints;
+    this.onSaved = onSaved;
     this.wakeLane = wakeLane;
     this.maxBytes = maxBytes;
   }
 
   @Override
-  public void send(Scanner.Output output, Optional<Checkpoint> checkpoint) {
-    Parcel parcel = new Parcel(output, checkpoint);
+  public void send(Scanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+    Parcel parcel = new Parcel(output, checkpoints);
     bytes += parcel.bytes;
     savingTrail.add(parcel);
-    int partition = output.trail().span().partition() % context.charter().shards();
+    int partition = Math.floorMod(output.trail().header().source(), context.charter().shards());
     parcel.unacknowledged.set(1);
     write(
         parcel,
@@ -90,11 +88,7 @@ final class KafkaOutbox implements Reader.Outbox {
     while (!savingPartials.isEmpty() && savingPartials.peek().unacknowledged.get() == 0) {
       Parcel parcel = savingPartials.remove();
       bytes -= parcel.bytes;
-      if (parcel.output.trail().span().closes()) {
-        saveNs += (System.nanoTime() - parcel.madeNs - saveNs) / 8;
-      }
-      int partition = parcel.output.trail().span().partition();
-      parcel.checkpoint.ifPresent(reached -> checkpoints.accept(partition, reached));
+      onSaved.accept(parcel.checkpoints);
       parcel.then.forEach(Runnable::run);
     }
   }
@@ -112,7 +106,7 @@ final class KafkaOutbox implements Reader.Outbox {
   @SuppressWarnings("FutureReturnValueIgnored") // The callback has the outcome.
   private void write(Parcel parcel, String topic, int partition, byte[] key, byte[] value) {
     context
-        .producer()
+        .bulkProducer()
         .send(
             new ProducerRecord<>(topic, partition, key, value),
             (saved, error) -> {
@@ -124,11 +118,6 @@ final class KafkaOutbox implements Reader.Outbox {
                 wakeLane.run();
               }
             });
-  }
-
-  /** How long the partials that close windows have lately taken to be saved. */
-  long usualSaveMs() {
-    return (long) (saveNs / 1e6);
   }
 
   /** While it is, the lane reads no more. */

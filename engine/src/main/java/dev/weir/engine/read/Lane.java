@@ -23,8 +23,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -42,15 +40,16 @@ final class Lane implements Worker.Task {
   /**
    * What a node's lanes share.
    *
-   * @param room how many strata one partition's partial may hold
+   * @param lanes how many are in use
+   * @param room how many strata a partial may hold
+   * @param onSaved hears of checkpoints that may be committed
    */
   record Shared(
       CpuLimit cpu,
-      LockedPool pool,
+      IntSupplier lanes,
       Supplier<Plans> plans,
-      BooleanSupplier publishes,
-      IntSupplier room,
-      BiConsumer<Integer, Checkpoint> checkpoints,
+      int room,
+      Consumer<Map<Integer, Checkpoint>> onSaved,
       long outboxBytes) {}
 
   private final Shared shared;
@@ -60,7 +59,7 @@ final class Lane implements Worker.Task {
   private final Reader reader;
   private final InputFeed feed;
   private final CloseWatch closes;
-  private final CoreMeter meter = new CoreMeter();
+  private final BusyMeter meter;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
   private volatile Reader.Stats stats;
@@ -71,8 +70,9 @@ final class Lane implements Worker.Task {
     this.shared = shared;
     Job job = context.layout().job();
     clock = context.clock();
+    meter = new BusyMeter(shared.cpu());
     brokers = new Brokers(context.kafka(), job.topic());
-    outbox = new KafkaOutbox(context, shared.checkpoints(), brokers::wakeUp, shared.outboxBytes());
+    outbox = new KafkaOutbox(context, shared.onSaved(), brokers::wakeUp, shared.outboxBytes());
     Scanner.Setup scanning =
         new Scanner.Setup(
             context.layout(),
@@ -80,15 +80,9 @@ final class Lane implements Worker.Task {
             context.charter().seed(),
             context.charter().shards(),
             new DeadLetters(context));
-    reader =
-        new Reader(
-            new Reader.Setup(
-                scanning,
-                shared.pool().join(),
-                context.exact(),
-                outbox,
-                new SplittableRandom(new SecureRandom().nextLong())::nextLong,
-                CoreMeter::cpuNs));
+    SplittableRandom ids = new SplittableRandom(new SecureRandom().nextLong());
+    reader = new Reader(new Reader.Setup(scanning, context.exact(), outbox, ids::nextLong));
+    reader.room(shared.room());
     InputLog log = new KafkaInputLog(brokers, clock, context.input());
     feed = new InputFeed(reader, log, Lane::warnOfLoss);
     stats = reader.stats();
@@ -105,37 +99,25 @@ final class Lane implements Worker.Task {
   }
 
   void assign(int partition, Checkpoint checkpoint) {
-    inbox.add(
+    order(() -> reader.assign(partition, checkpoint));
+  }
+
+  /** Gives up partitions, and says where to carry on once what it has read is saved. */
+  void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
+    order(
         () -> {
-          reader.room(shared.room().getAsInt());
-          reader.assign(partition, checkpoint);
-          tickedMs = 0; // It may be far behind, and that should be found out before any is read.
+          Map<Integer, Checkpoint> next = reader.release(partitions);
+          outbox.whenSaved(() -> successor.accept(next));
         });
-    wakeUp();
   }
 
-  void release(int partition) {
-    inbox.add(() -> reader.release(partition));
-    wakeUp();
+  /** See {@link Reader#rescue}. */
+  void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished) {
+    order(() -> reader.rescue(tasks, unfinished, clock.nowMs()));
   }
 
-  /** See {@link dev.weir.core.read.Rescues#take}. */
-  void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished, double cores) {
-    inbox.add(
-        () -> {
-          reader.room(shared.room().getAsInt());
-          reader.rescues().take(tasks, unfinished, cores, outbox.usualSaveMs(), clock.nowMs());
-        });
-    wakeUp();
-  }
-
-  /** Gives up a partition, and says where to carry on once what it has read is saved. */
-  void handOver(int partition, Consumer<Checkpoint> successor) {
-    inbox.add(
-        () ->
-            reader
-                .release(partition)
-                .ifPresent(next -> outbox.whenSaved(() -> successor.accept(next))));
+  private void order(Runnable work) {
+    inbox.add(work);
     wakeUp();
   }
 
@@ -152,10 +134,12 @@ final class Lane implements Worker.Task {
   public void step() {
     for (Runnable order = inbox.poll(); order != null; order = inbox.poll()) {
       order.run();
+      tickedMs = 0; // Published windows should be passed over before any is read.
     }
     attend();
     long nowMs = clock.nowMs();
     long nextMs = ask(nowMs);
+    outbox.pump();
     if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
       brokers.exchange(0);
       feed.scan(this::attend);
@@ -170,12 +154,11 @@ final class Lane implements Worker.Task {
 
   /** Does what must not wait behind a scan. */
   private void attend() {
-    long nowMs = clock.nowMs();
-    if (Math.abs(nowMs - tickedMs) >= Reader.TICK_MS) {
-      tick(nowMs);
+    if (Math.abs(clock.nowMs() - tickedMs) >= Reader.TICK_MS) {
+      tick();
     }
     outbox.pump();
-    closes.look(nowMs);
+    closes.look(clock.nowMs());
   }
 
   /** Asks the brokers whatever is due, and says when there will next be something to do. */
@@ -203,17 +186,15 @@ final class Lane implements Worker.Task {
     }
   }
 
-  private void tick(long nowMs) {
-    shared.cpu().spentReading(meter.lap());
+  private void tick() {
+    double busyShare = meter.lap(shared.lanes().getAsInt());
+    tickedMs = clock.nowMs();
     Plans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
-    reader.room(shared.room().getAsInt());
-    reader.sharesCpuWithPublisher(shared.publishes().getAsBoolean());
-    reader.tick(nowMs, meter.coreShare());
+    reader.tick(tickedMs, busyShare);
     stats = reader.stats();
     demand = reader.liveCursors().stream().collect(toMap(Cursor::partition, Lane::demandOf));
-    LOG.debug("{} {}", reader.load(), stats);
-    tickedMs = nowMs;
+    LOG.debug("{} {}", tickedMs, stats);
   }
 
   private static double demandOf(Cursor cursor) {
@@ -224,7 +205,7 @@ final class Lane implements Worker.Task {
   @Override
   public void finish() {
     try (brokers) {
-      reader.partitions().forEach(reader::release);
+      reader.release(reader.partitions());
       long untilMs = clock.nowMs() + HANDOVER_MS;
       while (!outbox.isEmpty() && clock.nowMs() < untilMs) {
         Worker.rest(5);

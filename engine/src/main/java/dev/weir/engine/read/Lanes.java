@@ -1,11 +1,8 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.control.Balance;
-import dev.weir.core.control.LoadShedder;
 import dev.weir.core.control.Plans;
-import dev.weir.core.control.Pool;
 import dev.weir.core.job.Layout;
-import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.rescue.Progress;
@@ -21,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,15 +33,9 @@ public final class Lanes implements AutoCloseable {
 
   private static final int MOST_LANES = 16;
 
-  /** To write, send and merge a window's last partials. See journal/skipping-ranges.md. */
-  private static final double CLOSE_CPU_S = 0.07;
-
-  /** At least this, since partitions never divide evenly and a lane sometimes waits. */
-  private static final double LANES_PER_CPU = 1.3;
-
-  // Strata in one partition's partial: bounded by the heap, and by the size of a Kafka record.
+  // Strata in one partial: bounded by the heap, and by the size of a Kafka record.
   private static final int LEAST_ROOM = 1024;
-  private static final int MOST_ROOM = 1 << 16;
+  private static final int MOST_ROOM = 1 << 18;
   private static final int MOST_PARTIAL_BYTES = 10 << 20;
 
   private final Context context;
@@ -63,24 +55,19 @@ public final class Lanes implements AutoCloseable {
 
   private final Balance balance = new Balance();
   private final Map<Integer, Object> moving = new HashMap<>();
-  private volatile int room;
-  private volatile boolean publishes;
+  private final Map<Integer, Checkpoint> handedOver = new HashMap<>();
+  private volatile int lanesInUse = 1;
 
   public Lanes(Context context, CpuLimit cpu, Supplier<Plans> plans) {
     this.context = context;
     mostLanes = lanesFor(cpu.cpus());
-    LoadShedder shedder =
-        new LoadShedder(new Schedule(context.layout().job()), context.exact(), CLOSE_CPU_S);
-    LockedPool pool = new LockedPool(new Pool(shedder, cpu::forLanes));
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostLanes;
-    shared =
-        new Lane.Shared(cpu, pool, plans, () -> publishes, () -> room, this::reached, outboxBytes);
+    int room = roomFor(context.layout(), context.charter().shards(), mostLanes);
+    shared = new Lane.Shared(cpu, () -> lanesInUse, plans, room, this::reached, outboxBytes);
   }
 
-  /** As many for each core: of three lanes on two cores, two fall behind together. */
   private static int lanesFor(double cpus) {
-    int cores = (int) Math.ceil(cpus);
-    return cores == 1 || cores >= LANES_PER_CPU * cpus ? cores : Math.min(MOST_LANES, 2 * cores);
+    return (int) Math.min(MOST_LANES, Math.ceil(cpus));
   }
 
   public synchronized void assign(int partition, Checkpoint checkpoint) {
@@ -91,7 +78,8 @@ public final class Lanes implements AutoCloseable {
         Collections.min(
             inUse(), Comparator.comparingInt(lane -> Collections.frequency(laneOf.values(), lane)));
     laneOf.put(partition, emptiest);
-    room = roomFor(context.layout(), laneOf.size());
+    handedOver.remove(partition);
+    checkpoints.put(partition, checkpoint);
     saved.put(partition, checkpoint);
     emptiest.assign(partition, checkpoint);
   }
@@ -112,6 +100,7 @@ public final class Lanes implements AutoCloseable {
     Lane lane = new Lane(context, shared);
     workers.add(context.start("lane-" + lanes.size(), lane));
     lanes.add(lane);
+    lanesInUse = inUse().size();
   }
 
   /** How far it has read, and what it can do for others. It makes a lane ready for that. */
@@ -119,7 +108,12 @@ public final class Lanes implements AutoCloseable {
     if (lanes.isEmpty()) {
       addLane();
     }
-    return new Progress(context.node(), rescueCpus(), Map.copyOf(saved));
+    return new Progress(context.node(), rescueCpus(), saved());
+  }
+
+  /** The last saved checkpoint of each of its partitions. */
+  public synchronized Map<Integer, Checkpoint> saved() {
+    return Map.copyOf(saved);
   }
 
   /** How many times it has been given a partition to rescue. */
@@ -140,41 +134,56 @@ public final class Lanes implements AutoCloseable {
     rescuing = own;
     rescues += fresh;
     if (fresh > 0) {
-      LOG.info("Rescuing partitions {}, whose readers are silent or slow", own.keySet());
-      room = roomFor(context.layout(), laneOf.size() + own.size());
+      LOG.info("Rescuing partitions {}, whose readers are silent", own.keySet());
     }
     List<Lane> used = inUse();
-    double cores = Math.min(1, shared.cpu().forLanes().cores() / Math.max(1, used.size()));
     own.keySet().forEach(p -> rescuerOf.putIfAbsent(p, rescuerOf.size()));
     for (Lane lane : lanes) {
       Map<Integer, Checkpoint> its = new TreeMap<>(own);
       its.keySet().removeIf(p -> used.get(rescuerOf.get(p) % used.size()) != lane);
-      lane.rescue(its, plan.tasks().keySet(), cores);
+      lane.rescue(its, plan.tasks().keySet());
     }
   }
 
-  private static int roomFor(Layout layout, int partitions) {
+  /** A lane has two tables of strata at most closes, and all of them get a third of the heap. */
+  private static int roomFor(Layout layout, int shards, int lanes) {
     long heapBytesEach = 400 + 200L * layout.terms().size() + 60L * layout.channels();
     long wireBytesEach = 80 + 110L * layout.terms().size();
-    long byHeap = Runtime.getRuntime().maxMemory() / 4 / partitions / heapBytesEach;
-    long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach);
+    long byHeap = Runtime.getRuntime().maxMemory() / 3 / (2L * lanes) / heapBytesEach;
+    long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach * Math.max(1, shards / 2));
     return (int) Math.max(LEAST_ROOM, Math.min(most, byHeap));
   }
 
-  public synchronized void release(int partition) {
-    moving.remove(partition);
-    saved.remove(partition);
-    laneOf.remove(partition).release(partition);
+  /** Gives up partitions that other nodes have been reading too, and forgets how far it got. */
+  public synchronized void drop(Set<Integer> partitions) {
+    checkpoints.keySet().removeAll(partitions);
+    release(partitions, next -> {});
   }
 
-  /** Says whether this node publishes any shard, and so needs CPU at each close. */
-  public void nodePublishes(boolean anyShard) {
-    publishes = anyShard;
+  /** Gives up partitions to other nodes, which wait for {@link #takeHandedOver}. */
+  public synchronized void handOver(Set<Integer> partitions) {
+    release(partitions, this::handedOver);
+  }
+
+  private synchronized void handedOver(Map<Integer, Checkpoint> next) {
+    handedOver.putAll(next);
+    handedOver.keySet().removeAll(laneOf.keySet());
+    checkpoints.keySet().removeAll(handedOver.keySet());
+  }
+
+  private void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
+    if (!partitions.isEmpty()) {
+      moving.keySet().removeAll(partitions);
+      saved.keySet().removeAll(partitions);
+      laneOf.keySet().removeAll(partitions);
+      lanes.forEach(lane -> lane.release(Set.copyOf(partitions), successor));
+    }
   }
 
   /** Call about once a second. */
   public synchronized void balance() {
     List<Lane> used = inUse();
+    lanesInUse = Math.max(1, used.size());
     List<Map<Integer, Double>> demand = used.stream().map(Lane::demand).toList();
     laneOf.forEach(
         (partition, lane) -> {
@@ -199,14 +208,17 @@ public final class Lanes implements AutoCloseable {
       Object ticket = new Object(); // The partition may be released, and assigned again, meanwhile.
       moving.put(partition, ticket);
       LOG.debug("Moving partition {} to lane {}", partition, lanes.indexOf(to));
-      from.handOver(partition, checkpoint -> arrive(partition, ticket, to, checkpoint));
+      from.release(Set.of(partition), next -> arrive(partition, ticket, to, next));
     }
   }
 
-  private synchronized void arrive(int partition, Object ticket, Lane to, Checkpoint checkpoint) {
+  private synchronized void arrive(
+      int partition, Object ticket, Lane to, Map<Integer, Checkpoint> next) {
     if (moving.remove(partition, ticket)) {
       laneOf.put(partition, to);
-      to.assign(partition, checkpoint);
+      to.assign(partition, next.get(partition));
+    } else {
+      handedOver(next);
     }
   }
 
@@ -214,17 +226,24 @@ public final class Lanes implements AutoCloseable {
     return Set.copyOf(laneOf.keySet());
   }
 
-  public boolean haveSpare() {
-    return shared.pool().hasSpare();
-  }
-
   public synchronized List<Reader.Stats> stats() {
     return lanes.stream().map(Lane::stats).toList();
   }
 
-  private synchronized void reached(int partition, Checkpoint checkpoint) {
-    checkpoints.put(partition, checkpoint);
-    saved.replace(partition, checkpoint);
+  private synchronized void reached(Map<Integer, Checkpoint> reached) {
+    reached.forEach(
+        (partition, checkpoint) -> {
+          if (saved.replace(partition, checkpoint) != null) {
+            checkpoints.put(partition, checkpoint);
+          }
+        });
+  }
+
+  /** Where successors are to start, in the partitions handed over since the last call. */
+  public synchronized Map<Integer, Checkpoint> takeHandedOver() {
+    Map<Integer, Checkpoint> taken = Map.copyOf(handedOver);
+    handedOver.clear();
+    return taken;
   }
 
   /** The checkpoints reached since the last call. */

@@ -1,6 +1,7 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.read.Reader;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
@@ -64,7 +65,7 @@ final class Pacer {
 
   /** Whether the node is shedding, or has just been. */
   synchronized boolean isInBurst() {
-    if (!lanes.stats().stream().allMatch(lane -> lane.budget().decodesAll())) {
+    if (!lanes.stats().stream().allMatch(lane -> lane.decodesAll() && !lane.skips())) {
       shedMs = clock.nowMs();
     }
     return clock.nowMs() - shedMs < CALM_MS;
@@ -83,13 +84,15 @@ final class Pacer {
   }
 
   private double spareCores() {
-    if (isInBurst() || !lanes.haveSpare() || !isWarm.getAsBoolean()) {
+    if (isInBurst()
+        || lanes.stats().stream().anyMatch(Reader.Stats::hasLateWindows)
+        || !isWarm.getAsBoolean()) {
       return 0;
     }
     // What was measured is a second old. The arrival rate shows a rise in a tenth of that.
     double liveCores =
         lanes.stats().stream().mapToDouble(l -> l.eventsPerSecond() * l.exactNs() / 1e9).sum();
-    double spare = Math.min(cpu.idleCores(), cpu.forLanes().cores() - liveCores);
+    double spare = Math.min(cpu.idleCores(), cpu.forLanes() - liveCores);
     return Math.max(0, Math.min(spare - HEADROOM * cpu.cpus(), MOST_SHARE * cpu.cpus()));
   }
 

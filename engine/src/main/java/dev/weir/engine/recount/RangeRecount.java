@@ -114,7 +114,7 @@ public final class RangeRecount {
 
   private synchronized void add(List<Partial> partials) {
     if (!totals.add(partials.get(0))) {
-      throw refusal("Partition " + partials.get(0).span().partition(), Obstacle.TOO_LARGE);
+      throw refusal("Partition " + partials.get(0).spans().get(0).partition(), Obstacle.TOO_LARGE);
     }
   }
 

@@ -3,9 +3,9 @@ package dev.weir.engine.recount;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
+import dev.weir.core.merge.Cover;
 import dev.weir.core.merge.Extent;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.recount.ExactJob;
 import dev.weir.core.recount.KnownExtents;
 import dev.weir.core.recount.Obstacle;
@@ -16,7 +16,7 @@ import dev.weir.engine.Context;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ResultJson;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,18 +101,17 @@ final class WindowRecount {
     if (obstacle.isPresent()) {
       return Optional.of(unrecountable(shard, obstacle.get()));
     }
-    Map<Integer, List<Partial>> chains = new HashMap<>();
-    if (!load(shard, chains)) {
+    Map<Long, Partial> byId = new LinkedHashMap<>();
+    if (!load(shard, byId)) {
       anyTooLarge = true;
       return Optional.of(unrecountable(shard, Obstacle.TOO_LARGE));
     }
-    List<Tiling> tilings =
-        spanIds.keySet().stream().map(p -> Tiling.of(chains.getOrDefault(p, List.of()))).toList();
-    if (!tilings.stream().allMatch(Tiling::isFinished)) {
+    Cover cover = Cover.of(List.copyOf(byId.values()));
+    if (!cover.isFinished(spanIds.size())) {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
-    Result result = ExactJob.result(layout, windowMs, shard, tilings, room);
+    Result result = ExactJob.result(layout, windowMs, shard, cover.partials(), room);
     int shards = context.charter().shards();
     List<byte[]> records = new ArrayList<>();
     for (Result.Answer answer : result.answers()) {
@@ -126,8 +125,8 @@ final class WindowRecount {
     return Optional.of(records);
   }
 
-  /** Reads a shard's partials, by partition, unless they would take too much of the heap. */
-  private boolean load(int shard, Map<Integer, List<Partial>> chains) {
+  /** Reads a shard's partials, unless they would take too much of the heap. */
+  private boolean load(int shard, Map<Long, Partial> byId) {
     long[] bytesLeft = {Runtime.getRuntime().maxMemory() / 12};
     reader.read(
         partials(shard),
@@ -136,8 +135,7 @@ final class WindowRecount {
         record -> {
           Optional<Partial> partial = Partial.parse(record.value()).filter(this::wasReported);
           if (partial.isPresent()) {
-            int partition = partial.get().span().partition();
-            chains.computeIfAbsent(partition, p -> new ArrayList<>()).add(partial.get());
+            byId.put(partial.get().header().id(), partial.get());
             bytesLeft[0] -= partial.get().bytes();
           }
           return bytesLeft[0] > 0;
@@ -146,7 +144,8 @@ final class WindowRecount {
   }
 
   private boolean wasReported(Partial partial) {
-    return Long.valueOf(partial.span().id()).equals(spanIds.get(partial.span().partition()));
+    Long source = partial.header().source();
+    return partial.spans().stream().anyMatch(span -> source.equals(spanIds.get(span.partition())));
   }
 
   private List<byte[]> unrecountable(int shard, Obstacle why) {

@@ -65,9 +65,11 @@ public final class DecisionLog implements AutoCloseable {
     return byWindow;
   }
 
-  /** The trails that some decisions rest on, by span id. The decisions come oldest first. */
+  /**
+   * The trails that some decisions rest on, by their partials' id. The decisions come oldest first.
+   */
   Map<Long, Trail> trails(List<Decision> decisions) {
-    Set<Long> wanted = new HashSet<>(spansOf(decisions));
+    Set<Long> wanted = new HashSet<>(partialsOf(decisions));
     Map<Long, Trail> trails = new HashMap<>();
     read(
         decisions.get(0).windowMs(),
@@ -75,17 +77,13 @@ public final class DecisionLog implements AutoCloseable {
         wanted::isEmpty,
         bytes ->
             Trail.parse(bytes)
-                .filter(trail -> wanted.remove(trail.span().id()))
-                .ifPresent(trail -> trails.put(trail.span().id(), trail)));
+                .filter(trail -> wanted.remove(trail.header().id()))
+                .ifPresent(trail -> trails.put(trail.header().id(), trail)));
     return trails;
   }
 
-  static List<Long> spansOf(List<Decision> decisions) {
-    return decisions.stream()
-        .flatMap(decision -> decision.used().stream())
-        .flatMap(used -> used.spans().stream())
-        .distinct()
-        .toList();
+  static List<Long> partialsOf(List<Decision> decisions) {
+    return decisions.stream().flatMap(decision -> decision.partials().stream()).distinct().toList();
   }
 
   private void read(long fromMs, byte[] key, BooleanSupplier enough, Consumer<byte[]> each) {

@@ -5,7 +5,6 @@ import dev.weir.core.merge.Answering;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
@@ -20,7 +19,6 @@ import dev.weir.query.JobFile;
 import java.nio.BufferUnderflowException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -41,7 +39,7 @@ public final class Replay implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   /** Trails are loaded for so many windows at a time. */
-  private static final int WINDOWS_AT_ONCE = 120;
+  private static final int WINDOWS_AT_ONCE = 30;
 
   /** Hears of each window, oldest first. */
   public interface Listener {
@@ -111,28 +109,24 @@ public final class Replay implements AutoCloseable {
       listener.impossible(windowMs, "its bounds were computed by another version of Weir");
       return;
     }
-    List<Long> spans = DecisionLog.spansOf(shards);
-    if (!spans.stream().allMatch(trails::containsKey)) {
+    List<Long> ids = DecisionLog.partialsOf(shards);
+    if (!ids.stream().allMatch(trails::containsKey)) {
       listener.impossible(windowMs, "some of its readers' decisions have been deleted");
       return;
     }
     Map<Long, Optional<List<Partial>>> partials =
-        spans.parallelStream().collect(Collectors.toMap(id -> id, id -> rescan(trails.get(id))));
+        ids.parallelStream().collect(Collectors.toMap(id -> id, id -> rescan(trails.get(id))));
     if (partials.containsValue(Optional.empty())) {
       listener.impossible(
           windowMs, "its input has been deleted or has changed, as when a topic is created again");
       return;
     }
     for (Decision decision : shards) {
-      List<Tiling> tilings = new ArrayList<>();
-      for (Decision.Used used : decision.used()) {
-        List<Partial> chain =
-            used.spans().stream()
-                .map(id -> partials.get(id).orElseThrow().get(decision.shard()))
-                .toList();
-        tilings.add(Tiling.chosen(chain, used.lossy()));
-      }
-      WindowSums sums = new WindowSums(layout, tilings, decision.room());
+      List<Partial> added =
+          decision.partials().stream()
+              .map(id -> partials.get(id).orElseThrow().get(decision.shard()))
+              .toList();
+      var sums = new WindowSums(layout, added, decision.used(), decision.past(), decision.room());
       Result result = Answering.result(layout, windowMs, decision.shard(), sums, decision.doubts());
       listener.replayed(
           windowMs,
@@ -141,29 +135,26 @@ public final class Replay implements AutoCloseable {
     }
   }
 
-  /** Empty if the log no longer holds the span, or holds other events at its offsets. */
+  /** Empty if the log no longer holds the offsets, or holds other events at them. */
   private Optional<List<Partial>> rescan(Trail trail) {
     Scanner.Setup setup =
         new Scanner.Setup(
             layout, Decoders.of(layout.job()), charter.seed(), charter.shards(), (p, o, r) -> {});
-    Scanner scanner = new Scanner(setup, trail.span().partition());
-    scanner.begin(trail);
     BatchFetcher fetcher =
         Optional.ofNullable(idleFetchers.poll())
             .orElseGet(() -> new BatchFetcher(kafka, layout.job().topic()));
+    Scanner.Output output;
     try {
-      fetcher.read(
-          trail.span().partition(),
-          trail.readFrom(),
-          trail.span().to(),
-          PATIENCE,
-          batch -> trail.replay(batch, scanner));
+      output =
+          trail.replay(
+              new Scanner(setup),
+              (partition, from, to, each) ->
+                  fetcher.read(partition, from, to, PATIENCE, each::accept));
     } catch (OffsetOutOfRangeException | BufferUnderflowException e) {
       return Optional.empty(); // The second: there are more strata than the trail knows of.
     } finally {
       idleFetchers.add(fetcher);
     }
-    Scanner.Output output = scanner.finish(trail.span());
     return Arrays.equals(output.trail().toBytes(), trail.toBytes())
         ? Optional.of(output.partials())
         : Optional.empty();

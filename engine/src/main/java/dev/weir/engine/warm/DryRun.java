@@ -57,7 +57,7 @@ final class DryRun implements AutoCloseable {
     for (byte[] bytes : latest) {
       Partial partial = Partial.parse(bytes).orElseThrow();
       merger.accept(partial, 0, nowMs);
-      windowMs = partial.span().windowMs();
+      windowMs = partial.windowMs();
     }
     if (windowMs >= 0) {
       Merger.Draft draft = merger.draft(windowMs);

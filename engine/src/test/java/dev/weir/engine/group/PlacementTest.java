@@ -139,7 +139,8 @@ class PlacementTest {
     assertThat(partitionsOf("reader")).hasSize(partitions);
     assertThat(shares.get("reader").seats()).isEmpty();
     assertThat(shares.get("merger"))
-        .isEqualTo(new Share(List.of(), Map.of(0, List.of("merger")), 1, List.of()));
+        .isEqualTo(
+            new Share(List.of(), Map.of(0, List.of("merger")), 1, List.of(), List.of(), List.of()));
     assertThat(placement(List.of(merger)).shares().get("merger").partitions()).isEmpty();
   }
 
@@ -193,6 +194,19 @@ class PlacementTest {
           .extracting(Share::partitions)
           .isEqualTo(settled);
     }
+  }
+
+  @Test
+  void aPartitionThatLeavesALiveNodeIsHandedOverAndADeadNodesIsNot() {
+    join(1);
+    place();
+    join(2);
+    place();
+    assertThat(shares.get("n1").awaited()).isNotEmpty().isEqualTo(partitionsOf("n1"));
+    assertThat(shares.get("n0").given()).containsExactlyInAnyOrderElementsOf(partitionsOf("n1"));
+
+    cpus.remove("n0");
+    assertThat(place().get("n1").awaited()).isEmpty();
   }
 
   private static List<String> seated(Map<String, Share> shares, int shard) {

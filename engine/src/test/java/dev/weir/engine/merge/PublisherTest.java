@@ -6,6 +6,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Doubts;
 import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.PastRates;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.query.JobFile;
 import java.util.List;
@@ -29,7 +30,18 @@ class PublisherTest {
     Publisher publisher = new Publisher(new Log(), TOPICS, 0);
     publisher.claim("node");
     Doubts none = Doubts.none(new Layout(JobFile.parse(JobFile.defaultText())));
-    Decision decision = new Decision(0, 0, Decision.METHOD, List.of(), 0, none, List.of(false));
+    Decision decision =
+        new Decision(
+            0,
+            0,
+            Decision.METHOD,
+            "",
+            List.of(),
+            List.of(),
+            0,
+            none,
+            PastRates.NONE,
+            List.of(false));
 
     assertThat(publisher.write(List.of(new byte[1]), decision, Ledger.startingAt(10_000)))
         .isEqualTo(RESULTS_CLOCK_MS);

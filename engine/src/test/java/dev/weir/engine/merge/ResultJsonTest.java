@@ -41,7 +41,7 @@ class ResultJsonTest {
     Result.Answer answer =
         new Result.Answer(PACING.queries().get(0), List.of(row), NONE_UNLISTED, Set.of());
     Result result =
-        new Result(WINDOW_MS, 0, 4_000_000, 910_000, 0, OptionalLong.of(0), 0, List.of(answer));
+        new Result(WINDOW_MS, 0, 4_000_000, 910_000, 0, OptionalLong.of(0), 0, 0, List.of(answer));
 
     assertThat(records(PACING, 1, result, false))
         .containsExactly(
@@ -81,7 +81,7 @@ class ResultJsonTest {
             List.of(row),
             Map.of("spend", new Result.Unlisted(OPEN, OPEN)),
             reasons);
-    Result result = new Result(WINDOW_MS, 0, 1, 1, 0, OptionalLong.empty(), 0, List.of(answer));
+    Result result = new Result(WINDOW_MS, 0, 1, 1, 0, OptionalLong.empty(), 0, 0, List.of(answer));
 
     List<JsonNode> records = records(PACING, 1, result, true);
 
@@ -103,7 +103,8 @@ class ResultJsonTest {
   void onlyShardZeroGivesTheEventsSoThatShardsAddUp() {
     Result.Answer answer =
         new Result.Answer(PACING.queries().get(0), List.of(), NONE_UNLISTED, Set.of());
-    Result result = new Result(WINDOW_MS, 2, 500, 400, 0, OptionalLong.of(7), 3, List.of(answer));
+    Result result =
+        new Result(WINDOW_MS, 2, 500, 400, 0, OptionalLong.of(7), 0, 3, List.of(answer));
 
     JsonNode window = records(PACING, 4, result, false).get(0);
 
@@ -146,7 +147,11 @@ class ResultJsonTest {
 
     List<JsonNode> records =
         records(
-            job, 1, new Result(WINDOW_MS, 0, 1, 1, 0, OptionalLong.of(0), 0, answers), true, false);
+            job,
+            1,
+            new Result(WINDOW_MS, 0, 1, 1, 0, OptionalLong.of(0), 0, 0, answers),
+            true,
+            false);
 
     assertThat(records.get(0).get("group"))
         .isEqualTo(

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Cover;
 import dev.weir.core.merge.Doubts;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Slice;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.log.Groups;
@@ -87,7 +87,7 @@ final class SampledHour {
     job = JobFile.parse(jobFile(trouble != Trouble.NO_PEEK && trouble != Trouble.CHEAP_TAIL));
     layout = new Layout(job);
     var setup = new Scanner.Setup(layout, Decoders.of(job), seed, SHARDS, (p, o, why) -> {});
-    scanner = new Scanner(setup, 0);
+    scanner = new Scanner(setup);
     store = new Store(job, SHARDS, Log.START, Long.MAX_VALUE);
     store.loaded(Cursor.start(SHARDS), 0);
     for (int nth = 0; nth < WINDOWS; nth++) {
@@ -123,23 +123,20 @@ final class SampledHour {
   }
 
   private void publish(long windowMs, boolean unlucky) throws IOException {
-    Budget budget = new Budget(unlucky && trouble == Trouble.SKIPPED_BLOCKS ? 0.4 : 1, 1);
+    boolean skips = unlucky && trouble == Trouble.SKIPPED_BLOCKS;
     List<List<Partial>> thirds = new ArrayList<>();
     for (int third = 0; third < 3; third++) {
       long from = inputOffset;
       scanner.begin(
           windowMs,
-          from,
           1000,
           (reservoir, stratum, shard, channel, keyed) ->
-              reservoir.resize(channel == 0 ? 1 : trouble.capacity, Float.POSITIVE_INFINITY, 1));
+              reservoir.resize(channel == 0 ? 1 : trouble.capacity, Float.POSITIVE_INFINITY));
       for (int block = 0; block < BLOCKS / 3; block++) {
-        scanner.offer(block(windowMs, third * BLOCKS / 3 + block), budget);
+        read(block(windowMs, third * BLOCKS / 3 + block), skips);
       }
-      var span =
-          new dev.weir.core.sample.Span(
-              from, windowMs, 0, from, inputOffset, third == 0, third == 2, false);
-      thirds.add(scanner.finish(span).partials());
+      var span = new dev.weir.core.sample.Span(0, from, inputOffset, third == 0, third == 2, false);
+      thirds.add(scanner.finish(new Partial.Header(from, 0, windowMs, List.of(span))).partials());
     }
     if (unlucky && trouble == Trouble.MISSING_INPUT) {
       thirds.remove(1);
@@ -149,7 +146,7 @@ final class SampledHour {
       for (List<Partial> third : thirds) {
         partials.add(third.get(shard));
       }
-      var sums = new WindowSums(layout, List.of(Tiling.of(partials)), 1000);
+      var sums = new WindowSums(layout, Cover.of(partials), 1, 1000);
       var doubts = Doubts.none(layout);
       var result = Answering.result(layout, windowMs, shard, sums, doubts);
       ResultParser parser = new ResultParser(job, false, shard, groups);
@@ -158,6 +155,20 @@ final class SampledHour {
       }
       parser.commit(windowMs + Log.WINDOW).forEach(store::add);
     }
+  }
+
+  /** Skipping reads two fifths of a block, from a random start and around its end. */
+  private void read(Block block, boolean skips) {
+    if (!skips) {
+      scanner.read(0, block, false);
+      return;
+    }
+    int read = BLOCK_EVENTS * 2 / 5;
+    long start = block.baseOffset() + random.nextInt(BLOCK_EVENTS);
+    scanner.readInRange(0, Slice.of(block, start, start + read), false);
+    scanner.readInRange(0, Slice.of(block, 0, start + read - BLOCK_EVENTS), false);
+    scanner.endRange(0, block.baseOffset(), read, BLOCK_EVENTS - read);
+    scanner.endBlock();
   }
 
   private Block block(long windowMs, int nth) {

@@ -7,12 +7,12 @@ import dev.weir.lab.sim.study.FailoverStudy;
 import dev.weir.lab.sim.study.FaultStudy;
 import dev.weir.lab.sim.study.FeedbackStudy;
 import dev.weir.lab.sim.study.MutationStudy;
-import dev.weir.lab.sim.study.PidStudy;
 import dev.weir.lab.sim.study.ProcessStudy;
 import dev.weir.lab.sim.study.RescueStudy;
 import dev.weir.lab.sim.study.ScaleStudy;
 import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.StarvationStudy;
+import dev.weir.lab.sim.study.StragglerStudy;
 import dev.weir.lab.sim.study.ThresholdStudy;
 import dev.weir.lab.sim.study.TotalsStudy;
 import picocli.CommandLine.Command;
@@ -25,13 +25,13 @@ import picocli.CommandLine.Command;
       FaultStudy.class,
       FailoverStudy.class,
       RescueStudy.class,
+      StragglerStudy.class,
       CoverageStudy.class,
       SkippingStudy.class,
       TotalsStudy.class,
       MutationStudy.class,
       ControllerStudy.class,
       ProcessStudy.class,
-      PidStudy.class,
       StarvationStudy.class,
       FeedbackStudy.class,
       AllocationStudy.class,

@@ -6,12 +6,12 @@ import com.sun.management.ThreadMXBean;
 import dev.weir.core.control.Plans;
 import dev.weir.core.job.Layout;
 import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Scanner;
 import dev.weir.query.scan.Sale.Form;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,26 +25,33 @@ class AllocationTest {
   private static final int EVENTS = 4000;
 
   private final Random random = new Random(1);
-  private final Scanner scanner = new Pipeline(LAYOUT, random).newScanner(0);
+  private final Scanner scanner = new Pipeline(LAYOUT, random).newScanner();
 
   @ParameterizedTest
   @EnumSource(Form.class)
   void noEventOfAKnownStratumAllocates(Form form) {
-    scanner.begin(0, 0, Pipeline.AMPLE, new Plans(LAYOUT, 1));
+    scanner.begin(0, Pipeline.AMPLE, (reservoir, s, shard, c, keyed) -> reservoir.resize(5, 1e9f));
+    Consumer<Block> sampleRange =
+        block -> {
+          scanner.readInRange(0, block, false);
+          scanner.endRange(0, 0, EVENTS, EVENTS);
+        };
 
-    for (Budget budget : List.of(Budget.EXACT, new Budget(1, 0.01), new Budget(0.999, 0.01))) {
-      scanner.offer(block(3, form), budget);
-      assertThat(bytesToScan(block(3, form), budget)).as("%s", budget).isLessThan(EVENTS);
+    for (Consumer<Block> scan :
+        List.of(b -> scanner.read(0, b, true), b -> scanner.read(0, b, false), sampleRange)) {
+      scan.accept(block(3, form));
+      assertThat(bytesToScan(block(3, form), scan)).isLessThan(EVENTS);
     }
   }
 
   @ParameterizedTest
   @EnumSource(names = {"KEYED", "UNKEYED"})
   void aFloodOfNewStrataAllocatesNothingOnceTheRoomIsFull(Form form) {
-    scanner.begin(0, 0, 100, new Plans(LAYOUT, 1));
-    scanner.offer(block(1_000_000, form), Budget.ON_TARGET);
+    scanner.begin(0, 100, new Plans(LAYOUT, 1));
+    scanner.read(0, block(1_000_000, form), false);
 
-    assertThat(bytesToScan(block(1_000_000, form), Budget.ON_TARGET)).isLessThan(EVENTS);
+    assertThat(bytesToScan(block(1_000_000, form), b -> scanner.read(0, b, false)))
+        .isLessThan(EVENTS);
   }
 
   private Block block(int shops, Form form) {
@@ -52,11 +59,9 @@ class AllocationTest {
         0, Stream.generate(() -> Sale.random(random, shops, form)).limit(EVENTS).toList());
   }
 
-  private long bytesToScan(Block block, Budget budget) {
+  private long bytesToScan(Block block, Consumer<Block> scan) {
     long before = THREADS.getCurrentThreadAllocatedBytes();
-    boolean opened = scanner.offer(block, budget);
-    long bytes = THREADS.getCurrentThreadAllocatedBytes() - before;
-    assertThat(opened).isTrue();
-    return bytes;
+    scan.accept(block);
+    return THREADS.getCurrentThreadAllocatedBytes() - before;
   }
 }

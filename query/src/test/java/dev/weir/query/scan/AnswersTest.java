@@ -6,7 +6,6 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Trail;
@@ -228,11 +227,13 @@ class AnswersTest {
 
     for (Pipeline.Scanned original : run.scanned()) {
       Trail trail = Trail.parse(original.output().trail().toBytes()).orElseThrow();
-      Scanner scanner = run.newScanner(trail.span().partition());
-      scanner.begin(trail);
-      original.blocks().forEach(block -> trail.replay(block, scanner));
+      Trail.Log log =
+          (partition, from, to, each) ->
+              original.blocks().get(partition).stream()
+                  .filter(block -> block.baseOffset() < to && block.nextOffset() > from)
+                  .forEach(each);
 
-      assertThat(bytes(scanner.finish(trail.span()))).isEqualTo(bytes(original.output()));
+      assertThat(bytes(trail.replay(run.newScanner(), log))).isEqualTo(bytes(original.output()));
     }
   }
 

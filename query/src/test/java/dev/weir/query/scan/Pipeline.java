@@ -3,27 +3,31 @@ package dev.weir.query.scan;
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
 import dev.weir.core.job.Layout;
+import dev.weir.core.job.Stratum;
 import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Cover;
 import dev.weir.core.merge.OutlierMemory;
 import dev.weir.core.merge.Planner;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Reservoir;
 import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Slice;
 import dev.weir.core.sample.Span;
 import dev.weir.query.Decoders;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Takes windows of sales from bytes to results, as a job does: through scanners that live on from
+ * Takes windows of sales from bytes to results, as a job does: through a scanner that lives on from
  * window to window, the wire, several shards and their plans. Blocks and partials end at random.
  */
 final class Pipeline {
@@ -33,17 +37,18 @@ final class Pipeline {
   private static final int PARTITIONS = 2;
   private static final int SHARDS = 3;
 
-  /** A span's input, and what a scanner made of it. */
-  record Scanned(List<Block> blocks, Scanner.Output output) {}
+  /** A partial's input by partition, and what the scanner made of it. */
+  record Scanned(List<List<Block>> blocks, Scanner.Output output) {}
 
   private final Layout layout;
   private final Random random;
   private final long seed;
-  private final List<Scanner> scanners;
+  private final Scanner scanner;
   private final List<Planner> planners;
   private final List<Scanned> scanned = new ArrayList<>();
   private final long[] positions = new long[PARTITIONS];
   private Plans plans;
+  private Budget budget;
   private long windowMs;
   private int readerRoom = AMPLE;
   private int mergerRoom = AMPLE;
@@ -52,15 +57,14 @@ final class Pipeline {
     this.layout = layout;
     this.random = random;
     seed = random.nextLong();
-    scanners = IntStream.range(0, PARTITIONS).mapToObj(this::newScanner).toList();
+    scanner = newScanner();
     planners = IntStream.range(0, SHARDS).mapToObj(shard -> new Planner(layout)).toList();
     plans = new Plans(layout, SHARDS);
   }
 
-  Scanner newScanner(int partition) {
+  Scanner newScanner() {
     return new Scanner(
-        new Scanner.Setup(layout, Decoders.of(layout.job()), seed, SHARDS, (p, offset, why) -> {}),
-        partition);
+        new Scanner.Setup(layout, Decoders.of(layout.job()), seed, SHARDS, (p, offset, why) -> {}));
   }
 
   Pipeline withRoom(int inReader, int inMerger) {
@@ -77,52 +81,75 @@ final class Pipeline {
   List<Result> window(List<Sale> sales, Supplier<Budget> budgets) {
     windowMs += layout.job().windowMs();
     int half = sales.size() / 2;
-    List<List<Scanner.Output>> outputs =
+    List<Deque<Sale>> left =
         List.of(
-            scan(0, sales.subList(0, half), budgets),
-            scan(1, sales.subList(half, sales.size()), budgets));
+            new ArrayDeque<>(sales.subList(0, half)),
+            new ArrayDeque<>(sales.subList(half, sales.size())));
+    List<Scanner.Output> outputs = new ArrayList<>();
+    do {
+      outputs.add(scan(left, outputs.isEmpty(), budgets));
+    } while (!left.stream().allMatch(Deque::isEmpty));
     return IntStream.range(0, SHARDS).mapToObj(shard -> merge(shard, outputs)).toList();
   }
 
-  private List<Scanner.Output> scan(int partition, List<Sale> sales, Supplier<Budget> budgets) {
-    Scanner scanner = scanners.get(partition);
-    List<Scanner.Output> outputs = new ArrayList<>();
-    int next = 0;
-    do {
-      long from = positions[partition];
-      scanner.begin(windowMs, from, readerRoom, plans);
-      List<Block> blocks = new ArrayList<>();
-      while (next < sales.size() && random.nextInt(12) > 0) {
-        int end = Math.min(sales.size(), next + 1 + random.nextInt(40));
-        Block block = new SaleBlock(positions[partition], sales.subList(next, end));
-        scanner.offer(block, budgets.get());
-        blocks.add(block);
+  private Scanner.Output scan(List<Deque<Sale>> left, boolean opens, Supplier<Budget> budgets) {
+    long[] from = positions.clone();
+    List<List<Block>> blocks = List.of(new ArrayList<>(), new ArrayList<>());
+    scanner.begin(windowMs, readerRoom, this::size);
+    while (random.nextInt(24) > 0) {
+      int partition = random.nextInt(PARTITIONS);
+      Deque<Sale> sales = left.get(partition);
+      int length = Math.min(sales.size(), 1 + random.nextInt(40));
+      if (length > 0) {
+        Block block =
+            new SaleBlock(
+                positions[partition], Stream.generate(sales::remove).limit(length).toList());
+        budget = budgets.get();
+        read(partition, block);
+        blocks.get(partition).add(block);
         positions[partition] = block.nextOffset();
-        next = end;
       }
-      Span span =
-          new Span(
-              scanned.size(),
-              windowMs,
-              partition,
-              from,
-              positions[partition],
-              outputs.isEmpty(),
-              next == sales.size(),
-              false);
-      Scanner.Output output = scanner.finish(span);
-      outputs.add(output);
-      scanned.add(new Scanned(blocks, output));
-    } while (next < sales.size());
-    return outputs;
+    }
+    List<Span> spans =
+        IntStream.range(0, PARTITIONS)
+            .mapToObj(p -> new Span(p, from[p], positions[p], opens, left.get(p).isEmpty(), false))
+            .toList();
+    Scanner.Output output = scanner.finish(new Partial.Header(scanned.size(), 0, windowMs, spans));
+    scanned.add(new Scanned(blocks, output));
+    return output;
   }
 
-  private Result merge(int shard, List<List<Scanner.Output>> outputs) {
-    Function<Scanner.Output, Partial> received =
-        output -> Partial.parse(output.partials().get(shard).toBytes()).orElseThrow();
-    List<Tiling> tilings =
-        outputs.stream().map(all -> Tiling.of(all.stream().map(received).toList())).toList();
-    WindowSums sums = new WindowSums(layout, tilings, mergerRoom);
+  private void read(int partition, Block block) {
+    if (budget.keep() == 1) {
+      scanner.read(partition, block, budget.decodesAll());
+      return;
+    }
+    int read = (int) Math.ceil(budget.keep() * block.events());
+    long start = block.baseOffset() + random.nextInt(block.events());
+    long wrapped = start + read - block.events();
+    scanner.readInRange(partition, Slice.of(block, start, start + read), budget.decodesAll());
+    scanner.readInRange(partition, Slice.of(block, 0, wrapped), budget.decodesAll());
+    scanner.endRange(partition, block.baseOffset(), read, block.events() - read);
+    if (random.nextBoolean()) {
+      scanner.endBlock();
+    }
+  }
+
+  private void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
+    if (budget.effort() >= 1) {
+      plans.size(reservoir, stratum, shard, channel, keyed);
+    } else {
+      double capacity = budget.effort() * Plans.unplannedCapacity(layout);
+      reservoir.resize((float) capacity, Float.POSITIVE_INFINITY);
+    }
+  }
+
+  private Result merge(int shard, List<Scanner.Output> outputs) {
+    List<Partial> received =
+        outputs.stream()
+            .map(output -> Partial.parse(output.partials().get(shard).toBytes()).orElseThrow())
+            .toList();
+    WindowSums sums = new WindowSums(layout, Cover.of(received), PARTITIONS, mergerRoom);
     Planner planner = planners.get(shard);
     Result result =
         Answering.result(layout, windowMs, shard, sums, planner.doubts(sums, OutlierMemory.EMPTY));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.query.JobFile;
 import dev.weir.query.scan.Sale.Form;
 import java.util.Collections;

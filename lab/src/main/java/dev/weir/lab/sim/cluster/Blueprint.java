@@ -1,12 +1,9 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.control.Controller;
-import dev.weir.core.control.LoadShedder;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Schedule;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.network.Hardware;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Everything that decides a run.
@@ -20,40 +17,31 @@ public record Blueprint(
     List<Machine> machines,
     int shards,
     Prices prices,
-    Supplier<Controller> controllers,
+    Hardware hardware,
     long planDelayMs,
     boolean keepsLog,
-    Backup backup,
     long seed) {
 
   public static final long NEVER = 1L << 40;
 
-  /** With the product's controller, prompt plans, and no memory of input once it is read. */
+  /** With a steady network, prompt plans, and no memory of input once it is read. */
   public static Blueprint of(
       Job job, Producers producers, List<Machine> machines, int shards, Prices prices, long seed) {
-    Supplier<Controller> shedders = () -> new LoadShedder(new Schedule(job), false);
-    return new Blueprint(
-        job, producers, machines, shards, prices, shedders, 0, false, Backup.RESCUE, seed);
+    return new Blueprint(job, producers, machines, shards, prices, Hardware.STEADY, 0, false, seed);
   }
 
-  public Blueprint withControllers(Supplier<Controller> other) {
+  public Blueprint on(Hardware other) {
     return new Blueprint(
-        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, backup, seed);
+        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
   }
 
   public Blueprint withPlanDelayMs(long ms) {
-    return new Blueprint(
-        job, producers, machines, shards, prices, controllers, ms, keepsLog, backup, seed);
+    return new Blueprint(job, producers, machines, shards, prices, hardware, ms, keepsLog, seed);
   }
 
   public Blueprint keepingLog() {
     return new Blueprint(
-        job, producers, machines, shards, prices, controllers, planDelayMs, true, backup, seed);
-  }
-
-  public Blueprint withBackup(Backup other) {
-    return new Blueprint(
-        job, producers, machines, shards, prices, controllers, planDelayMs, keepsLog, other, seed);
+        job, producers, machines, shards, prices, hardware, planDelayMs, true, seed);
   }
 
   int partitions() {

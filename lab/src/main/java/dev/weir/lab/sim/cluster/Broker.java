@@ -1,6 +1,8 @@
 package dev.weir.lab.sim.cluster;
 
-/** The state of whoever leads a third of all partitions. An election looks like a short outage. */
+import dev.weir.lab.sim.network.Link;
+
+/** The state of whoever leads a share of all partitions. An election looks like a short outage. */
 final class Broker {
 
   /** Until then it takes no writes and answers nobody. */
@@ -15,12 +17,18 @@ final class Broker {
   long skewMs;
 
   private final int id;
+  private final Link link;
 
   /** Never steps back, as the proof that an idle window has closed assumes. */
   private long clockMs;
 
-  Broker(int id) {
+  Broker(int id, Link link) {
     this.id = id;
+    this.link = link;
+  }
+
+  Link link() {
+    return link;
   }
 
   int id() {

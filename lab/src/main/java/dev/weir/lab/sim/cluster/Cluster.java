@@ -7,8 +7,12 @@ import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Result;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
+import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
+import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.network.Network;
+import dev.weir.lab.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,17 +32,17 @@ public final class Cluster {
 
   public static final long STEP_MS = 10;
 
-  private static final int BROKERS = 3;
   private static final double RATE_WORTH_MORE_THREADS = 2e6;
 
   private final Blueprint blueprint;
   private final Layout layout;
   private final SplittableRandom random;
-  private final List<Broker> brokers = IntStream.range(0, BROKERS).mapToObj(Broker::new).toList();
+  private final Network network;
+  private final List<Broker> brokers;
   private final List<Partition> partitions;
   private final List<Shard> shards;
   private final List<Node> nodes = new ArrayList<>();
-  private final RescueTopic rescueTopic = new RescueTopic(broker(2));
+  private final RescueTopic rescueTopic;
   private final Group group = new Group(this);
   private final Invariants invariants = new Invariants(this);
   private final Witness witness;
@@ -56,6 +60,12 @@ public final class Cluster {
     layout = new Layout(blueprint.job());
     random = new SplittableRandom(blueprint.seed());
     witness = new Witness(blueprint.job(), blueprint.shards());
+    network = new Network(blueprint.hardware(), nowMs, STEP_MS, blueprint.seed());
+    brokers =
+        IntStream.range(0, blueprint.hardware().brokers())
+            .mapToObj(id -> new Broker(id, network.addBroker()))
+            .toList();
+    rescueTopic = new RescueTopic(broker(2));
     partitions =
         IntStream.range(0, blueprint.partitions())
             .mapToObj(p -> new Partition(List.of(broker(p), broker(p + 1), broker(p + 2))))
@@ -86,6 +96,7 @@ public final class Cluster {
     }
     brokers.forEach(broker -> broker.advance(nowMs));
     partitions.forEach(partition -> partition.step(nowMs, witness::appended));
+    network.beginStep(nowMs);
     boolean heavy =
         blueprint.producers().traffic().load().eventsPerSecond() > RATE_WORTH_MORE_THREADS;
     (heavy ? nodes.parallelStream() : nodes.stream()).forEach(node -> node.work(nowMs));
@@ -131,44 +142,57 @@ public final class Cluster {
   }
 
   Node start(Machine machine) {
-    Node node = new Node(this, "node-" + (10_000 + nodesStarted++), machine, random.split());
+    String name = "node-" + (10_000 + nodesStarted++);
+    Node node = new Node(this, name, machine, network.addNode(), random.split());
     nodes.add(node);
     return node;
   }
 
   /** Says whether it was alive. */
   boolean kill(Node node) {
+    network.remove(node.link());
     return nodes.remove(node);
   }
 
-  /** A lane's parcels go out in order, so any shard's broker can hold them up. */
-  boolean takesPartials() {
-    return shards.stream().allMatch(shard -> shard.leader().isUp(nowMs));
+  void saveTrail(Scanner.Output output) {
+    invariants.saved(output.trail());
   }
 
-  void save(Scanner.Output output, boolean byZombie) {
-    invariants.saved(output.trail(), output.partials().get(0));
-    for (int shard = 0; shard < shards.size(); shard++) {
-      byte[] bytes = output.partials().get(shard).toBytes();
-      witness.sent(output.partials().get(shard), bytes.length);
-      if (partialsToCorrupt > 0) {
-        partialsToCorrupt--;
-        bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-        mark(Mark.PARTIAL_CORRUPT);
-      }
-      shards.get(shard).append(bytes);
+  void savePartial(int shard, Partial partial, byte[] bytes) {
+    invariants.saved(shard, partial);
+    witness.sent(partial, bytes.length);
+    byte[] stored = bytes;
+    if (partialsToCorrupt > 0) {
+      partialsToCorrupt--;
+      stored = bytes.clone();
+      stored[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      mark(Mark.PARTIAL_CORRUPT);
     }
-    if (byZombie) {
-      mark(Mark.PARTIAL_FROM_A_ZOMBIE);
-    }
+    shards.get(shard).append(stored);
     if (partialsToRepeat > 0) {
       partialsToRepeat--;
-      after(random.nextLong(3000), () -> save(output, false));
+      after(random.nextLong(3000), () -> savePartial(shard, partial, bytes));
     }
   }
 
-  void reached(int partition, Checkpoint checkpoint) {
-    group.commit(partition, checkpoint);
+  /** What producers are sending now, in all. */
+  double inputBytesPerSecond() {
+    Traffic traffic = blueprint.producers().traffic();
+    return EventBlock.BYTES_PER_OFFSET
+        * traffic.load().eventsPerSecond()
+        * Math.max(1, traffic.bursts().factorAt(elapsedMs()));
+  }
+
+  /** The share of the input so far that went to the partitions which a broker leads. */
+  double inputShareOf(Broker broker) {
+    double all = (double) partitions.stream().mapToLong(Partition::end).sum();
+    return partitions.stream().filter(p -> p.leader() == broker).mapToLong(Partition::end).sum()
+        / Math.max(1, all);
+  }
+
+  void commit(int partition, Group.Commit commit) {
+    group.commit(partition, commit);
+    Checkpoint checkpoint = commit.checkpoint();
     if (!blueprint.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
       // A rescuer may be reading the same offsets.
       after(
@@ -222,7 +246,7 @@ public final class Cluster {
   }
 
   Broker broker(int number) {
-    return brokers.get(number % BROKERS);
+    return brokers.get(number % brokers.size());
   }
 
   Broker coordinator() {

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.lab.sim.network.Link;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -30,7 +31,11 @@ public enum Fault {
   RETENTION(1_000),
   ROLLING_RESTART(10_000),
   SCALE_OUT_AND_IN(30_000),
-  ALL_DOWN(150_000);
+  ALL_DOWN(150_000),
+  /** A node's link carries only a part of a reader's input. */
+  SLOW_LINK(20_000),
+  /** A broker can serve only half of what is written to it. */
+  SLOW_BROKER(60_000);
 
   private static final long SHORTEST_MS = 500;
 
@@ -101,6 +106,12 @@ public enum Fault {
           cluster.partition(random.nextInt(cluster.blueprint().partitions())).expireAll();
       case ROLLING_RESTART -> rollingRestart(cluster, nodes, forMs / nodes.size());
       case SCALE_OUT_AND_IN -> visit(cluster, node.machine(), forMs);
+      case SLOW_LINK -> {
+        long readers = Math.max(1, nodes.stream().filter(each -> each.machine().reads()).count());
+        double share = random.nextDouble(0.1, 0.8) / (double) readers;
+        slow(cluster, node.link(), share, forMs);
+      }
+      case SLOW_BROKER -> slow(cluster, broker.link(), cluster.inputShareOf(broker) / 2, forMs);
       case ALL_DOWN -> nodes.forEach(each -> restart(cluster, each, forMs));
     }
     return forMs + TRAP_MS;
@@ -121,6 +132,14 @@ public enum Fault {
           });
     }
     cluster.after(TRAP_MS, () -> cluster.nodes().forEach(Node::clearTraps));
+  }
+
+  /** Caps a link at a share of the whole input. A broker that leads no input is left alone. */
+  private static void slow(Cluster cluster, Link link, double share, long forMs) {
+    if (share > 0) {
+      link.limit(share * cluster.inputBytesPerSecond());
+      cluster.after(forMs, () -> link.limit(Double.POSITIVE_INFINITY));
+    }
   }
 
   private static void restart(Cluster cluster, Node node, long afterMs) {

@@ -14,6 +14,9 @@ import java.util.Optional;
 /** The consumer group: sessions, rebalances by the real {@link Placement}, and checkpoints. */
 final class Group {
 
+  /** A checkpoint is marked as the last if its writer will read no more of the partition. */
+  record Commit(Checkpoint checkpoint, boolean isLast) {}
+
   private static final long SESSION_MS = 1500;
 
   /** A heartbeat to learn of it, then a join and a sync. */
@@ -24,7 +27,7 @@ final class Group {
 
   private final Cluster cluster;
   private final Map<Node, Long> heardMs = new LinkedHashMap<>();
-  private final Map<Integer, List<Checkpoint>> checkpoints = new HashMap<>();
+  private final Map<Integer, List<Commit>> checkpoints = new HashMap<>();
   private Map<String, Placement.Share> shares = Map.of();
   private int generation;
   private long unsettledMs = CALM;
@@ -98,13 +101,15 @@ final class Group {
     return Optional.ofNullable(shares.get(node.name()));
   }
 
-  void commit(int partition, Checkpoint checkpoint) {
-    checkpoints.computeIfAbsent(partition, p -> new ArrayList<>()).add(checkpoint);
+  void commit(int partition, Commit commit) {
+    checkpoints.computeIfAbsent(partition, p -> new ArrayList<>()).add(commit);
   }
 
-  Checkpoint checkpoint(int partition) {
-    List<Checkpoint> all = checkpoints.getOrDefault(partition, List.of());
-    return all.isEmpty() ? Checkpoint.startOf(Jobs.START_MS) : all.get(all.size() - 1);
+  Commit committed(int partition) {
+    List<Commit> all = checkpoints.getOrDefault(partition, List.of());
+    return all.isEmpty()
+        ? new Commit(Checkpoint.startOf(Jobs.START_MS), false)
+        : all.get(all.size() - 1);
   }
 
   /** Loses each partition's latest checkpoints. */

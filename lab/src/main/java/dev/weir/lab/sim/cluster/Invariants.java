@@ -2,58 +2,59 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.merge.Answering;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Extent;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Tiling;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Span;
 import dev.weir.core.sample.Trail;
-import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.PackedDecoder;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The design's invariants, checked against the log at the moment that a result is committed. */
 final class Invariants {
 
   private final Cluster cluster;
-  private final Map<Long, Span> spans = new HashMap<>();
-
-  /** The events of each span that read none. */
-  private final Map<Long, Long> whollySkipped = new HashMap<>();
-
+  private final Map<Long, Partial.Header> headers = new HashMap<>();
   private final Map<Long, byte[]> trails = new HashMap<>();
   private final Map<List<Long>, Long> reportedTo = new HashMap<>();
+  private final Set<List<Long>> partials = new HashSet<>();
   private final Set<List<Long>> published = new HashSet<>();
 
   Invariants(Cluster cluster) {
     this.cluster = cluster;
   }
 
-  void saved(Trail trail, Partial partial) {
-    Span span = trail.span();
-    if (!partial.readAny()) {
-      whollySkipped.put(span.id(), partial.counts().events());
-    }
-    if (spans.put(span.id(), span) != null) {
-      cluster.mark(Mark.PARTIAL_REPEATED);
+  void saved(Trail trail) {
+    Partial.Header header = trail.header();
+    if (headers.put(header.id(), header) != null) {
       return;
     }
     if (cluster.blueprint().keepsLog()) {
-      trails.put(span.id(), trail.toBytes());
+      trails.put(header.id(), trail.toBytes());
     }
-    List<Long> where = List.of(span.windowMs(), (long) span.partition());
-    if (span.from() < reportedTo.getOrDefault(where, 0L)) {
-      cluster.mark(Mark.PARTIALS_OVERLAPPED);
+    for (Span span : header.spans()) {
+      List<Long> where = List.of(header.windowMs(), (long) span.partition());
+      if (span.from() < reportedTo.getOrDefault(where, 0L)) {
+        cluster.mark(Mark.PARTIALS_OVERLAPPED);
+      }
+      reportedTo.merge(where, span.to(), Math::max);
     }
-    reportedTo.merge(where, span.to(), Math::max);
+  }
+
+  void saved(int shard, Partial partial) {
+    if (!partials.add(List.of(partial.header().id(), (long) shard))) {
+      cluster.mark(Mark.PARTIAL_REPEATED);
+    }
   }
 
   void published(Result result, Decision decision) {
@@ -68,17 +69,22 @@ final class Invariants {
             .toList()
             .equals(IntStream.range(0, width).boxed().toList()),
         "a result accounts for each partition once");
+    Map<Integer, List<Span>> spans =
+        decision.partials().stream()
+            .flatMap(id -> headers.get(id).spans().stream())
+            .sorted(Comparator.comparingLong(Span::from).thenComparingLong(Span::to))
+            .collect(Collectors.groupingBy(Span::partition));
     long unreported = 0;
     for (Decision.Used used : decision.used()) {
-      unreported += checkTiling(result.windowMs(), used);
-      if (used.spans().stream().allMatch(whollySkipped::containsKey)) {
-        unreported += used.spans().stream().mapToLong(whollySkipped::get).sum();
-      }
+      unreported +=
+          checkSpans(result.windowMs(), used, spans.getOrDefault(used.partition(), List.of()));
     }
     require(
         result.eventsMissing().orElse(unreported) == unreported,
         "every offset is read, shed or counted as missing");
-    require(allowsForMissing(result), "missing input widens a sum by its worst case");
+    require(result.eventsUnread() <= unreported, "only a missing offset counts as unread");
+    require(allowsForLost(result), "lost input widens a sum by its worst case");
+    require(flagsMissing(result), "missing input is flagged, and leaves no tight bound");
     if (cluster.blueprint().keepsLog()) {
       require(replay(decision).equals(result), "the recorded decisions reproduce the result");
       cluster.mark(Mark.RESULT_REPLAYED);
@@ -86,71 +92,73 @@ final class Invariants {
   }
 
   /** The first measure of every simulated query is a sum of costs. */
-  private boolean allowsForMissing(Result result) {
+  private boolean allowsForLost(Result result) {
     double missing =
         result.eventsMissing().stream().asDoubleStream().findAny().orElse(Double.POSITIVE_INFINITY);
-    double worstCase = missing * cluster.layout().cap(1);
-    return missing == 0
+    double worstCase = (missing - (double) result.eventsUnread()) * cluster.layout().cap(1);
+    return worstCase == 0
         || result.answers().stream()
             .flatMap(answer -> answer.rows().stream())
             .map(row -> row.measures().get(0))
             .allMatch(sum -> sum.high() >= sum.low() + worstCase);
   }
 
+  private static boolean flagsMissing(Result result) {
+    return result.eventsMissing().orElse(1) == 0
+        || result.answers().stream()
+            .flatMap(answer -> answer.rows().stream())
+            .allMatch(
+                row ->
+                    row.reasons().contains(Result.Reason.MISSING_INPUT)
+                        && row.measures().get(0).high() > row.measures().get(0).low());
+  }
+
   void held(long mergerBytes) {
     require(mergerBytes <= 2 * Replica.MOST_BYTES, "a merger's memory is bounded");
   }
 
-  /** Gives the window's offsets that are in none of the spans. */
-  private long checkTiling(long windowMs, Decision.Used used) {
+  /** Gives the window's offsets that are in none of a partition's spans, which are in order. */
+  private long checkSpans(long windowMs, Decision.Used used, List<Span> spans) {
     Partition log = cluster.partition(used.partition());
     long endMs = windowMs + Jobs.WINDOW_MS;
     long first = log.firstOffsetOf(windowMs);
     long end = log.firstOffsetOf(endMs);
+    boolean hasEnded = end < log.end() || log.leader().clockMs() >= endMs;
     long reached = 0;
     long unreported = end - first;
-    for (long id : used.spans()) {
-      Span span = spans.get(id);
-      require(span.from() >= reached, "no offset is counted twice");
-      reached = span.to();
-      unreported -= span.to() - span.from();
+    for (Span span : spans) {
+      require(span.from() >= reached || span.length() == 0, "no offset is counted twice");
+      reached = Math.max(reached, span.to());
+      unreported -= span.length();
       if (!span.lossy()) {
         require(span.from() >= first && span.to() <= end, "an offset is in its own window");
       }
       if (!used.lossy()) {
-        require(
-            !span.closes()
-                || (span.to() == end && (end < log.end() || log.leader().clockMs() >= endMs)),
-            "a window closes on proof");
+        require(!span.closes() || (span.to() == end && hasEnded), "a window closes on proof");
       }
+    }
+    Extent extent = used.extent();
+    if (!used.lossy()) {
+      require(!extent.closed() || (extent.to() == end && hasEnded), "a window is counted on proof");
     }
     return unreported;
   }
 
   private Result replay(Decision recorded) {
     Decision decision = Decision.parse(recorded.toBytes()).orElseThrow();
-    List<Tiling> tilings = new ArrayList<>();
-    for (Decision.Used used : decision.used()) {
-      List<Partial> chain =
-          used.spans().stream().map(id -> rescan(id).get(decision.shard())).toList();
-      tilings.add(Tiling.chosen(chain, used.lossy()));
-    }
-    WindowSums sums = new WindowSums(cluster.layout(), tilings, decision.room());
+    List<Partial> again =
+        decision.partials().stream().map(id -> rescan(id).get(decision.shard())).toList();
+    WindowSums sums =
+        new WindowSums(cluster.layout(), again, decision.used(), decision.past(), decision.room());
     return Answering.result(
         cluster.layout(), decision.windowMs(), decision.shard(), sums, decision.doubts());
   }
 
-  private List<Partial> rescan(long spanId) {
-    Trail trail = Trail.parse(trails.get(spanId)).orElseThrow();
-    int partition = trail.span().partition();
-    Scanner scanner =
-        new Scanner(cluster.scanning(new PackedDecoder(cluster.blueprint().job())), partition);
-    scanner.begin(trail);
-    for (EventBlock block :
-        cluster.partition(partition).between(trail.readFrom(), trail.span().to())) {
-      trail.replay(block, scanner);
-    }
-    return scanner.finish(trail.span()).partials();
+  private List<Partial> rescan(long id) {
+    Scanner scanner = new Scanner(cluster.scanning(new PackedDecoder(cluster.blueprint().job())));
+    Trail.Log log =
+        (partition, from, to, each) -> cluster.partition(partition).between(from, to).forEach(each);
+    return Trail.parse(trails.get(id)).orElseThrow().replay(scanner, log).partials();
   }
 
   private static void require(boolean holds, String invariant) {

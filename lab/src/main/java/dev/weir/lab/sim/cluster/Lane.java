@@ -1,89 +1,58 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.control.Controller;
 import dev.weir.core.control.Plans;
 import dev.weir.core.fetch.InputFeed;
-import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.lab.sim.model.PackedDecoder;
-import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
-/** Runs the engine's own {@link Reader} and {@link InputFeed}, and charges them to a CPU quota. */
+/**
+ * Runs the engine's own {@link Reader} and {@link InputFeed}, on a clock that their work advances.
+ */
 final class Lane {
 
-  /** In one step of the cluster, as on a network where each takes a millisecond. */
-  private static final int MOST_ROUND_TRIPS = 10;
+  /** What a turn of the loop takes, for its system calls. */
+  private static final double TURN_MS = 0.05;
 
-  /** A trail and then its partials, each replicated. */
-  static final long SAVE_MS = 20;
-
-  /** As under a cgroup's quota, unused CPU can be saved up only for a moment. */
-  private static final long SAVED_UP_MS = 20;
-
-  /** A finished span on its way to Kafka. */
-  private static final class Parcel {
-    final Scanner.Output output;
-    final Optional<Checkpoint> checkpoint;
-    final long dueMs;
-    boolean landed;
-
-    Parcel(Scanner.Output output, Optional<Checkpoint> checkpoint, long dueMs) {
-      this.output = output;
-      this.checkpoint = checkpoint;
-      this.dueMs = dueMs;
-    }
-  }
+  /** A response of 4 MB is about this much work for a core, so a smaller core gets less. */
+  private static final double RESPONSE_MS = 15;
 
   private final Cluster cluster;
   private final Node node;
-  private final boolean isSecond;
   private final Prices prices;
   private final PackedDecoder decoder;
+  private final LaneClock clock = new LaneClock(this::cpuNs);
   private final Reader reader;
-  private final Queue<Parcel> outbox = new ArrayDeque<>();
+  private final Outbox outbox;
   private final SimulatedInputLog log;
   private final InputFeed feed;
   private final Map<Integer, Checkpoint> saved = new HashMap<>();
   private long chargedNs;
-  private double grantedNs;
   private long tickedMs;
+  private double waitedMs;
+  private boolean ticksNext;
   private long nextAskMs;
-  private boolean hearingAnswers;
 
-  /** {@code isSecond} is for a {@link StandingReader}. */
-  Lane(
-      Cluster cluster,
-      Node node,
-      SplittableRandom spanIds,
-      Controller controller,
-      boolean isSecond) {
-    this.isSecond = isSecond;
+  Lane(Cluster cluster, Node node, SplittableRandom ids) {
     this.cluster = cluster;
     this.node = node;
     Blueprint blueprint = cluster.blueprint();
     prices = blueprint.prices();
     decoder = new PackedDecoder(blueprint.job());
+    outbox = new Outbox(cluster, node, this::reached);
     reader =
-        new Reader(
-            new Reader.Setup(
-                cluster.scanning(decoder),
-                controller,
-                false,
-                this::post,
-                spanIds::nextLong,
-                this::cpuNs));
+        new Reader(new Reader.Setup(cluster.scanning(decoder), false, this::post, ids::nextLong));
     reader.room(node.machine().room());
-    log = new SimulatedInputLog(cluster, node, ns -> chargedNs += ns);
+    long offsets = (long) (node.machine().cores() * RESPONSE_MS * 1e6 / prices.exactNs());
+    log = new SimulatedInputLog(cluster, node, clock, offsets, ns -> chargedNs += ns);
     feed =
         new InputFeed(
             reader, log, (partition, from, to, why) -> cluster.mark(Mark.INPUT_DELETED_UNREAD));
@@ -114,96 +83,98 @@ final class Lane {
     return lagMs;
   }
 
-  void take(List<Integer> partitions) {
-    reader.partitions().stream().filter(p -> !partitions.contains(p)).forEach(reader::release);
-    saved.keySet().retainAll(partitions);
-    for (int partition : partitions) {
-      if (!reader.partitions().contains(partition)) {
-        saved.put(partition, cluster.group().checkpoint(partition));
-        reader.assign(partition, saved.get(partition));
-        tickedMs = 0;
-      }
-    }
+  void assign(int partition, Checkpoint checkpoint) {
+    saved.put(partition, checkpoint);
+    reader.assign(partition, checkpoint);
+    ticksNext = true;
+  }
+
+  /** Gives up partitions, and says where to carry on once what it has read is saved. */
+  void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
+    saved.keySet().removeAll(partitions);
+    Map<Integer, Checkpoint> next = reader.release(partitions);
+    outbox.whenSaved(() -> successor.accept(next));
+  }
+
+  /** See {@link Reader#rescue}. */
+  void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished, long nowMs) {
+    reader.rescue(tasks, unfinished, nowMs);
+    ticksNext = true;
   }
 
   /** Does a step's work with so many cores. It writes to nothing that is shared. */
   void work(long nowMs, double cores) {
-    grantedNs =
-        Math.min(grantedNs + cores * Cluster.STEP_MS * 1e6, cpuNs() + cores * SAVED_UP_MS * 1e6);
-    if (!hasCpu()) {
-      return;
-    }
-    if (nowMs - tickedMs >= Reader.TICK_MS) {
-      tickedMs = nowMs;
-      nextAskMs = nowMs;
-      Plans plans = node.plans();
-      reader.follow(plans, plans.settledBeforeMs());
-      reader.tick(nowMs, node.cores());
-    }
-    long offsetsInAStep = (long) (cores * Cluster.STEP_MS * 1e6 / prices.exactNs());
-    for (int round = 0; round < MOST_ROUND_TRIPS && hasCpu() && step(nowMs, offsetsInAStep); ) {
-      round++;
+    clock.runOn(cores);
+    clock.waitUntil((double) nowMs);
+    log.serve();
+    double endMs = (double) (nowMs + Cluster.STEP_MS);
+    while (clock.nowMs() < endMs) {
+      if (turn()) {
+        clock.waitUntil(clock.nowMs() + TURN_MS);
+      } else {
+        double dueMs = Math.min(log.nextArrivalMs(), (double) nextAskMs);
+        double untilMs = Math.min(endMs, Math.max(dueMs, clock.nowMs() + TURN_MS));
+        waitedMs += Math.max(0, untilMs - clock.nowMs());
+        clock.waitUntil(untilMs);
+      }
     }
   }
 
   /** One turn of the engine's loop. Says whether anything happened. */
-  private boolean step(long nowMs, long offsets) {
-    if (nowMs >= nextAskMs) {
-      nextAskMs = feed.ask(nowMs);
+  private boolean turn() {
+    attend();
+    if (log.nowMs() >= nextAskMs) {
+      nextAskMs = Math.min(tickedMs + Reader.TICK_MS, feed.ask(log.nowMs()));
     }
     boolean scans = feed.hasArrivals();
-    hearingAnswers = true;
-    boolean heard = log.exchange(offsets);
-    hearingAnswers = false;
-    if (scans) {
-      feed.scan(() -> {});
+    long windowsBefore = sumOfWindows();
+    boolean heard = log.exchange();
+    if (heard && sumOfWindows() > windowsBefore) {
+      cluster.mark(Mark.CLOSED_BY_IDLE_PROOF); // No block is taken before the scan.
     }
-    nextAskMs = scans || heard ? nowMs : nextAskMs;
+    if (scans) {
+      feed.scan(this::attend);
+    }
+    nextAskMs = scans || heard ? 0 : nextAskMs;
     return scans || heard;
   }
 
-  private boolean hasCpu() {
-    return cpuNs() < grantedNs;
+  private long sumOfWindows() {
+    long sum = 0;
+    for (Cursor cursor : reader.liveCursors()) {
+      sum += cursor.windowMs();
+    }
+    return sum;
   }
 
-  private void post(Scanner.Output output, Optional<Checkpoint> checkpoint) {
-    if (hearingAnswers && output.trail().span().closes()) {
-      cluster.mark(
-          checkpoint.isPresent() ? Mark.CLOSED_BY_IDLE_PROOF : Mark.UNREAD_OFFSETS_COUNTED);
-    }
-    chargedNs += output.partials().stream().mapToLong(Partial::strata).sum() * prices.cellNs();
-    long busyMs = (long) (Math.max(0, cpuNs() - grantedNs) / node.cores() / 1e6);
-    long dueMs = cluster.nowMs() + busyMs + SAVE_MS + 2 * node.delayMs();
-    if (isSecond) {
-      long heldMs =
-          new RescueSchedule(cluster.blueprint().job()).dueMs(output.trail().span().windowMs());
-      outbox.add(new Parcel(output, Optional.empty(), Math.max(dueMs, heldMs)));
-    } else {
-      outbox.add(new Parcel(output, checkpoint, dueMs));
+  private void attend() {
+    if (ticksNext || log.nowMs() - tickedMs >= Reader.TICK_MS) {
+      ticksNext = false;
+      double busyShare = Math.max(0, 1 - waitedMs / (double) Math.max(1, log.nowMs() - tickedMs));
+      waitedMs = 0;
+      tickedMs = log.nowMs();
+      nextAskMs = 0;
+      Plans plans = node.plans();
+      reader.follow(plans, plans.settledBeforeMs());
+      reader.tick(tickedMs, busyShare);
     }
   }
 
-  /** Saves the parcels that are due. One that is not acknowledged is sent again later. */
+  private void post(Scanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+    long bytes = output.trail().reservoirs().length;
+    bytes += output.partials().stream().mapToLong(partial -> partial.toBytes().length).sum();
+    chargedNs +=
+        prices.partialsNs(output.partials().stream().mapToLong(Partial::strata).sum(), bytes);
+    outbox.send(output, checkpoints, Math.max((double) cluster.nowMs(), clock.nowMs()));
+  }
+
   void send(long nowMs) {
-    while (!outbox.isEmpty() && outbox.peek().dueMs <= nowMs && cluster.takesPartials()) {
-      Parcel parcel = outbox.peek();
-      int partition = parcel.output.trail().span().partition();
-      boolean owns = node.isCurrent() && reader.partitions().contains(partition);
-      if (!parcel.landed || node.hears()) {
-        cluster.save(parcel.output, !node.isCurrent());
-        if (parcel.checkpoint.isEmpty()) {
-          cluster.mark(Mark.PARTIAL_FROM_A_RESCUER);
-        }
-        parcel.landed = true;
-      }
-      if (!node.hears()) {
-        return;
-      }
-      outbox.remove();
-      parcel.checkpoint.ifPresent(reached -> saved.replace(partition, reached));
-      if (owns) {
-        parcel.checkpoint.ifPresent(reached -> cluster.reached(partition, reached));
-      }
+    outbox.pump(nowMs);
+  }
+
+  private void reached(int partition, Checkpoint checkpoint) {
+    if (saved.replace(partition, checkpoint) != null) {
+      node.membership().reached(partition, checkpoint);
     }
   }
 }

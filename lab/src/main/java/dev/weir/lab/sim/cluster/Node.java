@@ -2,13 +2,12 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.control.Plan;
 import dev.weir.core.control.Plans;
-import dev.weir.core.job.RescueSchedule;
 import dev.weir.engine.group.Placement;
+import dev.weir.lab.sim.network.Link;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -26,16 +25,18 @@ final class Node {
   private final String name;
   private final Machine machine;
   private final long startedMs;
+  private final Link link;
+  private final Producer producer = new Producer(this);
+  private final Producer controlProducer = new Producer(this);
+  private final EdgeLookups edgeLookups;
   private final Lane lane;
+  private final Membership membership;
   private final Rescuer rescuer;
-  private final Optional<StandingReader> standing;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Moment, Runnable> traps = new EnumMap<>(Moment.class);
   private final Plan[] planOfShard;
   private Plans plans;
   private int generation;
-  private List<Integer> given = List.of();
-  private long takeAtMs = Long.MAX_VALUE;
 
   long pausedUntilMs;
   long cutOffUntilMs;
@@ -43,25 +44,24 @@ final class Node {
   /** Until then what it sends arrives, but no answer comes back. */
   long deafUntilMs;
 
-  /** The delay on its link. Under TCP, loss is more delay. */
+  /** What a fault adds to each round trip. Under TCP, loss is more delay. */
   long delayMs;
 
   /** The share of its CPU that a neighbour leaves it. */
   double cpuShare = 1;
 
-  Node(Cluster cluster, String name, Machine machine, SplittableRandom random) {
+  Node(Cluster cluster, String name, Machine machine, Link link, SplittableRandom random) {
     this.cluster = cluster;
     this.name = name;
     this.machine = machine;
+    this.link = link;
     startedMs = cluster.nowMs();
     planOfShard = new Plan[cluster.blueprint().shards()];
     plans = new Plans(cluster.layout(), planOfShard.length);
-    lane = new Lane(cluster, this, random, cluster.blueprint().controllers().get(), false);
-    standing =
-        Optional.of(cluster.blueprint().backup().standingKeep())
-            .filter(keep -> keep > 0)
-            .map(keep -> new StandingReader(cluster, this, random.split(), keep));
+    lane = new Lane(cluster, this, random);
+    membership = new Membership(cluster, this);
     rescuer = new Rescuer(cluster, this);
+    edgeLookups = new EdgeLookups(cluster, this);
   }
 
   /** The part of a step that is safe to run beside other nodes. */
@@ -72,13 +72,10 @@ final class Node {
     if (hears() && generation < cluster.group().generation()) {
       cluster.group().shareOf(this).ifPresent(this::take);
     }
-    if (hears() && nowMs >= takeAtMs) {
-      takeAtMs = Long.MAX_VALUE;
-      lane.take(given);
-    }
+    membership.work(nowMs);
     replicas.values().forEach(replica -> replica.work(nowMs));
-    standing.ifPresent(second -> second.work(nowMs));
-    if (!lane.reader().partitions().isEmpty() || lane.reader().rescues().isUnderWay()) {
+    edgeLookups.work(nowMs);
+    if (machine.reads()) {
       boolean merging = replicas.values().stream().anyMatch(replica -> replica.isBusy(nowMs));
       lane.work(nowMs, merging ? cores() / 2 : cores());
     }
@@ -91,23 +88,20 @@ final class Node {
     }
     if (hears() && cluster.coordinator().isUp(nowMs)) {
       cluster.group().heartbeat(this);
+      if (isCurrent()) {
+        membership.commit();
+      }
     }
+    producer.deliver(nowMs);
+    controlProducer.deliver(nowMs);
     lane.send(nowMs);
-    standing.ifPresent(second -> second.send(nowMs));
-    if (cluster.blueprint().backup().rescues()) {
-      rescuer.step(nowMs, replicas.containsKey(0));
-    }
+    rescuer.step(nowMs, replicas.containsKey(0));
     replicas.values().forEach(replica -> replica.send(nowMs));
   }
 
   private void take(Placement.Share share) {
     generation = cluster.group().generation();
-    given = share.partitions();
-    boolean mayWait =
-        cluster.blueprint().backup().rescues() && !lane.reader().partitions().isEmpty();
-    takeAtMs =
-        mayWait ? new RescueSchedule(cluster.blueprint().job()).takeoverMs(cluster.nowMs()) : 0;
-    standing.ifPresent(StandingReader::reassign);
+    membership.given(share, cluster.nowMs());
     replicas.keySet().retainAll(share.seats().keySet());
     share
         .seats()
@@ -129,7 +123,7 @@ final class Node {
         machine.merges(),
         false,
         generation,
-        given,
+        membership.partitions(),
         List.copyOf(replicas.keySet()));
   }
 
@@ -170,8 +164,7 @@ final class Node {
   }
 
   double cores() {
-    double cores = machine.cores() * cpuShare;
-    return Math.max(cores / 2, cores - standing.map(StandingReader::usedCores).orElse(0.0));
+    return machine.cores() * cpuShare;
   }
 
   /** A replica is one thread, and shares the CPU with the others and with the lane. */
@@ -182,6 +175,27 @@ final class Node {
 
   long delayMs() {
     return delayMs;
+  }
+
+  Link link() {
+    return link;
+  }
+
+  Producer producer() {
+    return producer;
+  }
+
+  /** For heartbeats and reports, which must not wait behind partials. */
+  Producer controlProducer() {
+    return controlProducer;
+  }
+
+  EdgeLookups edgeLookups() {
+    return edgeLookups;
+  }
+
+  Membership membership() {
+    return membership;
   }
 
   long startedMs() {

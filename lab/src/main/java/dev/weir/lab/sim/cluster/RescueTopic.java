@@ -18,6 +18,10 @@ final class RescueTopic {
     this.leader = leader;
   }
 
+  Broker leader() {
+    return leader;
+  }
+
   boolean isUp(long nowMs) {
     return leader.isUp(nowMs);
   }

@@ -47,19 +47,20 @@ final class Rescuer {
     if (nowMs >= reporter.nextMs(nowMs, node.plans().settledBeforeMs())) {
       reporter.reported(nowMs);
       var progress = new Progress(node.name(), node.machine().cores(), node.lane().saved());
-      cluster.after(node.delayMs(), () -> topic.append(progress));
+      write(progress.toBytes(), () -> topic.append(progress));
     }
+  }
+
+  private void write(byte[] record, Runnable append) {
+    node.controlProducer()
+        .send(topic.leader(), record.length, (double) cluster.nowMs(), append, () -> {});
   }
 
   private void follow(long nowMs) {
     RescuePlan plan = topic.plan();
     if (node.hears() && !plan.equals(followed)) {
       followed = plan;
-      node.lane()
-          .reader()
-          .rescues()
-          .take(
-              plan.tasksOf(node.name()), plan.tasks().keySet(), node.cores(), Lane.SAVE_MS, nowMs);
+      node.lane().rescue(plan.tasksOf(node.name()), plan.tasks().keySet(), nowMs);
     }
   }
 
@@ -77,7 +78,7 @@ final class Rescuer {
     for (RescueTopic.Report report : reports.subList(reportsRead, reports.size())) {
       planner
           .hear(report.progress(), report.loggedMs())
-          .ifPresent(plan -> cluster.after(2 * node.delayMs(), () -> topic.append(plan)));
+          .ifPresent(plan -> write(plan.toBytes(), () -> topic.append(plan)));
     }
     reportsRead = reports.size();
   }

@@ -21,6 +21,7 @@ final class Shard {
   private final Map<Long, Partial> partials = new HashMap<>();
   private final NavigableMap<Long, Plan> plansByArrival = new TreeMap<>();
   private final NavigableMap<Long, Heartbeat> heartbeats = new TreeMap<>();
+  private final NavigableMap<Long, Integer> sizes = new TreeMap<>();
   private long end;
   private final List<Consumer<ShardLog.Listener>> ledger = new ArrayList<>();
   private int epoch;
@@ -36,7 +37,12 @@ final class Shard {
 
   void append(byte[] partial) {
     Partial.parse(partial).ifPresent(parsed -> partials.put(end, parsed));
-    end++;
+    sizes.put(end++, partial.length);
+  }
+
+  /** Heartbeats, and records that no merger needs, count for nothing. */
+  int bytesAt(long offset) {
+    return sizes.getOrDefault(offset, 0);
   }
 
   void append(Heartbeat heartbeat) {
@@ -83,6 +89,7 @@ final class Shard {
   void commit(Ledger next) {
     ledger.add(listener -> listener.published(next));
     partials.keySet().removeIf(offset -> offset < next.resumeOffset());
+    sizes.headMap(next.resumeOffset()).clear();
     heartbeats.headMap(next.resumeOffset()).clear();
   }
 

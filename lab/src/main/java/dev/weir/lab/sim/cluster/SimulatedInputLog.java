@@ -4,17 +4,16 @@ import dev.weir.core.fetch.InputLog;
 import dev.weir.core.sample.Block;
 import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * One reader's Kafka client for the input {@link Partition}s. Its idea of the leaders can be stale,
@@ -23,56 +22,58 @@ import java.util.function.LongConsumer;
 final class SimulatedInputLog implements InputLog {
 
   private static final String TOPIC_ID = "simulated";
-  private static final long REQUEST_TIMEOUT_MS = 5000;
-  private static final int BYTES_PER_OFFSET = 100;
-
-  /** A request on its way. Its argument says whether the broker is there to answer it. */
-  private record Request(long dueMs, Consumer<Boolean> answer) {}
+  private static final int SEARCH_CONNECTION = -1;
 
   private final Cluster cluster;
   private final Node node;
+  private final LaneClock clock;
   private final Prices prices;
+  private final long offsetsPerResponse;
   private final LongConsumer chargeNs;
   private final Map<Integer, Leader> leaders = new HashMap<>();
-  private final Map<Connection, Queue<Request>> connections = new LinkedHashMap<>();
+  private final Map<Connection, Requests> connections = new LinkedHashMap<>();
   private final Map<Integer, Long> passedMs = new HashMap<>();
-  private long offsetsPerResponse;
 
-  SimulatedInputLog(Cluster cluster, Node node, LongConsumer chargeNs) {
+  SimulatedInputLog(
+      Cluster cluster, Node node, LaneClock clock, long offsetsPerResponse, LongConsumer chargeNs) {
     this.cluster = cluster;
     this.node = node;
+    this.clock = clock;
+    this.offsetsPerResponse = offsetsPerResponse;
     this.chargeNs = chargeNs;
     prices = cluster.blueprint().prices();
   }
 
-  /**
-   * Calls the handlers of the requests that are answered by now, and says whether there were any.
-   *
-   * @param offsets about the most to put in one response. Time stands still during a scan here, so
-   *     a response must be no more than a step's work.
-   */
-  boolean exchange(long offsets) {
-    offsetsPerResponse = offsets;
+  /** Lets brokers answer what reaches them in this step, whether or not the client is busy. */
+  void serve() {
+    connections.values().forEach(Requests::serve);
+  }
+
+  /** Calls the handlers of the requests that have ended by now, and says whether there were any. */
+  boolean exchange() {
     boolean any = false;
-    for (Connection connection : List.copyOf(connections.keySet())) {
-      Queue<Request> requests = connections.get(connection);
-      boolean answers = reaches(connection.broker());
-      long dueByMs = answers ? nowMs() : nowMs() - REQUEST_TIMEOUT_MS;
-      for (int left = requests.size(); left > 0 && requests.peek().dueMs() <= dueByMs; left--) {
-        requests.remove().answer().accept(answers);
-        any = true;
-      }
+    for (Requests requests : List.copyOf(connections.values())) {
+      any |= requests.hear(clock.nowMs());
     }
     return any;
   }
 
+  /** When the next response will have arrived, as far as is known in this step. */
+  double nextArrivalMs() {
+    double nextMs = Double.POSITIVE_INFINITY;
+    for (Requests requests : connections.values()) {
+      nextMs = Math.min(nextMs, requests.nextArrivalMs());
+    }
+    return nextMs;
+  }
+
   private boolean reaches(int broker) {
-    return node.hears() && cluster.broker(broker).isUp(nowMs());
+    return node.hears() && cluster.broker(broker).isUp(cluster.nowMs());
   }
 
   @Override
   public long nowMs() {
-    return cluster.nowMs();
+    return Math.max(cluster.nowMs(), (long) clock.nowMs());
   }
 
   @Override
@@ -90,7 +91,7 @@ final class SimulatedInputLog implements InputLog {
 
   private Leader trueLeaderOf(int number) {
     Partition partition = cluster.partition(number);
-    List<Integer> inSync = partition.inSync(nowMs()).stream().map(Broker::id).toList();
+    List<Integer> inSync = partition.inSync(cluster.nowMs()).stream().map(Broker::id).toList();
     return new Leader(partition.leader().id(), partition.epoch(), inSync, TOPIC_ID);
   }
 
@@ -98,14 +99,16 @@ final class SimulatedInputLog implements InputLog {
   @Override
   public void refresh() {
     if (node.hears()) {
-      leaders.values().removeIf(known -> !cluster.broker(known.broker()).isDeposed(nowMs()));
+      leaders
+          .values()
+          .removeIf(known -> !cluster.broker(known.broker()).isDeposed(cluster.nowMs()));
     }
   }
 
   @Override
   public void doubt(int broker) {
     if (node.hears()) {
-      if (cluster.broker(broker).isDeposed(nowMs())) {
+      if (cluster.broker(broker).isDeposed(cluster.nowMs())) {
         cluster.mark(Mark.DEPOSED_LEADER_LEFT);
       }
       leaders.clear();
@@ -159,18 +162,26 @@ final class SimulatedInputLog implements InputLog {
       Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
     send(
         connection,
-        answered -> {
+        () -> {
           Map<Integer, Fetched<Block>> answers = new HashMap<>();
           long room = Math.min(mostOffsets, offsetsPerResponse);
-          boolean isEmpty = true;
-          for (Want want : answered ? wants : List.<Want>of()) {
-            Fetched<Block> fetched = read(connection.broker(), want, room, isEmpty);
+          long offsets = 0;
+          for (Want want : wants) {
+            Fetched<Block> fetched = read(connection.broker(), want, room - offsets, offsets == 0);
             answers.put(want.partition(), fetched);
-            room -= fetched.nextOffset(want.offset()) - want.offset();
-            isEmpty &= fetched.batches().isEmpty();
+            for (Block block : fetched.batches()) {
+              offsets += block.nextOffset() - block.baseOffset();
+            }
           }
-          handler.accept(answers);
-        });
+          long fetchNs = offsets * prices.fetchNs();
+          return new Requests.Response(
+              offsets * EventBlock.BYTES_PER_OFFSET,
+              () -> {
+                chargeNs.accept(fetchNs);
+                handler.accept(answers);
+              });
+        },
+        () -> handler.accept(Map.of()));
   }
 
   /** As Kafka does, it sends the first batch of a response whatever its size. */
@@ -182,7 +193,7 @@ final class SimulatedInputLog implements InputLog {
     } else if (want.offset() < log.start() || want.offset() > ends.get().end()) {
       return Fetched.failed(Outcome.OUT_OF_RANGE);
     }
-    long until = want.offset() + Math.min(room, want.mostBytes() / BYTES_PER_OFFSET);
+    long until = want.offset() + Math.min(room, want.mostBytes() / EventBlock.BYTES_PER_OFFSET);
     List<Block> blocks = new ArrayList<>();
     for (long offset = want.offset(); offset < ends.get().visible(); ) {
       EventBlock block = log.blockAt(offset);
@@ -190,7 +201,6 @@ final class SimulatedInputLog implements InputLog {
         break;
       }
       blocks.add(new Charged(block));
-      chargeNs.accept(block.events() * prices.fetchNs());
       offset = block.nextOffset();
     }
     return new Fetched<>(Outcome.READ, blocks, ends.get().visible(), -1);
@@ -200,7 +210,7 @@ final class SimulatedInputLog implements InputLog {
    * Empty, which calls for new metadata, unless the broker believes that it leads in this epoch.
    */
   private Optional<Partition.Ends> endsAt(int broker, int partition, int epoch) {
-    var ends = cluster.partition(partition).endsAt(cluster.broker(broker), epoch, nowMs());
+    var ends = cluster.partition(partition).endsAt(cluster.broker(broker), epoch, cluster.nowMs());
     if (ends.isEmpty()) {
       refresh();
     }
@@ -221,7 +231,7 @@ final class SimulatedInputLog implements InputLog {
 
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    locate(new Connection(broker, 0), questions, handler);
+    locate(new Connection(broker, SEARCH_CONNECTION), questions, handler);
   }
 
   private Optional<Place> place(int broker, Question question) {
@@ -246,7 +256,7 @@ final class SimulatedInputLog implements InputLog {
     if (broker != log.leader().id() && question.leaderEpoch() == log.epoch()) {
       return Optional.of(FOLLOWER);
     }
-    if (log.firstOffsetOf(Jobs.windowOf(nowMs())) > log.visibleEnd()) {
+    if (log.firstOffsetOf(Jobs.windowOf(cluster.nowMs())) > log.visibleEnd()) {
       cluster.mark(Mark.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
     }
     return endsAt(broker, question.partition(), question.leaderEpoch()).map(Partition.Ends::end);
@@ -259,21 +269,22 @@ final class SimulatedInputLog implements InputLog {
       BiFunction<Integer, Question, Optional<T>> answering) {
     send(
         connection,
-        answered -> {
+        () -> {
           Map<Integer, T> answers = new HashMap<>();
-          for (Question question : answered ? questions : List.<Question>of()) {
+          for (Question question : questions) {
             answering
                 .apply(connection.broker(), question)
                 .ifPresent(answer -> answers.put(question.partition(), answer));
           }
-          handler.accept(answers);
-        });
+          return new Requests.Response(0, () -> handler.accept(answers));
+        },
+        () -> handler.accept(Map.of()));
   }
 
-  private void send(Connection connection, Consumer<Boolean> answer) {
+  private void send(Connection connection, Supplier<Requests.Response> answer, Runnable failure) {
     connections
-        .computeIfAbsent(connection, c -> new ArrayDeque<>())
-        .add(new Request(nowMs() + node.delayMs(), answer));
+        .computeIfAbsent(connection, c -> new Requests(cluster, node, cluster.broker(c.broker())))
+        .send(Math.max((double) cluster.nowMs(), clock.nowMs()), answer, failure);
   }
 
   /** Charges for the scan when, and as often as, it is opened. */
@@ -306,7 +317,7 @@ final class SimulatedInputLog implements InputLog {
 
     @Override
     public int bytes() {
-      return (int) (nextOffset() - baseOffset()) * BYTES_PER_OFFSET;
+      return block.bytes();
     }
 
     @Override

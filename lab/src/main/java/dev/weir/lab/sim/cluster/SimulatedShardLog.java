@@ -4,14 +4,18 @@ import dev.weir.core.control.Plan;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Edges;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
+import dev.weir.lab.sim.network.Flow;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,7 +34,11 @@ final class SimulatedShardLog implements ShardLog {
   private static final long FLUSH_MS = 30;
   private static final long REQUEST_TIMEOUT_MS = 5000;
   private static final long TRANSACTION_TIMEOUT_MS = 15_000;
+  private static final int BYTES_PER_ROW = 450;
   private static final int NO_CLAIM = -1;
+
+  /** A record of the partials topic on its way to this replica. */
+  private record Fetch(Flow.Message message, long bytes) {}
 
   private record Transaction(Result result, Decision decision, Ledger ledger, long beganMs) {}
 
@@ -38,9 +46,12 @@ final class SimulatedShardLog implements ShardLog {
   private final Node node;
   private final int number;
   private final Shard shard;
-  private final Map<Long, Long> cellsOfWindow = new HashMap<>();
+  private final Flow fetches;
+  private final Queue<Fetch> fetching = new ArrayDeque<>();
+  private final Map<Long, Long> mergeNsOfWindow = new HashMap<>();
   private long ledgerPosition;
   private long partialsPosition = Long.MAX_VALUE;
+  private long fetchPosition = Long.MAX_VALUE;
   private boolean holdsPartials;
   private boolean brokerWasReplaced;
   private long unreachableMs;
@@ -56,6 +67,7 @@ final class SimulatedShardLog implements ShardLog {
     this.node = node;
     this.number = number;
     shard = cluster.shard(number);
+    fetches = node.link().flowFrom(shard.leader().link());
   }
 
   boolean isBusy(long nowMs) {
@@ -78,6 +90,11 @@ final class SimulatedShardLog implements ShardLog {
     return OptionalInt.of(cluster.blueprint().partitions());
   }
 
+  @Override
+  public Map<Integer, Edges> edges(Edges.Request wanted) {
+    return node.edgeLookups().find(wanted);
+  }
+
   private boolean isInTouch() {
     return node.hears() && shard.leader().isUp(cluster.nowMs());
   }
@@ -96,15 +113,24 @@ final class SimulatedShardLog implements ShardLog {
     while (ledgerPosition < shard.ledgerEnd()) {
       shard.deliverLedgerRecord(ledgerPosition++, listener);
     }
-    for (; !holdsPartials && partialsPosition < shard.end(); partialsPosition++) {
+    for (; !holdsPartials && fetchPosition < shard.end(); fetchPosition++) {
+      long bytes = shard.bytesAt(fetchPosition);
+      fetching.add(new Fetch(fetches.send(bytes, (double) cluster.nowMs()), bytes));
+    }
+    for (; !holdsPartials && hasArrived(fetching.peek()); partialsPosition++) {
+      long bytes = fetching.remove().bytes();
       shard.heartbeatAt(partialsPosition).ifPresent(listener::heartbeat);
       Optional<Partial> partial = shard.partialAt(partialsPosition);
       if (partial.isPresent()) {
-        cellsOfWindow.merge(
-            partial.get().span().windowMs(), (long) partial.get().strata(), Long::sum);
+        long mergeNs = cluster.blueprint().prices().partialsNs(partial.get().strata(), bytes);
+        mergeNsOfWindow.merge(partial.get().windowMs(), mergeNs, Long::sum);
         listener.partial(partial, partialsPosition);
       }
     }
+  }
+
+  private boolean hasArrived(Fetch fetch) {
+    return fetch != null && fetch.message().arrivalMs() < cluster.nowMs() + Cluster.STEP_MS;
   }
 
   @Override
@@ -120,6 +146,9 @@ final class SimulatedShardLog implements ShardLog {
   @Override
   public void followPartials(long offset) {
     partialsPosition = offset;
+    fetchPosition = offset;
+    fetching.clear();
+    fetches.reset();
   }
 
   @Override
@@ -151,17 +180,20 @@ final class SimulatedShardLog implements ShardLog {
     if (!result.equals(rendered)) {
       rendered = result;
       Prices prices = cluster.blueprint().prices();
-      long rows = result.answers().stream().mapToLong(answer -> answer.rows().size()).sum();
-      long cells = cellsOfWindow.getOrDefault(result.windowMs(), 0L);
-      long cpuNs = cells * prices.cellNs() + rows * prices.rowNs();
+      long cpuNs =
+          mergeNsOfWindow.getOrDefault(result.windowMs(), 0L) + rows(result) * prices.rowNs();
       busyUntilMs = nowMs() + (long) (cpuNs / node.coresForAReplica() / 1e6);
     }
+  }
+
+  private static long rows(Result result) {
+    return result.answers().stream().mapToLong(answer -> answer.rows().size()).sum();
   }
 
   @Override
   public Reply write(Result result, Decision decision, Ledger ledger) {
     return request(
-        FLUSH_MS + node.delayMs(),
+        FLUSH_MS + node.delayMs() + (long) node.link().sendingMs(rows(result) * BYTES_PER_ROW),
         () -> {
           requireClaim();
           open = new Transaction(result, decision, ledger, cluster.nowMs());
@@ -225,7 +257,14 @@ final class SimulatedShardLog implements ShardLog {
 
   void send(Heartbeat heartbeat) {
     if (isInTouch()) {
-      shard.append(heartbeat);
+      int bytes = heartbeat.toBytes().length;
+      node.controlProducer()
+          .send(
+              shard.leader(),
+              bytes,
+              (double) cluster.nowMs(),
+              () -> shard.append(heartbeat),
+              () -> {});
     }
   }
 

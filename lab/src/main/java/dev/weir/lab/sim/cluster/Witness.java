@@ -55,8 +55,7 @@ public final class Witness {
   }
 
   void sent(Partial partial, int bytes) {
-    shuffles.merge(
-        partial.span().windowMs(), new Shuffle(1, partial.strata(), bytes), Shuffle::plus);
+    shuffles.merge(partial.windowMs(), new Shuffle(1, partial.strata(), bytes), Shuffle::plus);
   }
 
   void planned(int bytes) {
@@ -72,6 +71,7 @@ public final class Witness {
     markIf(latestMs > result.windowMs(), Mark.RESULT_OUT_OF_ORDER);
     markIf(decision.late().contains(true), Mark.RESULT_LATE);
     markIf(result.eventsMissing().orElse(0) > 0, Mark.RESULT_WITH_A_KNOWN_GAP);
+    markIf(result.eventsUnread() > 0, Mark.UNREAD_OFFSETS_COUNTED);
     markIf(result.eventsMissing().isEmpty(), Mark.RESULT_WITH_AN_OPEN_BOUND);
     markIf(result.eventsUnopened() > 0, Mark.RESULT_WITH_BLOCKS_SHED);
   }

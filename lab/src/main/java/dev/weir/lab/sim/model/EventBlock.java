@@ -9,6 +9,9 @@ import java.nio.ByteOrder;
 /** A record batch of {@link Packed} events. Immutable. */
 public final class EventBlock implements Block {
 
+  /** What a 450-byte JSON event takes in the log and on the network, under lz4. */
+  public static final int BYTES_PER_OFFSET = 200;
+
   static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -48,6 +51,11 @@ public final class EventBlock implements Block {
   @Override
   public int events() {
     return events;
+  }
+
+  @Override
+  public int bytes() {
+    return offsets * BYTES_PER_OFFSET;
   }
 
   long event(int index) {

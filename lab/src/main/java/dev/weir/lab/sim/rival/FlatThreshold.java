@@ -33,6 +33,6 @@ public final class FlatThreshold implements Allocation {
     }
     double wanted = channel == Split.SPEND ? capacity : capacity * Split.COUNT_SHARE;
     // A reservoir that expects events of no size never fills: it keeps with size times capacity.
-    reservoir.resize((float) (wanted / (1 + last.tally(channel).size())), 0, 1);
+    reservoir.resize((float) (wanted / (1 + last.tally(channel).size())), 0);
   }
 }

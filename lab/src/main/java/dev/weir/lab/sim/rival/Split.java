@@ -33,12 +33,12 @@ public enum Split {
     double meanClaim = earlier.strata().stream().mapToDouble(this::claim).average().orElseThrow();
     Map<Stratum, Double> capacities = new HashMap<>();
     for (StratumSums sums : earlier.strata()) {
-      capacities.put(sums.stratum(), meanCapacity * claim(sums) / meanClaim * sums.largestShare());
+      capacities.put(sums.stratum(), meanCapacity * claim(sums) / meanClaim);
     }
     return (reservoir, stratum, shard, channel, keyed) -> {
       float capacity = capacities.getOrDefault(stratum, meanCapacity).floatValue();
       reservoir.resize(
-          channel == SPEND ? capacity : capacity * COUNT_SHARE, Float.POSITIVE_INFINITY, 1);
+          channel == SPEND ? capacity : capacity * COUNT_SHARE, Float.POSITIVE_INFINITY);
     };
   }
 

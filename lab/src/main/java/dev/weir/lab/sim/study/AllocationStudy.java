@@ -3,7 +3,6 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Allocation;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;

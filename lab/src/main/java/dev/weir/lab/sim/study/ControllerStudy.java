@@ -128,10 +128,7 @@ public final class ControllerStudy extends Study {
       demand(response.windowsUntilExact() <= 2, "not exact again within two windows" + where);
       demand(response.unsteadiness() <= 1.1, "the keep probability was unsteady" + where);
       demand(response.summary().longestDelayMs() < 1000, "a result took a second" + where);
-      demand(
-          response.worstLagOfThoseThatReadAllS() < 1,
-          "a reader that shed no range fell a second behind" + where);
-      demand(response.worstLagS() < 2.2, "a reader fell too far behind" + where);
+      demand(response.worstLagS() < 1, "a reader fell a second behind" + where);
     }
     if (each.aim() == Aim.QUICK_SETTLING) {
       demand(response.settlingS() <= 1, "a reader took over a second to settle" + where);

@@ -15,6 +15,7 @@ import dev.weir.lab.traffic.Traffic;
 import dev.weir.lab.verify.audit.Report;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,13 @@ record FaultRun(
   private static final Load REFERENCE = Load.reference(0.005);
   private static final Load LOAD = REFERENCE.withRate(6_000).withPartitions(6);
   private static final int FAULTS = 10;
+
+  /** So many of the faults, on average, come with a slow link or broker. */
+  private static final int SLOW_FAULTS = 2;
+
+  private static final Fault[] FAILURES =
+      EnumSet.range(Fault.KILL, Fault.ALL_DOWN).toArray(Fault[]::new);
+  private static final Fault[] SLOWNESS = {Fault.SLOW_LINK, Fault.SLOW_BROKER};
   private static final int MEAN_GAP_MS = 9_000;
   private static final long BURST_EVERY_MS = 47_000;
 
@@ -56,7 +64,7 @@ record FaultRun(
     List<String> failures = new ArrayList<>();
     List<Report.Window> windows = List.of();
     try {
-      Report report = heal(cluster, strike(cluster, random, faults, story));
+      Report report = heal(cluster, strike(cluster, seed, random, faults, story));
       windows = report.windows().stream().filter(w -> w.query().equals("pacing")).toList();
       report.violations().forEach(v -> failures.add(v.breach().meaning() + " " + v.examples()));
       Report.Window last = windows.get(windows.size() - 1);
@@ -107,21 +115,29 @@ record FaultRun(
 
   /** Gives the time by which every fault has healed. */
   private static long strike(
-      Cluster cluster, SplittableRandom random, List<Fault> faults, List<String> story) {
+      Cluster cluster, long seed, SplittableRandom random, List<Fault> faults, List<String> story) {
+    SplittableRandom slowness = new SplittableRandom(~seed);
     long healedMs = 0;
-    while (faults.size() < FAULTS) {
+    for (int struck = 0; struck < FAULTS; ) {
       long atMs = cluster.elapsedMs() + random.nextInt(2 * MEAN_GAP_MS);
       if (random.nextBoolean()) { // Half strike within a second of a close.
         atMs = (atMs / Jobs.WINDOW_MS + 1) * Jobs.WINDOW_MS + random.nextInt(-1000, 1000);
       }
       cluster.runUntil(atMs);
-      Fault fault = anyOf(Fault.values(), random);
+      Fault fault = anyOf(FAILURES, random);
       long lastsMs = fault.strike(cluster, random);
       if (lastsMs > 0) {
+        struck++;
         faults.add(fault);
         story.add(fault + " at " + cluster.elapsedMs() + " ms");
       }
       healedMs = Math.max(healedMs, cluster.elapsedMs() + lastsMs);
+      if (lastsMs > 0 && slowness.nextInt(FAULTS) < SLOW_FAULTS) {
+        Fault slow = anyOf(SLOWNESS, slowness);
+        healedMs = Math.max(healedMs, cluster.elapsedMs() + slow.strike(cluster, slowness));
+        faults.add(slow);
+        story.add("with " + slow);
+      }
     }
     return healedMs;
   }

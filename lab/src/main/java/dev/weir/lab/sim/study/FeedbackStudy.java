@@ -3,7 +3,6 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.StratumSums;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
 import dev.weir.lab.sim.cluster.Machine;

@@ -1,9 +1,8 @@
 package dev.weir.lab.sim.study;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.core.control.PartitionBudgets;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.sim.model.Jobs;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -21,28 +20,32 @@ enum Overload {
   SLOW_NODE,
   /** Each partition's keep probability jumps between 0.02 and 1 three times a second. */
   ERRATIC,
-  /** Skipping begins 200 ms before each close, so most partitions open no range or one. */
+  /** Skipping begins 200 ms before each close, so each partition has one sampled range. */
   LAST_MOMENT,
   /** A quarter of the partitions have their last half second sampled, as after a death. */
   RESCUE,
   /** Each partition opens four ranges and sends one partial, as in a very short window. */
   FEW_RANGES;
 
-  private static final int RANGES_READ = 40;
+  private static final List<Integer> READERS = List.of(1, 4, Integer.MAX_VALUE >> 1);
   private static final double[] ERRATIC_KEEPS = {0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 0.8, 1};
 
-  /** Whether a partition opens about {@value #RANGES_READ} ranges, as in steady overload. */
+  /** Whether a partition is sampled in dozens of ranges, as in steady overload. */
   boolean isSteady() {
     return compareTo(ERRATIC) < 0;
   }
 
-  int partialsPerWindow() {
-    return this == FEW_RANGES ? 1 : 10;
+  /** Draws take turns at having one reader, a few, and one for each partition. */
+  Pipeline.Shape shape(int draw) {
+    int readers = READERS.get(draw % READERS.size());
+    return this == FEW_RANGES
+        ? new Pipeline.Shape(readers, 4, 1)
+        : new Pipeline.Shape(readers, 50, 10);
   }
 
   /** The budgets for a window whose partitions have so many offsets each. */
   Pipeline.Budgets budgets(List<Double> offsets, long seed) {
-    PartitionBudgets favouring = PartitionBudgets.favouringLight(new Budget(0.3, 1), offsets, 0.03);
+    double level = level(0.3, offsets);
     boolean samples = this == KEEP_20_SAMPLED || this == LIGHT_FIRST || this == SLOW_NODE;
     return (partition, timeMs) -> {
       long leftMs = Jobs.WINDOW_MS - timeMs % Jobs.WINDOW_MS;
@@ -54,16 +57,25 @@ enum Overload {
             case KEEP_50 -> 0.5;
             case KEEP_20, KEEP_20_SAMPLED, FEW_RANGES -> 0.2;
             case KEEP_5 -> 0.05;
-            case LIGHT_FIRST -> favouring.at(offsets.get(partition)).blockKeep();
+            case LIGHT_FIRST -> Math.min(1, level / offsets.get(partition));
             case SLOW_NODE -> turn == 0 ? 0.3 : 1;
             case ERRATIC -> ERRATIC_KEEPS[(int) (luck >>> 61)];
             case LAST_MOMENT -> leftMs <= 200 ? 0.2 : 1;
             case RESCUE -> turn % 4 == 0 && leftMs <= 500 ? 0.1 : 1;
           };
-      double ranges = this == FEW_RANGES ? 4 : RANGES_READ;
-      int length = (int) Math.max(16, keep * offsets.get(partition) / ranges);
-      return new Budget(keep, samples ? 1 : Double.POSITIVE_INFINITY, length);
+      return new Budget(keep, samples ? 1 : Double.POSITIVE_INFINITY);
     };
+  }
+
+  /** The most offsets that any partition reads, if together they read a share of all. */
+  private static double level(double share, List<Double> offsets) {
+    double[] sorted = offsets.stream().mapToDouble(each -> each).sorted().toArray();
+    double left = share * Arrays.stream(sorted).sum();
+    int whole = 0;
+    while (whole < sorted.length - 1 && sorted[whole] * (sorted.length - whole) < left) {
+      left -= sorted[whole++];
+    }
+    return left / (sorted.length - whole);
   }
 
   @Override

@@ -3,16 +3,18 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.control.Plans;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Edges;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.sample.Allocation;
-import dev.weir.core.sample.Budget;
+import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
 import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.PackedDecoder;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -21,9 +23,25 @@ import java.util.stream.IntStream;
  */
 final class Pipeline {
 
-  /** Stands in for the fast loop. */
+  /** Stands in for a reader's clock. */
   interface Budgets {
     Budget at(int partition, long timeMs);
+  }
+
+  /**
+   * How a window is read. Partitions are dealt to the readers in turn.
+   *
+   * @param rounds in each, a reader passes one range of each of its partitions
+   * @param partials that each reader sends; it divides the rounds
+   */
+  record Shape(int readers, int rounds, int partials) {
+
+    /** As with a 10 s window and a 2 s deadline, when there is little to send. */
+    static final Shape USUAL = new Shape(2, 50, 2);
+
+    Shape withReaders(int count) {
+      return new Shape(count, rounds, partials);
+    }
   }
 
   /** Small, so that a flood overflows. */
@@ -32,21 +50,22 @@ final class Pipeline {
   /** A merger's room bounds its rows too. This leaves every reservoir its full capacity. */
   private static final int ROOM_FOR_ROWS = 1 << 17;
 
-  private final List<Scanner> scanners;
+  private final List<ScriptedReader> readers;
   private final Merger merger;
-  private final int partialsPerWindow;
   private Plans plans;
   private long partialsSent;
 
   Pipeline(Job job, int partitions, long seed) {
-    this(job, partitions, 2, seed);
+    this(job, partitions, Shape.USUAL, seed);
   }
 
-  Pipeline(Job job, int partitions, int partialsPerWindow, long seed) {
-    this.partialsPerWindow = partialsPerWindow;
+  Pipeline(Job job, int partitions, Shape shape, long seed) {
     Layout layout = new Layout(job);
     var setup = new Scanner.Setup(layout, new PackedDecoder(job), seed, 1, (p, o, why) -> {});
-    scanners = IntStream.range(0, partitions).mapToObj(p -> new Scanner(setup, p)).toList();
+    readers =
+        IntStream.range(0, Math.min(partitions, shape.readers()))
+            .mapToObj(number -> new ScriptedReader(setup, shape, number, ROOM))
+            .toList();
     int room = layout.divisions().isEmpty() ? ROOM : ROOM_FOR_ROWS;
     var settings = new Merger.Settings(0, false, room, Long.MAX_VALUE / 4);
     merger = new Merger(layout, settings, Ledger.startingAt(Jobs.START_MS), partitions, 0);
@@ -67,31 +86,26 @@ final class Pipeline {
   }
 
   Merger.Draft run(Population window, Budgets budgets, Allocation allocation) {
-    for (int partition = 0; partition < scanners.size(); partition++) {
-      scan(window, partition, budgets, allocation);
+    for (ScriptedReader reader : readers) {
+      for (Partial partial : reader.read(window, budgets, allocation)) {
+        merger.accept(partial, partialsSent++, 0);
+      }
     }
+    merger.hear(window.windowMs(), edges(window));
     Merger.Draft draft = merger.draft(window.windowMs());
-    // Each window of a study numbers its offsets from 0, so it does not carry on from the last.
+    // Each window of a study has offsets of its own, so it does not carry on from the last.
     merger.settle(merger.ledgerWith(window.windowMs()).withoutBoundaries(), 0);
     plans = plans.with(0, merger.plan());
     return draft;
   }
 
-  private void scan(Population window, int partition, Budgets budgets, Allocation allocation) {
-    Scanner scanner = scanners.get(partition);
-    List<EventBlock> all = window.partitions().get(partition);
-    int each = all.size() / partialsPerWindow;
-    for (int first = 0; first < all.size(); first += each) {
-      long from = all.get(first).baseOffset();
-      long to = all.get(first + each - 1).nextOffset();
-      scanner.begin(window.windowMs(), from, ROOM, allocation);
-      for (EventBlock block : all.subList(first, first + each)) {
-        scanner.offer(block, budgets.at(partition, block.timestampMs()));
-      }
-      boolean closes = first + each == all.size();
-      Span span =
-          new Span(partialsSent, window.windowMs(), partition, from, to, first == 0, closes, false);
-      merger.accept(scanner.finish(span).partials().get(0), partialsSent++, 0);
+  /** What the partitions' leaders would say. */
+  private static Map<Integer, Edges> edges(Population window) {
+    Map<Integer, Edges> edges = new HashMap<>();
+    for (List<EventBlock> all : window.partitions()) {
+      long to = all.get(all.size() - 1).nextOffset();
+      edges.put(edges.size(), new Edges(all.get(0).baseOffset(), to, 0, true));
     }
+    return edges;
   }
 }

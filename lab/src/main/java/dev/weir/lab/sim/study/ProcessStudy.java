@@ -43,7 +43,7 @@ public final class ProcessStudy extends Study {
     }
 
     double keep() {
-      return of("sampling") == 1 ? of("block_keep") * of("effort") : Response.EXACT_KEEP;
+      return of("sampling") == 1 ? of("block_keep") : Response.EXACT_KEEP;
     }
   }
 
@@ -190,8 +190,7 @@ public final class ProcessStudy extends Study {
                 time,
                 Axis.linear("", "%", 0, 100),
                 List.of(
-                    line("blocks opened", scrapes, "block_keep", 100),
-                    line("effort", scrapes, "effort", 100),
+                    line("offsets read", scrapes, "block_keep", 100),
                     line("sampling", scrapes, "sampling", 100))),
             new Chart(
                 "Backlog",

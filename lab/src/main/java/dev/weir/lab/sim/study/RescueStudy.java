@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Backup;
 import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
 import dev.weir.lab.sim.cluster.Fault;
@@ -26,9 +25,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** What a fault near a close costs nodes that are sized for normal load, in a burst. */
-@Command(
-    name = "rescue",
-    description = "Strike nodes near a close, with rescue and with the designs that it beat.")
+@Command(name = "rescue", description = "Kill, freeze or cut off nodes near a close.")
 public final class RescueStudy extends Study {
 
   private static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.PAUSE, Fault.CUT_OFF);
@@ -70,19 +67,15 @@ public final class RescueStudy extends Study {
   @Option(names = "--scenario", description = "As for generate. Default: hashed keys.")
   private Scenario scenario = Scenario.REFERENCE;
 
-  @Option(names = "--rivals", description = "Also run with no backup, and with second readers.")
-  private boolean rivals;
-
   @Override
   void run() {
-    List<Backup> backups = new ArrayList<>(List.of(Backup.RESCUE));
-    if (rivals) {
-      backups.addAll(
-          List.of(Backup.NONE, Backup.standingReader(0.01), Backup.standingReader(0.05)));
-    }
+    List<Outcome> all = inParallel(IntStream.range(0, faults).boxed().toList(), this::strike);
+    long late = count(all, window -> window.timing() != Report.Timing.ON_TIME);
+    long missing = count(all, window -> window.reasons().contains("missing_input"));
+    long open = count(all, window -> Double.isInfinite(spendArm(window)));
+    double widening = quantile(all, Outcome::widening, 0.5);
     Table table =
         new Table(
-            "backup",
             "late",
             "missing input",
             "open",
@@ -90,33 +83,22 @@ public final class RescueStudy extends Study {
             "struck",
             "widening: median",
             "90th percentile");
-    for (Backup backup : backups) {
-      List<Outcome> all =
-          inParallel(IntStream.range(0, faults).boxed().toList(), i -> strike(backup, i));
-      long late = count(all, window -> window.timing() != Report.Timing.ON_TIME);
-      long missing = count(all, window -> window.reasons().contains("missing_input"));
-      long open = count(all, window -> Double.isInfinite(spendArm(window)));
-      double widening = quantile(all, Outcome::widening, 0.5);
-      table.add(
-          backup,
-          late,
-          missing,
-          open,
-          percent(quantile(all, each -> spendArm(each.before()), 0.5), 2),
-          percent(quantile(all, each -> spendArm(each.struck()), 0.5), 2),
-          "%.2f".formatted(widening),
-          "%.2f".formatted(quantile(all, Outcome::widening, 0.9)));
-      if (backup.rescues()) {
-        demand(100 * late <= faults, "over 1% were late");
-        demand(20 * missing <= faults, "over 5% had missing input");
-        demand(open == 0, "a bound was open");
-        demand(widening <= 1.5, "the median bound grew by more than half");
-      }
-    }
+    table.add(
+        late,
+        missing,
+        open,
+        percent(quantile(all, each -> spendArm(each.before()), 0.5), 2),
+        percent(quantile(all, each -> spendArm(each.struck()), 0.5), 2),
+        "%.2f".formatted(widening),
+        "%.2f".formatted(quantile(all, Outcome::widening, 0.9)));
     print(table);
+    demand(100 * late <= faults, "over 1% were late");
+    demand(20 * missing <= faults, "over 5% had missing input");
+    demand(open == 0, "a bound was open");
+    demand(widening <= 1.5, "the median bound grew by more than half");
   }
 
-  private Outcome strike(Backup backup, int index) {
+  private Outcome strike(int index) {
     long seed = seed() + index;
     Load normal = Load.reference(scale);
     Load peak = normal.withRate(5 * normal.eventsPerSecond()).withPartitions(partitions);
@@ -130,8 +112,7 @@ public final class RescueStudy extends Study {
                     shards,
                     Prices.MEASURED,
                     seed)
-                .keepingLog()
-                .withBackup(backup));
+                .keepingLog());
     long closeMs = (STRUCK + 1) * Jobs.WINDOW_MS;
     cluster.runUntil(closeMs - 3000 + 4000L * index / faults);
     SplittableRandom random = new SplittableRandom(seed);

@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Series;
@@ -12,8 +11,10 @@ import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.verify.audit.Report;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +24,7 @@ import org.apache.commons.math3.stat.StatUtils;
  * What a fleet of readers did through a burst, sampled ten times a second.
  *
  * <p>A threshold climbs through each window by design, so the keep probability that should settle
- * is the controller's part of it: the budget's block keep times its effort.
+ * is that of offsets. It is taken over the second after each sample.
  */
 record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
 
@@ -32,6 +33,7 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
   /** Stands for an exact budget, which is not within 10% of any other. */
   static final double EXACT_KEEP = 2;
 
+  private static final int SAMPLES_PER_SECOND = 10;
   private static final double BAND = 0.1;
 
   static Response of(Blueprint blueprint, int windows, Consumer<Cluster> atEachSample) {
@@ -65,15 +67,6 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
         .orElseThrow();
   }
 
-  /** The same, of the readers that never shed a range. */
-  double worstLagOfThoseThatReadAllS() {
-    return readersIn(samples.subList(sampleAt(bursts.startMs()), samples.size()))
-        .filter(readings -> readings.stream().allMatch(reading -> blockKeep(reading) == 1))
-        .mapToDouble(Response::worstLagS)
-        .max()
-        .orElse(0);
-  }
-
   static double worstLagS(List<Reading> readers) {
     return readers.stream().mapToDouble(Reading::lagS).max().orElse(0);
   }
@@ -92,16 +85,25 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
    */
   double unsteadiness() {
     return readersInBurst()
-        .map(all -> all.stream().dropWhile(r -> blockKeep(r) == 1).toList())
-        .filter(shedding -> !shedding.isEmpty())
+        .map(all -> blockKeeps(all.stream().dropWhile(r -> !r.stats().skips()).toList()))
+        .filter(keeps -> keeps.length > 0)
         .mapToDouble(
-            shedding -> mean(shedding, Response::blockKeep) * mean(shedding, r -> 1 / blockKeep(r)))
+            keeps ->
+                StatUtils.mean(keeps) * Arrays.stream(keeps).map(k -> 1 / k).sum() / keeps.length)
         .max()
         .orElse(1);
   }
 
-  private static double blockKeep(Reading reader) {
-    return reader.stats().budget().blockKeep();
+  /** For each of a reader's samples but those of the last second. */
+  private static double[] blockKeeps(List<Reading> readings) {
+    return IntStream.range(0, readings.size() - SAMPLES_PER_SECOND)
+        .mapToDouble(s -> blockKeep(readings.get(s), readings.get(s + SAMPLES_PER_SECOND)))
+        .toArray();
+  }
+
+  private static double blockKeep(Reading before, Reading after) {
+    long events = after.stats().events() - before.stats().events();
+    return events == 0 ? 1 : (double) (after.stats().opened() - before.stats().opened()) / events;
   }
 
   private Stream<List<Reading>> readersInBurst() {
@@ -114,7 +116,9 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
   }
 
   private static double settlingS(List<Reading> readings) {
-    return unsettled(readings.stream().mapToDouble(Response::keep).toArray()) * SAMPLE_MS / 1e3;
+    double[] keeps = blockKeeps(readings);
+    Arrays.setAll(keeps, s -> isExact(readings.get(s)) ? EXACT_KEEP : keeps[s]);
+    return unsettled(keeps) * SAMPLE_MS / 1e3;
   }
 
   /** How many of these come before they stay within 10% of their second half's median. */
@@ -157,44 +161,39 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
             time,
             Axis.linear("mean over readers", "%", 0, 100),
             List.of(
-                line(
-                    "blocks opened",
-                    100,
-                    readers -> mean(readers, r -> r.stats().budget().blockKeep())),
-                line(
-                    "effort",
-                    100,
-                    readers -> mean(readers, r -> Math.min(1, r.stats().budget().effort()))),
-                line("readers sampling", 100, readers -> mean(readers, r -> isExact(r) ? 0 : 1)))),
+                line("offsets read", 100, this::meanBlockKeep),
+                line("readers sampling", 100, s -> mean(s, r -> isExact(r) ? 0 : 1)))),
         new Chart(
             "",
             time,
             Axis.linear("lag of the worst reader", " s", 0, Math.max(2, Math.ceil(worstLagS()))),
             List.of(
-                line("lag", 1, Response::worstLagS),
+                line("lag", 1, s -> worstLagS(samples.get(s))),
                 Series.guide("1 s", new Point(time.min(), 1), new Point(time.max(), 1)))));
   }
 
-  private Series line(String name, double scale, ToDoubleFunction<List<Reading>> value) {
+  private Series line(String name, double scale, IntToDoubleFunction ofSample) {
     return Series.line(
         name,
         IntStream.range(sampleAt(Jobs.WINDOW_MS), samples.size())
-            .mapToObj(
-                s -> new Point(s * SAMPLE_MS / 1e3, scale * value.applyAsDouble(samples.get(s))))
+            .mapToObj(s -> new Point(s * SAMPLE_MS / 1e3, scale * ofSample.applyAsDouble(s)))
             .toList());
   }
 
-  private static double mean(List<Reading> readers, ToDoubleFunction<Reading> value) {
-    return readers.stream().mapToDouble(value).average().orElseThrow();
+  private double mean(int sample, ToDoubleFunction<Reading> value) {
+    return samples.get(sample).stream().mapToDouble(value).average().orElseThrow();
   }
 
-  private static double keep(Reading reader) {
-    Budget budget = reader.stats().budget();
-    return budget.decodesAll() ? EXACT_KEEP : budget.blockKeep() * budget.effort();
+  private double meanBlockKeep(int sample) {
+    List<Reading> before = samples.get(sample - SAMPLES_PER_SECOND);
+    return IntStream.range(0, before.size())
+        .mapToDouble(r -> blockKeep(before.get(r), samples.get(sample).get(r)))
+        .average()
+        .orElseThrow();
   }
 
   private static boolean isExact(Reading reader) {
-    return reader.stats().budget().decodesAll();
+    return reader.stats().decodesAll();
   }
 
   private long endMs() {

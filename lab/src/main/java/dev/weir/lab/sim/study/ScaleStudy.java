@@ -8,6 +8,7 @@ import dev.weir.lab.sim.cluster.Prices;
 import dev.weir.lab.sim.cluster.Witness;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.network.Hardware;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Option;
 public final class ScaleStudy extends Study {
 
   private static final int PARTITIONS_PER_SHARD = 25;
+  private static final int PARTITIONS_PER_BROKER = 10;
   private static final double GOOD_ENOUGH = 0.99;
 
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
@@ -55,7 +57,10 @@ public final class ScaleStudy extends Study {
     List<Machine> machines = Collections.nCopies(nodes, Machine.of(cores));
     Cluster cluster =
         new Cluster(
-            Blueprint.of(Jobs.pacing(95), producers, machines, shards, Prices.MEASURED, seed()));
+            Blueprint.of(Jobs.pacing(95), producers, machines, shards, Prices.MEASURED, seed())
+                .on(
+                    Hardware.STEADY.withBrokers(
+                        Math.max(3, load.partitions() / PARTITIONS_PER_BROKER))));
     cluster.runUntil(burstWindows * Jobs.WINDOW_MS + 2_000);
     List<Cluster.Reading> before = cluster.readers();
     cluster.runUntil(windows * Jobs.WINDOW_MS + 2_000);

@@ -3,7 +3,6 @@ package dev.weir.lab.sim.study;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.job.Job;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.sim.model.Jobs;
 import java.util.Locale;
 import java.util.function.IntFunction;

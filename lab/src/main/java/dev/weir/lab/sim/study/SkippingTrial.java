@@ -4,7 +4,6 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.traffic.Bursts;
@@ -104,7 +103,7 @@ final class SkippingTrial {
     for (Overload overload : setup.overloads()) {
       for (int draw = 0; draw < setup.draws(); draw++) {
         Pipeline pipeline =
-            new Pipeline(job, load.partitions(), overload.partialsPerWindow(), random.nextLong());
+            new Pipeline(job, load.partitions(), overload.shape(draw), random.nextLong());
         draws.add(new Draw(overload, pipeline, random.nextLong()));
       }
     }

@@ -2,7 +2,6 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;

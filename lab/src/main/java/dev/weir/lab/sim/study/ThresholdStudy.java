@@ -4,7 +4,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Allocation;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.sim.rival.FlatThreshold;

@@ -2,7 +2,6 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.gateway.store.Audit;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
@@ -73,11 +72,11 @@ public final class TotalsStudy extends Study {
     for (Overload overload : overloads) {
       for (int draw = 0; draw < draws; draw++) {
         var pipeline =
-            new Pipeline(job, load.partitions(), overload.partialsPerWindow(), random.nextLong());
+            new Pipeline(job, load.partitions(), overload.shape(draw), random.nextLong());
         all.add(new Draw(overload, pipeline, random.nextLong(), new TotalsTrial()));
       }
     }
-    Pipeline exact = new Pipeline(job, load.partitions(), 1, 0);
+    Pipeline exact = new Pipeline(job, load.partitions(), 0);
     for (int index = 0; index < windows; index++) {
       Population window = Population.of(producers, index, job);
       Result recount = exact.run(window, Budget.EXACT).result();

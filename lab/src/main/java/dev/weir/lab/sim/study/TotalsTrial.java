@@ -130,6 +130,7 @@ final class TotalsTrial {
         result.eventsDecoded(),
         result.eventsUnopened(),
         result.eventsMissing(),
+        result.eventsUnread(),
         result.eventsInvalid(),
         List.of(new Result.Answer(QUERY, rows, answer.unlisted(), answer.reasons())));
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.traffic.Bursts;

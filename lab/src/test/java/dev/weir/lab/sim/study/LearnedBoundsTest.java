@@ -9,19 +9,21 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Answering;
 import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Edges;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
 import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Packed;
 import dev.weir.lab.sim.model.PackedDecoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,7 @@ class LearnedBoundsTest {
   private static final int BLOCKS = 200;
   private static final int BLOCK_EVENTS = 200;
   private static final int EVENTS = BLOCKS * BLOCK_EVENTS;
+  private static final int ROUNDS = 50;
   private static final int PARTIALS = 10;
   private static final long PRICE = 2_000;
   private static final int SPEND = 0;
@@ -70,28 +73,28 @@ class LearnedBoundsTest {
   }
 
   @Test
-  void whatWasReadForCertainStandsInWhenNoBlockWasOpened() {
-    read(0, ofCampaigns(0, 4), block -> block < BLOCKS - 4 ? 1 : 1e-9);
+  void whatWasReadStandsInForAnUnreadTail() {
+    read(0, ofCampaigns(0, 4), block -> block < BLOCKS - 4 ? 1 : 0);
     Result result = publish().result();
 
-    assertThat(result.eventsUnopened()).isEqualTo(4 * BLOCK_EVENTS);
-    assertThat(result.eventsMissing()).hasValue(0);
+    assertThat(result.eventsMissing()).hasValue(4 * BLOCK_EVENTS);
+    assertThat(result.eventsUnread()).isEqualTo(4 * BLOCK_EVENTS);
     assertThat(total(result)).isCloseTo(EVENTS * PRICE, withinPercentage(1e-6));
-    assertThat(spend(result, 0).isWithin(0.03)).isTrue();
+    assertThat(spend(result, 0).isWithin(0.1)).isTrue();
     assertThat(spend(result, 0).isWithin(0.019)).as("the last 2%% may hold nothing").isFalse();
   }
 
   @Test
   void aPartitionOfWhichNothingWasReadIsMissingInput() {
     read(0, ofCampaigns(0, 4), block -> 1);
-    read(1, ofCampaigns(0, 4), block -> 1e-9);
+    read(1, ofCampaigns(0, 4), block -> 0);
     Result result = publish().result();
 
     assertThat(result.events()).isEqualTo(2 * EVENTS);
     assertThat(result.eventsMissing()).hasValue(EVENTS);
     assertThat(result.eventsUnopened()).isZero();
-    assertThat(total(result)).isEqualTo(EVENTS * PRICE);
-    assertThat(spend(result, 0).high()).isGreaterThan(EVENTS * 1e6);
+    assertThat(spend(result, 0).low()).isLessThan(0.26 * EVENTS * PRICE);
+    assertThat(spend(result, 0).high()).isGreaterThan(0.51 * EVENTS * PRICE);
     assertThat(rows(result)).allMatch(row -> row.reasons().contains(Result.Reason.MISSING_INPUT));
   }
 
@@ -99,7 +102,7 @@ class LearnedBoundsTest {
   void anOutlierIsRememberedByAMergerThatStartsFromTheLedger() {
     Bound before = spend(skipPlainWindow().result(), 0);
     Events oneDearBlock = block -> event(random.nextInt(4), block == 99 ? 1_000_000 : PRICE);
-    read(0, oneDearBlock, block -> block == 99 ? 1 - 1e-9 : 0.2);
+    read(0, oneDearBlock, block -> block / 4 == 99 / 4 ? 0.99 : 0.2);
     publish();
     assertThat(merger.ledger().outliers().residuals()).isNotEmpty();
 
@@ -153,8 +156,7 @@ class LearnedBoundsTest {
     read(0, ofCampaigns(0, 1), block -> 1);
     read(1, ofCampaigns(0, 1), block -> 0.1);
 
-    assertThat(publish().sums().strata().iterator().next().largestShare())
-        .isCloseTo(0.5, withinPercentage(1));
+    assertThat(publish().sums().partitionEvents()).containsExactly(EVENTS, EVENTS);
   }
 
   private Merger.Draft skipPlainWindow() {
@@ -179,26 +181,27 @@ class LearnedBoundsTest {
     return Packed.withGroup(Packed.withCost(0, cost), campaign, 0);
   }
 
+  /**
+   * Reads with a reader of its own, in ranges of four blocks. A keep of 0 leaves the rest unread.
+   */
   private void read(int partition, Events events, IntToDoubleFunction keep) {
+    List<EventBlock> blocks = new ArrayList<>();
+    for (int block = 0; block < BLOCKS; block++) {
+      int number = block;
+      long[] packed = new long[BLOCK_EVENTS];
+      Arrays.setAll(packed, event -> events.next(number));
+      blocks.add(new EventBlock((long) block * BLOCK_EVENTS, windowMs + block, packed, false));
+    }
     var setup =
         new Scanner.Setup(layout, new PackedDecoder(layout.job()), windowMs, 1, (p, o, why) -> {});
-    Scanner scanner = new Scanner(setup, partition);
-    for (int partial = 0; partial < PARTIALS; partial++) {
-      long from = (long) partial * EVENTS / PARTIALS;
-      scanner.begin(windowMs, from, 1000, new Plans(layout, 1));
-      for (int i = 0; i < BLOCKS / PARTIALS; i++) {
-        int block = partial * BLOCKS / PARTIALS + i;
-        long[] packed = new long[BLOCK_EVENTS];
-        Arrays.setAll(packed, event -> events.next(block));
-        scanner.offer(
-            new EventBlock((long) block * BLOCK_EVENTS, windowMs, packed, false),
-            new Budget(keep.applyAsDouble(block), Double.POSITIVE_INFINITY));
-      }
-      long to = from + EVENTS / PARTIALS;
-      Span span = new Span(sent, windowMs, partition, from, to, from == 0, to == EVENTS, false);
-      byte[] bytes = scanner.finish(span).partials().get(0).toBytes();
-      merger.accept(Partial.parse(bytes).orElseThrow(), sent++, 0);
-    }
+    var window = new Population(windowMs, Collections.nCopies(partition + 1, blocks), null);
+    Pipeline.Budgets budgets =
+        (p, ms) -> new Budget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);
+    new ScriptedReader(setup, new Pipeline.Shape(2, ROUNDS, PARTIALS), partition, 1000)
+        .read(window, budgets, new Plans(layout, 1))
+        .forEach(each -> merger.accept(Partial.parse(each.toBytes()).orElseThrow(), sent++, 0));
+    merger.inputHas(partition + 1);
+    merger.hear(windowMs, Map.of(partition, new Edges(0, EVENTS, 0, true)));
   }
 
   private Merger.Draft publish() {

@@ -1,0 +1,193 @@
+package dev.weir.core.read;
+
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * The partials that a bundle of cursors is filling, one for each window that any of them is in. A
+ * partial is sent with a span for every cursor that put events in it, so the checkpoints of all the
+ * cursors move together.
+ */
+final class OpenPartials {
+
+  /** Takes finished partials. The cursors' checkpoints hold once the last of a batch is saved. */
+  interface Sink {
+    void send(Scanner.Output output, boolean isLast);
+  }
+
+  /** Each open window may hold a table of all strata. */
+  private static final int MOST_WINDOWS = 4;
+
+  /** Sending a stratum, and merging it, costs about as much as reading a few events. */
+  private static final int EVENTS_WORTH_A_STRATUM = 300;
+
+  /** About how many {@linkplain Scanner#endBlock blocks} a window's sampled ranges make. */
+  private static final int BLOCKS = 20;
+
+  private static final long MOST_DETAIL_BYTES = 4 << 20;
+
+  private static final class Window {
+    final List<Span> spans = new ArrayList<>();
+    Scanner scanner;
+
+    // The offsets in its sampled ranges: so far, and when the present block of them began.
+    long offsetsInRanges;
+    long blockFrom;
+  }
+
+  private final Scanners scanners;
+  private final List<Cursor> cursors;
+  private final LongSupplier ids;
+  private final long source;
+  private final Sink sink;
+  private final TreeMap<Long, Window> windows = new TreeMap<>();
+
+  /**
+   * Has no window open yet.
+   *
+   * @param cursors the bundle's own list, which it keeps up to date
+   */
+  OpenPartials(Scanners scanners, List<Cursor> cursors, LongSupplier ids, Sink sink) {
+    this.scanners = scanners;
+    this.cursors = cursors;
+    this.ids = ids;
+    this.sink = sink;
+    source = ids.getAsLong();
+  }
+
+  void read(Cursor cursor, Block block, boolean decodesAll) {
+    Scanner scanner = scanner(cursor.windowMs());
+    long decodedBefore = scanner.eventsDecoded();
+    scanner.read(cursor.partition(), block, decodesAll);
+    count(cursor, block, decodesAll, scanner.eventsDecoded() - decodedBefore);
+  }
+
+  void readInRange(Cursor cursor, Block block, boolean decodesAll) {
+    Scanner scanner = scanner(cursor.windowMs());
+    long decodedBefore = scanner.eventsDecoded();
+    scanner.readInRange(cursor.partition(), block, decodesAll);
+    count(cursor, block, decodesAll, scanner.eventsDecoded() - decodedBefore);
+  }
+
+  private void count(Cursor cursor, Block block, boolean decodesAll, long decoded) {
+    scanners.read += block.events();
+    scanners.decoded += decoded;
+    scanners.throughput.count(block.events(), decodesAll);
+    cursor.pace.read(block.nextOffset() - block.baseOffset());
+  }
+
+  void endRange(Cursor cursor, Arc arc) {
+    scanners.skipped += arc.skipped();
+    Scanner scanner = scanner(cursor.windowMs());
+    scanner.endRange(cursor.partition(), arc.rangeFrom(), arc.read(), arc.skipped());
+    Window window = window(cursor.windowMs());
+    double inAllRanges = (double) window.offsetsInRanges;
+    for (Cursor each : cursors) {
+      inAllRanges += each.windowMs() == cursor.windowMs() ? each.leftOfWindow() : 0;
+    }
+    window.offsetsInRanges += arc.read() + arc.skipped();
+    if ((double) (window.offsetsInRanges - window.blockFrom) * BLOCKS >= inAllRanges) {
+      scanner.endBlock();
+      window.blockFrom = window.offsetsInRanges;
+    }
+  }
+
+  void add(long windowMs, Span span) {
+    window(windowMs).spans.add(span);
+  }
+
+  void straggled(int events) {
+    scanners.stragglers += events;
+  }
+
+  double rankOf(int partition, long offset) {
+    return scanners.rankOf(partition, offset);
+  }
+
+  private Window window(long windowMs) {
+    return windows.computeIfAbsent(windowMs, start -> new Window());
+  }
+
+  private Scanner scanner(long windowMs) {
+    Window window = window(windowMs);
+    if (window.scanner == null) {
+      window.scanner = scanners.borrow(windowMs);
+    }
+    return window.scanner;
+  }
+
+  /** Whether they must be sent now, to keep memory bounded. */
+  boolean areTooMany() {
+    return windows.size() > MOST_WINDOWS;
+  }
+
+  /** Whether one should be sent soon, since it is large or its strata may overflow. */
+  boolean isAnyFull() {
+    return windows.values().stream()
+        .map(window -> window.scanner)
+        .anyMatch(
+            scanner ->
+                scanner != null
+                    && (scanner.detailBytes() > MOST_DETAIL_BYTES
+                        || scanner.strata() > scanners.room * 3L / 4));
+  }
+
+  /** Whether one has read enough that sending it costs little by comparison. */
+  boolean isAnyWorthSending() {
+    return windows.values().stream()
+        .map(window -> window.scanner)
+        .anyMatch(s -> s != null && s.eventsRead() > (long) EVENTS_WORTH_A_STRATUM * s.strata());
+  }
+
+  /** Sends the windows that every cursor has left. */
+  void sendClosed() {
+    long oldestMs = Long.MAX_VALUE;
+    for (Cursor cursor : cursors) {
+      oldestMs = cursor.isDone() ? oldestMs : Math.min(oldestMs, cursor.windowMs());
+    }
+    if (!windows.isEmpty() && windows.firstKey() < oldestMs) {
+      sendBefore(oldestMs);
+    }
+  }
+
+  void sendAll() {
+    sendBefore(Long.MAX_VALUE);
+  }
+
+  /** Sends what has been read of the windows that start before a time, cutting any arc short. */
+  void sendBefore(long limitMs) {
+    cursors.stream().filter(cursor -> cursor.windowMs() < limitMs).forEach(Cursor::endSpan);
+    List<Scanner.Output> outputs = new ArrayList<>();
+    for (long windowMs : List.copyOf(windows.headMap(limitMs).keySet())) {
+      Window window = windows.get(windowMs);
+      boolean stays =
+          windows.headMap(windowMs).size() < 2
+              && cursors.stream().anyMatch(c -> c.windowMs() == windowMs && !c.isDone());
+      if (!window.spans.isEmpty()) {
+        var header =
+            new Partial.Header(ids.getAsLong(), source, windowMs, List.copyOf(window.spans));
+        outputs.add(scanner(windowMs).finish(header));
+        window.spans.clear();
+        if (stays) { // Its reservoirs carry on into the next partial.
+          scanners.begin(window.scanner, windowMs);
+        }
+      }
+      if (!stays && windows.remove(windowMs).scanner != null) {
+        scanners.giveBack(window.scanner);
+      }
+    }
+    Long unsentMs = windows.ceilingKey(limitMs);
+    cursors.stream()
+        .filter(cursor -> unsentMs == null || cursor.windowMs() <= unsentMs)
+        .forEach(Cursor::markReported);
+    for (int i = 0; i < outputs.size(); i++) {
+      sink.send(outputs.get(i), i == outputs.size() - 1);
+    }
+  }
+}

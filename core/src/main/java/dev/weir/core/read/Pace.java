@@ -1,0 +1,270 @@
+package dev.weir.core.read;
+
+import static java.util.Comparator.comparingDouble;
+
+import dev.weir.core.job.Schedule;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Decides how much of each partition a {@link Bundle} reads, so that its window is finished on
+ * time. It is the whole of Weir's load shedder.
+ *
+ * <p>Cursors take turns, and a round of turns is about as much work as the reader has lately done
+ * in a fifth of a second. At each turn a cursor's keep probability is what it can still read before
+ * its window is due, at the speed that it has been getting, over what is left of that window. That
+ * speed is measured by the clock and for each cursor, so a slow CPU, broker or link and a pause all
+ * have the same effect, and only on the partitions that they touch. A wrong guess is put right at
+ * the next turn, and the last turn takes whatever is left.
+ *
+ * <p>Before it skips any offset, a reader that is short of CPU stops decoding every event.
+ */
+final class Pace {
+
+  /** What a cursor does next: it reads {@code length} of the next {@code range} offsets. */
+  record Turn(long range, long length) {
+    boolean skips() {
+      return length < range;
+    }
+  }
+
+  /** How one cursor has fared. */
+  static final class History {
+    /** Its part of the bundle's reading. */
+    private double share = 1;
+
+    // In recent turns: the offsets that it read, and those that its share should have given it.
+    private double read;
+    private double expected;
+
+    private long turnMs;
+    private long skippedMs = Long.MIN_VALUE / 2;
+    private long lastIntervalMs;
+    private boolean wasBehind;
+    private long readInTurn;
+
+    void read(long offsets) {
+      readInTurn += offsets;
+    }
+  }
+
+  /** Above this keep probability, fetching a range in pieces costs what skipping it saves. */
+  private static final double WORTH_SKIPPING = 0.9;
+
+  /** However idle a partition has been, it gets this much of an equal share. */
+  private static final double LEAST_SHARE = 0.1;
+
+  /** The weight that a cursor's earlier turns keep at each new one. */
+  private static final double MEMORY = 0.75;
+
+  /** A reader that is less busy than this tries again to decode everything, once a window. */
+  private static final double SPARE_BELOW = 0.75;
+
+  private final Schedule schedule;
+  private final Throughput throughput;
+  private final LongUnaryOperator fixedDueMs;
+
+  private boolean decodesAll = true;
+  private long triedWindowMs;
+  private long skippedMs = Long.MIN_VALUE / 2;
+  private double roundMs;
+
+  /**
+   * Starts by shedding nothing.
+   *
+   * @param fixedDueMs when a window must be finished, or null to go by its close
+   */
+  Pace(Schedule schedule, Throughput throughput, LongUnaryOperator fixedDueMs) {
+    this.schedule = schedule;
+    this.throughput = throughput;
+    this.fixedDueMs = fixedDueMs;
+    roundMs = (double) schedule.roundMs();
+  }
+
+  boolean decodesAll() {
+    return decodesAll;
+  }
+
+  /** Whether it has skipped offsets in the last few rounds. */
+  boolean isSkipping(long nowMs) {
+    return nowMs - skippedMs < 5 * schedule.roundMs();
+  }
+
+  private boolean isSkipping(Cursor cursor, long nowMs) {
+    return nowMs - cursor.pace.skippedMs < 10 * schedule.roundMs();
+  }
+
+  /** How long a round of turns should take now. Rounds shorten as a window comes due. */
+  double roundMs() {
+    return roundMs;
+  }
+
+  /**
+   * Shares the next round out among the cursors that are ready.
+   *
+   * <p>If every stratum is spread over all partitions, its bound rests on the lowest keep
+   * probability, so all get the same. If keys are hashed, a heavy partition is heavy because of a
+   * few large groups, which a thin sample estimates well, while a light one is cheap to read in
+   * full and then answers for all its groups within the target.
+   *
+   * @param longestRoundMs how long the bundle may keep the reader from other work
+   */
+  void share(List<Cursor> ready, boolean keysAreHashed, double longestRoundMs, long nowMs) {
+    double[] needs = new double[ready.size()];
+    double needed = 0;
+    double soonestMs = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < needs.length; i++) {
+      double leftMs = leftMs(ready.get(i), nowMs);
+      needs[i] = (1 + ready.get(i).leftOfWindow()) / leftMs;
+      needed += needs[i];
+      soonestMs = Math.min(soonestMs, leftMs);
+    }
+    roundMs = Math.min(longestRoundMs, Math.max(schedule.roundMs() / 4.0, soonestMs / 4));
+    double speed = throughput.eventsPerMs(decodesAll);
+    for (int i = 0; i < needs.length; i++) {
+      ready.get(i).pace.share = Math.max(needs[i] / needed, LEAST_SHARE / needs.length);
+    }
+    if (keysAreHashed && needed > speed) {
+      favourLight(ready, needs, speed / needed, nowMs);
+    }
+  }
+
+  /**
+   * Gives every partition half of the mean keep probability, and spends the rest on reading the
+   * lightest in full. Those that have begun to skip count as heavier, so that two of about the same
+   * rate do not swap places and both end up sampled.
+   */
+  private void favourLight(List<Cursor> ready, double[] needs, double meanKeep, long nowMs) {
+    double speed = throughput.eventsPerMs(decodesAll);
+    double spare = speed / 2;
+    ToDoubleFunction<Integer> weight = i -> needs[i] * (isSkipping(ready.get(i), nowMs) ? 1.2 : 1);
+    for (int i :
+        IntStream.range(0, needs.length).boxed().sorted(comparingDouble(weight)).toList()) {
+      double floor = needs[i] * meanKeep / 2;
+      double extra = Math.min(spare, needs[i] - floor);
+      spare -= extra;
+      // One that is to be read in full gets more than it needs, and so keeps its lag small.
+      double given = (floor + extra) * (spare > 0 ? 1.5 : 1);
+      ready.get(i).pace.share = Math.max(given / speed, LEAST_SHARE / needs.length);
+    }
+  }
+
+  /** Chooses between decoding every event and a sample. Call it at each tick. */
+  void chooseDecoding(List<Cursor> ready, long nowMs) {
+    double needed = 0;
+    boolean isBehind = false;
+    long windowMs = Long.MAX_VALUE;
+    for (Cursor cursor : ready) {
+      needed += cursor.leftOfWindow() / leftMs(cursor, nowMs);
+      isBehind |= cursor.backlog() > 0 && lagMs(cursor, nowMs) > slackMs(cursor, nowMs) / 2;
+      windowMs = Math.min(windowMs, cursor.windowMs());
+    }
+    if (decodesAll) {
+      decodesAll = !(isBehind && needed > throughput.eventsPerMs(true));
+      triedWindowMs = windowMs;
+    } else if (windowMs > triedWindowMs && throughput.busyShare() < SPARE_BELOW && !isBehind) {
+      decodesAll = true;
+    }
+  }
+
+  /** How many offsets a cursor gets in one round. */
+  double quota(Cursor cursor) {
+    return speedOf(cursor) * roundMs;
+  }
+
+  private double speedOf(Cursor cursor) {
+    return throughput.eventsPerMs(decodesAll) * cursor.pace.share;
+  }
+
+  /** Whether a cursor is so far behind that it may have to skip. */
+  boolean isBehind(Cursor cursor, long nowMs) {
+    return isSkipping(cursor, nowMs) || lagMs(cursor, nowMs) > slackMs(cursor, nowMs);
+  }
+
+  /**
+   * Plans a cursor's next range.
+   *
+   * @param fit the share of its quota that its connection can carry in a round
+   */
+  Turn plan(Cursor cursor, double fit, long nowMs) {
+    double quota = Math.max(fit * quota(cursor), cursor.arrivals.blockOffsets());
+    if (!isBehind(cursor, nowMs)) {
+      return new Turn(1 + (long) quota, 1 + (long) quota);
+    }
+    History history = cursor.pace;
+    double prior = quota(cursor) * (1 - MEMORY);
+    double speed = speedOf(cursor) * (history.read + prior) / (history.expected + prior);
+    double leftMs = leftMs(cursor, nowMs);
+    double keep = Math.max(quota / 2, speed * leftMs) / (1 + cursor.leftOfWindow());
+    long passable = cursor.passable();
+    if (keep >= WORTH_SKIPPING || passable == 0) {
+      // One block is enough to learn where the log ends, and to let the cursor skip.
+      boolean isStale = nowMs - cursor.arrivals.heardMs() > 3 * schedule.roundMs();
+      long length = isStale || keep < WORTH_SKIPPING ? 1 : 1 + (long) quota;
+      return new Turn(length, length);
+    }
+    // An arc wraps around with a probability of keep, and then takes two turns.
+    double range = quota * (1 + keep) / keep;
+    long chosen = 1.5 * range < (double) passable ? (long) range : passable;
+    double length = Math.max(keep * (double) chosen, cursor.arrivals.blockOffsets());
+    return new Turn(chosen, Math.min(chosen, 1 + (long) length));
+  }
+
+  /** Notes that a cursor is about to fetch, and learns from how its last fetch went. */
+  void beginTurn(Cursor cursor, long nowMs) {
+    History history = cursor.pace;
+    long intervalMs = nowMs - history.turnMs;
+    boolean wasPause = intervalMs > 3 * Math.max(history.lastIntervalMs, schedule.roundMs());
+    if (history.wasBehind && !wasPause) {
+      // Short turns count for less, so that the memory is of rounds.
+      double kept = Math.pow(MEMORY, intervalMs / roundMs);
+      history.read = kept * history.read + (double) history.readInTurn;
+      history.expected = kept * history.expected + speedOf(cursor) * (double) intervalMs;
+    }
+    history.lastIntervalMs = history.turnMs == 0 ? 0 : intervalMs;
+    history.turnMs = nowMs;
+    history.readInTurn = 0;
+    history.wasBehind = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
+    if (cursor.arc() != null) {
+      skippedMs = history.skippedMs = nowMs;
+    }
+  }
+
+  /** Notes that a cursor must wait for others, which says nothing of its speed. */
+  void holdBack(Cursor cursor) {
+    cursor.pace.wasBehind = false;
+  }
+
+  /** How long the input that a cursor has yet to pass took to arrive. */
+  private static double lagMs(Cursor cursor, long nowMs) {
+    return 1e3 * (double) cursor.backlog() / (1 + cursor.eventsPerSecond())
+        + (double) (nowMs - cursor.arrivals.heardMs());
+  }
+
+  /** A lag that may be a hiccup. More is allowed early in a window, with time to catch up. */
+  private double slackMs(Cursor cursor, long nowMs) {
+    long toCloseMs = cursor.windowEndMs() - nowMs;
+    return fixedDueMs != null
+        ? 0
+        : schedule.deadlineMs() / 4.0 + (toCloseMs > 0 ? toCloseMs / 10.0 : toCloseMs);
+  }
+
+  /**
+   * The time until a cursor's window is due. A reader that skips anyway gains nothing by finishing
+   * late, since the time comes out of the next window. One that is far behind, or that may yet read
+   * everything, takes all the time there is.
+   */
+  private double leftMs(Cursor cursor, long nowMs) {
+    double dueMs;
+    if (fixedDueMs != null) {
+      dueMs = (double) fixedDueMs.applyAsLong(cursor.windowMs());
+    } else {
+      double latestMs = (double) schedule.readerLagMs();
+      double wantedMs = isSkipping(nowMs) ? lagMs(cursor, nowMs) / 2 : latestMs;
+      dueMs = (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(latestMs / 2, wantedMs));
+    }
+    return Math.max(schedule.roundMs() / 4.0, dueMs - (double) nowMs);
+  }
+}

@@ -1,0 +1,261 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Layout;
+import java.util.stream.IntStream;
+
+/**
+ * The only code that runs for every event. It finds each event's stratum, decides whether to decode
+ * it (stage 2), and adds it to that stratum's sums and rows (stage 3).
+ */
+final class EventSampler {
+
+  private final Scanner.Setup setup;
+  private final Layout layout;
+  private final Decoder decoder;
+  private final Gates gates;
+  private final Strata strata;
+  private final RowSampler rows;
+  private final Layout.Term[] terms;
+  private final int[] channelOfTerm;
+  private final int[] fieldOfChannel;
+  private final boolean testsFields;
+
+  /** Whether a valid event's values are all that its cell needs to know of it. */
+  private final boolean valuesAreSizes;
+
+  // The event in hand: its fields, and its size in each channel.
+  private final Event event;
+  private final double[] sizes;
+
+  // The block in hand.
+  private int partition;
+  private long decodeStream;
+  private long rowStream;
+  private boolean decodesAll;
+  private UnweightedEvents range;
+
+  // The partial in hand.
+  long decoded;
+  long invalid;
+
+  EventSampler(Scanner.Setup setup, Gates gates, Strata strata, RowSampler rows) {
+    this.setup = setup;
+    this.gates = gates;
+    this.strata = strata;
+    this.rows = rows;
+    layout = setup.layout();
+    decoder = setup.decoder();
+    terms = layout.terms().toArray(Layout.Term[]::new);
+    channelOfTerm = layout.terms().stream().mapToInt(Layout.Term::channel).toArray();
+    fieldOfChannel =
+        IntStream.range(0, layout.channels()).map(c -> c == 0 ? -1 : layout.fieldOf(c)).toArray();
+    testsFields = terms.length > layout.channels();
+    valuesAreSizes = layout.job().peek() && !testsFields;
+    event = new Event(layout.job().fields().size());
+    sizes = new double[layout.channels()];
+    sizes[0] = 1;
+  }
+
+  /**
+   * Takes a block's events.
+   *
+   * @param inRange where to note them if they might have been skipped; otherwise null
+   */
+  void scan(int ofPartition, Block.Events events, boolean all, UnweightedEvents inRange) {
+    if (all != decodesAll) {
+      gates.closeAll();
+    }
+    partition = ofPartition;
+    decodeStream = Stage.DECODE.stream(setup.seed(), partition);
+    rowStream = Stage.MERGE.stream(setup.seed(), partition);
+    decodesAll = all;
+    range = inRange;
+    if (all) {
+      decodeAll(events);
+    } else {
+      sample(events);
+    }
+  }
+
+  // The two loops are separate methods so that the compiler profiles each by itself.
+
+  private void decodeAll(Block.Events at) {
+    for (int ready = 0; at.next(); ready--) {
+      ready = ready > 0 ? ready : strata.prefetch(at);
+      decodeOne(at, numberOfKey(at));
+    }
+  }
+
+  private void sample(Block.Events at) {
+    for (int ready = 0; at.next(); ready--) {
+      ready = ready > 0 ? ready : strata.prefetch(at);
+      int number = numberOfKey(at);
+      if (gates.decodesNext(number)) {
+        decodeOne(at, number);
+      } else {
+        sampleOne(at, number);
+      }
+    }
+  }
+
+  private void decodeOne(Block.Events at, int numberOfKey) {
+    boolean valid = decode(at);
+    if (valid && valuesAreSizes) {
+      takeSizes();
+      int number = at.keyLength() > 0 ? numberOfKey : strata.numberOfFields(event);
+      if (gates.decodesNext(number)) {
+        gates.pass(number, sizes, partition);
+        noteWhole(number);
+        return;
+      }
+    }
+    addUnpeeked(cellOfKey(at, numberOfKey), valid, at.offset());
+  }
+
+  private void sampleOne(Block.Events at, int numberOfKey) {
+    boolean keyed = numberOfKey != CellTable.ABSENT || cellOfKey(at, numberOfKey) != null;
+    int number = numberOfKey;
+    if (keyed) {
+      decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);
+    } else if (decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
+      number = strata.numberOfFields(event);
+    } else {
+      addUnpeeked(null, decode(at), at.offset()); // No event of unknown group is shed.
+      return;
+    }
+    takeSizes();
+    double rank = Stage.rank(decodeStream, at.offset());
+    if (gates.sheds(number, sizes, rank)) {
+      gates.pass(number, sizes, partition);
+      noteShed(number, keyed);
+    } else {
+      draw(at, keyed, rank);
+    }
+  }
+
+  /** Decodes or sheds a peeked event that its gate could not settle. */
+  private void draw(Block.Events at, boolean keyed, double rank) {
+    Cell cell = keyed ? cellOfKey(at, numberOfKey(at)) : strata.ofFields(event, partition);
+    if (cell.sheds(sizes, rank)) {
+      cell.shed(sizes, sizes, keyed);
+      noteShed(cell.number, keyed);
+    } else {
+      cell.fill(sizes);
+      add(cell, keyed, decode(at), cell.keep(sizes), at.offset());
+    }
+    leave(cell);
+  }
+
+  /** Adds an event that was certain to be decoded. Sizes are what a peek would have found. */
+  private void addUnpeeked(Cell ofKey, boolean valid, long offset) {
+    if (ofKey == null && !valid) {
+      return;
+    }
+    Cell cell = ofKey != null ? ofKey : strata.ofFields(event, partition);
+    for (int channel = 1; channel < sizes.length; channel++) {
+      if (!layout.job().peek()) {
+        sizes[channel] = layout.cap(channel);
+      } else {
+        sizes[channel] = valid ? value(channel) : cell.reservoirs[channel].typicalSize();
+      }
+    }
+    cell.fill(sizes);
+    add(cell, ofKey != null, valid, 1, offset);
+    leave(cell);
+  }
+
+  /** Finishes with a cell that has taken an event, and lets its gate take the next ones. */
+  private void leave(Cell cell) {
+    if (strata.isOverflow(cell)) {
+      return;
+    }
+    cell.eventsAtHome += cell.home == partition ? 1 : 0;
+    if (!decodesAll) {
+      gates.open(cell, valuesAreSizes && cell.keyed ? cell.eventsNotWorthPeeking() : 0);
+    } else if (valuesAreSizes) {
+      gates.open(cell, Double.POSITIVE_INFINITY);
+    }
+  }
+
+  private int numberOfKey(Block.Events at) {
+    return strata.numberOfKey(at.buffer(), at.keyStart(), at.keyLength());
+  }
+
+  private Cell cellOfKey(Block.Events at, int number) {
+    return strata.ofKey(number, at.buffer(), at.keyStart(), at.keyLength(), partition);
+  }
+
+  private void takeSizes() {
+    for (int channel = 1; channel < sizes.length; channel++) {
+      sizes[channel] = value(channel);
+    }
+  }
+
+  private boolean decode(Block.Events at) {
+    decoded++;
+    String reason = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
+    if (reason != null) {
+      invalid++;
+      event.clear();
+      setup.rejects().invalid(partition, at.offset(), reason);
+    }
+    return reason == null;
+  }
+
+  private void add(Cell cell, boolean keyed, boolean valid, double keep, long offset) {
+    boolean counts = keyed || valid;
+    boolean anyGroup = strata.isOverflow(cell);
+    if (!valid && !anyGroup) {
+      cell.invalid++;
+    }
+    if (keyed && testsFields && !anyGroup) {
+      cell.stratum.copyTo(layout.job(), event); // The key is the authority.
+    }
+    if (range != null) {
+      range.add(cell.number);
+    }
+    addTerm(cell, 0, counts ? 1 : 0, keyed ? 1 : keep);
+    for (int term = 1; term < terms.length; term++) {
+      boolean passes = counts && (!testsFields || terms[term].residual().test(event));
+      addTerm(cell, term, passes ? value(channelOfTerm[term]) : 0, keep);
+    }
+    if (testsFields && counts && !anyGroup) {
+      rows.offer(cell, event, keep, Stage.rank(rowStream, offset), range);
+    }
+  }
+
+  private void addTerm(Cell cell, int term, double value, double keep) {
+    double size = sizes[channelOfTerm[term]];
+    cell.tallies[term].addDecoded(value, size, keep);
+    if (range != null) {
+      range.set(term, value / keep, size - size / keep);
+    }
+  }
+
+  /** Notes, for the range in hand, an event that is worth its size in every term. */
+  private void noteWhole(int number) {
+    if (range != null) {
+      range.add(number);
+      for (int term = 0; term < channelOfTerm.length; term++) {
+        range.set(term, sizes[channelOfTerm[term]], 0);
+      }
+    }
+  }
+
+  /** Notes an event that was not decoded. A key settles the plain count all the same. */
+  private void noteShed(int number, boolean keyed) {
+    if (range != null) {
+      range.add(number);
+      range.set(0, keyed ? 1 : 0, keyed ? 0 : 1);
+      for (int term = 1; term < channelOfTerm.length; term++) {
+        range.set(term, 0, sizes[channelOfTerm[term]]);
+      }
+    }
+  }
+
+  private double value(int channel) {
+    return channel == 0 ? 1 : (double) event.number(fieldOfChannel[channel]);
+  }
+}

@@ -1,0 +1,262 @@
+package dev.weir.core.read;
+
+import static dev.weir.core.Toy.block;
+import static dev.weir.core.Toy.marker;
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.merge.Cover;
+import dev.weir.core.sample.Block;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Span;
+import dev.weir.core.sample.Trail;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** A reader follows three growing partitions, and each offset that it fetches takes time. */
+class SheddingTest {
+
+  private static final int PARTITIONS = 3;
+  private static final int WINDOWS = 3;
+  private static final double EVENTS_PER_MS = 30;
+
+  private final List<List<Block>> logs = new ArrayList<>();
+  private final List<Scanner.Output> outputs = new ArrayList<>();
+  private final Map<Long, Long> lastSentMs = new HashMap<>();
+  private double nowMs = (double) window(0);
+  private long pauseAtMs = Long.MAX_VALUE;
+  private long pauseMs;
+  private long fetchedOffsets;
+  private long ids;
+
+  @Test
+  void aReaderThatIsFastEnoughReadsAndDecodesEverything() {
+    play(new Random(1), 0, 1.5);
+
+    assertThat(partials()).allMatch(p -> p.counts().decoded() == p.counts().events());
+  }
+
+  @Test
+  void aSlowReaderFinishesOnTimeAndSpendsItsTimeOnWhatItKeeps() {
+    play(new Random(1), 0, 0.2);
+
+    long offsets = IntStream.range(0, PARTITIONS).mapToLong(p -> firstOffset(p, WINDOWS)).sum();
+    assertThat((double) eventsRead() / (double) offsets).isBetween(0.16, 0.22);
+    assertThat(fetchedOffsets).isLessThan(offsets / 4);
+    assertOnTime();
+  }
+
+  @Test
+  void aPauseEarlyInAWindowCostsNoSampleIfThereIsTimeToCatchUp() {
+    pauseAtMs = window(1) + 2000;
+    pauseMs = 2000;
+    play(new Random(1), 0, 2);
+
+    assertThat(partials()).allMatch(partial -> partial.ranges().isEmpty());
+  }
+
+  @Test
+  void aPauseUpToTheCloseIsMadeUpForBySkipping() {
+    pauseAtMs = window(2) - 3000;
+    pauseMs = 3300;
+    play(new Random(1), 0, 2);
+
+    assertThat(partials()).anyMatch(partial -> !partial.ranges().isEmpty());
+    assertOnTime();
+  }
+
+  @Property(tries = 30)
+  void everyWindowHasExactlyItsOwnOffsets(@ForAll long seed) {
+    Random random = new Random(seed);
+    play(random, 0, Math.pow(0.5, random.nextInt(5)));
+
+    for (int n = 0; n < WINDOWS; n++) {
+      long windowMs = window(n);
+      List<Partial> all = partials().stream().filter(p -> p.windowMs() == windowMs).toList();
+      assertThat(Cover.of(all).isFinished(PARTITIONS)).isTrue();
+      assertThat(Cover.of(all).partials()).hasSameSizeAs(all);
+      long events = 0;
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        events += firstOffset(partition, n + 1) - firstOffset(partition, n);
+      }
+      assertThat(all.stream().mapToLong(p -> p.counts().events()).sum()).isEqualTo(events);
+      assertThat(all).flatExtracting(Partial::spans).noneMatch(Span::lossy);
+    }
+  }
+
+  /** Replay is given every block, markers included, and so sees what the reader never did. */
+  @Property(tries = 30)
+  void replayMakesTheSamePartials(@ForAll long seed) {
+    Random random = new Random(seed);
+    play(random, 0.2, Math.pow(0.5, 1 + random.nextInt(4)));
+
+    assertThat(partials()).anyMatch(partial -> !partial.ranges().isEmpty());
+    for (Scanner.Output output : outputs) {
+      Scanner.Output again =
+          Trail.parse(output.trail().toBytes())
+              .orElseThrow()
+              .replay(
+                  new Scanner(Toy.scanning(Toy.LAYOUT)),
+                  (partition, from, to, each) -> blocks(partition, from, to).forEach(each));
+      assertThat(again.trail().toBytes()).isEqualTo(output.trail().toBytes());
+      assertThat(again.partials().get(0).toBytes()).isEqualTo(output.partials().get(0).toBytes());
+    }
+  }
+
+  @Test
+  void anEndThatMayRestOnAProducersStampClosesNothing() {
+    Reader reader = reader();
+    Cursor cursor = reader.liveCursors().get(0);
+    Delivery.to(reader, cursor, List.of(block(0, 10, window(0))), window(0));
+    cursor.searched(window(0), 50_000, 100_000, false);
+    cursor.beginArc(cursor.passable(), 1);
+    long start = cursor.arc().next();
+    Delivery.to(reader, cursor, List.of(block(start, start + 1, window(0))), window(0));
+
+    assertThat(cursor.position()).isEqualTo(50_000);
+    assertThat(cursor.windowMs()).isEqualTo(window(0));
+    assertThat(cursor.passable()).as("it fetches the rest, and sees for itself").isZero();
+  }
+
+  @Test
+  void nothingIsSkippedUntilANewLeaderHasConfirmedThePosition() {
+    Reader reader = reader();
+    Cursor cursor = reader.liveCursors().get(0);
+    Delivery.to(reader, cursor, List.of(block(0, 10, window(0))), window(0));
+    cursor.follows("input", 2, window(0));
+    cursor.searched(window(0), 50_000, 50_000, true);
+    assertThat(cursor.passable()).isZero();
+
+    Delivery.to(reader, cursor, List.of(block(10, 20, window(0))), window(0));
+    assertThat(cursor.passable()).isEqualTo(49_980);
+  }
+
+  /**
+   * Reads until every window is closed.
+   *
+   * @param speed the reader's speed, as a multiple of the input's rate
+   */
+  private void play(Random random, double markerShare, double speed) {
+    IntStream.range(0, PARTITIONS).forEach(partition -> logs.add(log(random, markerShare)));
+    Reader reader = reader();
+    Bundle live = reader.bundles().get(0);
+    double busyMs = 0;
+    for (double tickedMs = nowMs; nowMs < window(WINDOWS) + 1500; nowMs += 1) {
+      reader.schedule((long) nowMs);
+      for (Cursor cursor : live.ready()) {
+        double tookMs = (double) fetch(reader, live, cursor) / (speed * EVENTS_PER_MS);
+        busyMs += tookMs;
+        nowMs += tookMs;
+        if (nowMs >= pauseAtMs) {
+          nowMs += pauseMs;
+          pauseAtMs = Long.MAX_VALUE;
+        }
+        if (nowMs - tickedMs >= Reader.TICK_MS) {
+          reader.tick((long) nowMs, busyMs / (nowMs - tickedMs));
+          tickedMs = nowMs;
+          busyMs = 0;
+        }
+      }
+    }
+  }
+
+  private static List<Block> log(Random random, double markerShare) {
+    List<Block> log = new ArrayList<>();
+    long offset = 0;
+    for (long ms = window(0); ms < window(WINDOWS) + 2000; ms += random.nextInt(5)) {
+      boolean isMarker = random.nextDouble() < markerShare;
+      log.add(isMarker ? marker(offset, ms) : block(offset, offset + 1 + random.nextInt(39), ms));
+      offset = log.get(log.size() - 1).nextOffset();
+    }
+    return log;
+  }
+
+  /** Gives a cursor its turn, and says how many offsets were fetched. */
+  private long fetch(Reader reader, Bundle live, Cursor cursor) {
+    int partition = cursor.partition();
+    long visibleEnd = offsetAt(partition, (long) nowMs);
+    cursor.sawEnd(visibleEnd, (long) nowMs);
+    long until = Math.min(visibleEnd, offsetAt(partition, cursor.windowEndMs()));
+    cursor.searched(cursor.windowMs(), until, visibleEnd, true);
+    List<Block> blocks =
+        live.next(cursor, null, 1, (long) nowMs)
+            .map(f -> blocks(partition, f.offset(), Math.min(visibleEnd, f.offset() + f.offsets())))
+            .orElse(List.of());
+    Delivery.to(reader, cursor, blocks, (long) nowMs);
+    long offsets = blocks.stream().mapToLong(b -> b.nextOffset() - b.baseOffset()).sum();
+    fetchedOffsets += offsets;
+    return offsets;
+  }
+
+  private Reader reader() {
+    Reader.Outbox outbox =
+        (output, checkpoints) -> {
+          outputs.add(output);
+          lastSentMs.put(output.trail().header().windowMs(), (long) nowMs);
+        };
+    Reader reader =
+        new Reader(new Reader.Setup(Toy.scanning(Toy.LAYOUT), false, outbox, () -> ++ids));
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      reader.assign(partition, new Checkpoint(window(0), 0, true, window(0)));
+    }
+    return reader;
+  }
+
+  private void assertOnTime() {
+    for (int n = 0; n < WINDOWS; n++) {
+      assertThat(lastSentMs.get(window(n)) - window(n + 1)).isBetween(0L, 900L);
+    }
+  }
+
+  private List<Partial> partials() {
+    return outputs.stream()
+        .map(output -> output.partials().get(0))
+        .filter(partial -> partial.windowMs() < window(WINDOWS))
+        .toList();
+  }
+
+  private long eventsRead() {
+    return partials().stream()
+        .mapToLong(p -> p.counts().events() - p.counts().unopened().events())
+        .sum();
+  }
+
+  private List<Block> blocks(int partition, long from, long to) {
+    List<Block> log = logs.get(partition);
+    int first = firstWhere(log, block -> block.nextOffset() > from);
+    return log.subList(first, Math.max(first, firstWhere(log, b -> b.baseOffset() >= to)));
+  }
+
+  private long firstOffset(int partition, int window) {
+    return offsetAt(partition, window(window));
+  }
+
+  private long offsetAt(int partition, long timeMs) {
+    List<Block> log = logs.get(partition);
+    int index = firstWhere(log, block -> block.timestampMs() >= timeMs);
+    return index < log.size() ? log.get(index).baseOffset() : log.get(index - 1).nextOffset();
+  }
+
+  private static int firstWhere(List<Block> log, Predicate<Block> holds) {
+    int low = 0;
+    for (int high = log.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (holds.test(log.get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.group.Placement;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Takes and hands over a node's partitions by the engine's rules. A new owner waits a little for
+ * the old one to commit a checkpoint that is marked as its last.
+ */
+final class Membership {
+
+  private static final long HANDOVER_PATIENCE_MS = 2000;
+
+  private final Cluster cluster;
+  private final Node node;
+  private final RescueSchedule times;
+  private final Set<Integer> toHandOver = new HashSet<>();
+  private final Map<Integer, Long> awaitedUntilMs = new HashMap<>();
+  private final Map<Integer, Group.Commit> uncommitted = new TreeMap<>();
+  private List<Integer> partitions = List.of();
+  private boolean applied = true;
+  private long takeAtMs;
+  private long releaseAtMs;
+
+  Membership(Cluster cluster, Node node) {
+    this.cluster = cluster;
+    this.node = node;
+    times = new RescueSchedule(cluster.blueprint().job());
+  }
+
+  /** Those of its latest assignment, whether or not it reads them yet. */
+  List<Integer> partitions() {
+    return partitions;
+  }
+
+  void given(Placement.Share share, long nowMs) {
+    partitions = share.partitions();
+    applied = false;
+    releaseAtMs = times.schedule().handoverMs(nowMs);
+    Set<Integer> stale = new HashSet<>(share.awaited());
+    stale.removeAll(toHandOver);
+    toHandOver.addAll(share.given());
+    partitions.forEach(toHandOver::remove);
+    share.awaited().forEach(p -> awaitedUntilMs.put(p, releaseAtMs + HANDOVER_PATIENCE_MS));
+    awaitedUntilMs.keySet().retainAll(partitions);
+    reading().stream()
+        .filter(p -> !partitions.contains(p) && !toHandOver.contains(p))
+        .forEach(stale::add);
+    stale.retainAll(reading());
+    node.lane().release(stale, next -> {});
+    uncommitted.keySet().removeAll(stale);
+    takeAtMs = reading().isEmpty() ? 0 : times.takeoverMs(nowMs);
+  }
+
+  private List<Integer> reading() {
+    return node.lane().reader().partitions();
+  }
+
+  /** Writes to nothing that is shared. */
+  void work(long nowMs) {
+    if (nowMs >= releaseAtMs && !toHandOver.isEmpty()) {
+      node.lane().release(Set.copyOf(toHandOver), this::handedOver);
+      toHandOver.clear();
+    }
+    if (!applied && node.hears() && (nowMs >= takeAtMs || !awaitedUntilMs.isEmpty())) {
+      applied = true;
+      List<Integer> had = reading();
+      partitions.stream().filter(p -> !had.contains(p)).forEach(p -> takeIfFree(p, nowMs));
+    }
+  }
+
+  private void takeIfFree(int partition, long nowMs) {
+    Group.Commit saved = cluster.group().committed(partition);
+    if (!saved.isLast() && nowMs < awaitedUntilMs.getOrDefault(partition, 0L)) {
+      applied = false;
+    } else {
+      awaitedUntilMs.remove(partition);
+      node.lane().assign(partition, saved.checkpoint());
+      reached(partition, saved.checkpoint());
+    }
+  }
+
+  private void handedOver(Map<Integer, Checkpoint> next) {
+    next.forEach(
+        (partition, at) -> {
+          if (!reading().contains(partition)) {
+            uncommitted.put(partition, new Group.Commit(at, true));
+          }
+        });
+  }
+
+  void reached(int partition, Checkpoint checkpoint) {
+    uncommitted.put(partition, new Group.Commit(checkpoint, false));
+  }
+
+  /** Call only while the group would accept a commit from this node. */
+  void commit() {
+    uncommitted.forEach(cluster::commit);
+    uncommitted.clear();
+  }
+}
