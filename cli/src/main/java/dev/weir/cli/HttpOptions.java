@@ -2,7 +2,6 @@ package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.gateway.Gateway;
-import dev.weir.gateway.auth.Tokens;
 import dev.weir.gateway.http.Listener;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
@@ -52,13 +51,7 @@ public final class HttpOptions {
       description = "A file that holds the keystore's password.")
   private Path passwordFile;
 
-  @Mixin private TokenOptions token = new TokenOptions();
-
-  @Option(
-      names = "--jwt-jwks-file",
-      paramLabel = "FILE",
-      description = "Require bearer tokens signed by an RSA or EC key in this JWK set.")
-  private Path jwksFile;
+  @Mixin private AuthOptions auth = new AuthOptions();
 
   @Option(
       names = "--history-mb",
@@ -103,16 +96,11 @@ public final class HttpOptions {
     require(
         (keystore == null) == (passwordFile == null),
         "Give --tls-keystore and --tls-password-file together.");
-    require(
-        token.secretFile().isEmpty() || jwksFile == null,
-        "Give --jwt-secret-file or --jwt-jwks-file, not both.");
     return new Gateway.Options(
         host,
         port == null ? OptionalInt.empty() : OptionalInt.of(port),
         Optional.ofNullable(keystore).map(file -> new Listener.Tls(file, passwordFile)),
-        jwksFile == null
-            ? token.secretFile().map(file -> Tokens.signedWith(file, token.parties()))
-            : Optional.of(Tokens.verifiedBy(jwksFile, token.parties())),
+        auth.tokens(),
         Optional.ofNullable(demoControl),
         Optional.ofNullable(currency),
         historyMb == null ? Gateway.Options.defaultHistoryBytes() : (long) historyMb << 20,

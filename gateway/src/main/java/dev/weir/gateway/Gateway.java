@@ -102,7 +102,7 @@ public final class Gateway implements AutoCloseable {
       if (options.tokens().isEmpty()) {
         throw new SetupException(
             ("Refusing to serve results on %s without authentication. Add --jwt-secret-file or"
-                    + " --jwt-jwks-file, or leave out --http-host to listen on loopback.")
+                    + " --oidc-issuer, or leave out --http-host to listen on loopback.")
                 .formatted(options.host()));
       }
       if (options.tls().isEmpty()) {

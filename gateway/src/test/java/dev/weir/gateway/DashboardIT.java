@@ -44,7 +44,7 @@ class DashboardIT {
   @BeforeEach
   void start() throws IOException {
     if (browser == null) {
-      browser = launch();
+      browser = launch(downloads);
     }
     screen(1440, 1300, "light");
     scene = new Scene();
@@ -351,7 +351,7 @@ class DashboardIT {
     Files.write(folder.resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
   }
 
-  private static ChromeDriver launch() {
+  static ChromeDriver launch(Path downloads) {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(installed("chromium"))

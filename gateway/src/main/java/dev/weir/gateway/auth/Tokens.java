@@ -6,7 +6,6 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableSecret;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
@@ -18,7 +17,9 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.weir.core.job.SetupException;
+import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -26,31 +27,46 @@ import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.Date;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 
-/**
- * Turns bearer tokens into {@link Access}. A token grants only what it names: {@code weir_groups}
- * is {@code "*"} or an object such as {@code {"campaign_id": ["c0042"]}}, and {@code scope} may
- * include {@code weir:operate}.
- */
-public final class Tokens {
+/** Turns bearer tokens into {@link Access}. {@link Grants} says what their claims mean. */
+public final class Tokens implements AutoCloseable {
 
-  private static final String GROUPS = "weir_groups";
-  private static final String EVERY_GROUP = "*";
-  private static final String OPERATE = "weir:operate";
   private static final int LEAST_SECRET_BYTES = 32;
 
-  /** What tokens must say about where they come from and whom they are for. */
-  public record Parties(Optional<String> issuer, String audience) {}
+  /**
+   * What tokens must say about where they come from and whom they are for.
+   *
+   * @param rolesClaim where the issuer lists a user's groups or roles, if those grant anything
+   */
+  public record Parties(Optional<String> issuer, String audience, Optional<String> rolesClaim) {
+
+    public Parties(Optional<String> issuer, String audience) {
+      this(issuer, audience, Optional.empty());
+    }
+
+    public Parties withRolesIn(Optional<String> claim) {
+      return new Parties(issuer, audience, claim);
+    }
+  }
 
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+  private final Optional<Keys> publicKeys;
+  private final Grants grants;
+  private Optional<SignIn> signIn = Optional.empty();
 
-  private Tokens(JWSKeySelector<SecurityContext> keys, Parties parties) {
+  private Tokens(Keys keys, Parties parties) {
+    this(
+        new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys),
+        Optional.of(keys),
+        parties);
+  }
+
+  private Tokens(JWSKeySelector<SecurityContext> keys, Optional<Keys> publicKeys, Parties parties) {
+    this.publicKeys = publicKeys;
+    grants = new Grants(parties.rolesClaim());
     var claims =
         new DefaultJWTClaimsVerifier<SecurityContext>(
             parties.audience(),
@@ -69,34 +85,57 @@ public final class Tokens {
   /** Accepts tokens signed with HS256 and the secret in a file. */
   public static Tokens signedWith(Path secretFile, Parties parties) {
     var secret = new ImmutableSecret<>(secret(secretFile));
-    return new Tokens(new JWSVerificationKeySelector<>(JWSAlgorithm.HS256, secret), parties);
+    return new Tokens(
+        new JWSVerificationKeySelector<>(JWSAlgorithm.HS256, secret), Optional.empty(), parties);
   }
 
   /** Accepts tokens signed by an RSA or elliptic-curve key whose public half is in a JWK set. */
   public static Tokens verifiedBy(Path jwksFile, Parties parties) {
     try {
-      var keys = new ImmutableJWKSet<>(JWKSet.load(jwksFile.toFile()).toPublicJWKSet());
+      File file = jwksFile.toFile();
       return new Tokens(
-          new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys), parties);
+          new Keys(jwksFile, JWKSet.load(file), () -> JWKSet.load(file), Keys.PERIOD), parties);
     } catch (IOException | ParseException e) {
       throw new SetupException(
           "Cannot read a JWK set from " + jwksFile + ". Check the file in --jwt-jwks-file.");
     }
   }
 
+  /** The same with the keys at an address, which need not answer yet. */
+  public static Tokens verifiedBy(URI jwks, Parties parties) {
+    Keys.secure(jwks);
+    return new Tokens(new Keys(jwks, new JWKSet(), () -> Keys.fetch(jwks), Keys.PERIOD), parties);
+  }
+
+  /** Accepts an OpenID Connect provider's access tokens. With a client, people can sign in. */
+  public static Tokens issuedBy(URI issuer, Parties parties, Optional<SignIn.Client> client) {
+    Provider provider = new Provider(issuer);
+    Keys keys = new Keys(issuer, new JWKSet(), provider::readKeys, Keys.PERIOD);
+    var named =
+        new Parties(Optional.of(issuer.toString()), parties.audience(), parties.rolesClaim());
+    Tokens tokens = new Tokens(keys, named);
+    tokens.signIn = client.map(registered -> new SignIn(provider, keys, tokens, registered));
+    return tokens;
+  }
+
+  public Optional<SignIn> signIn() {
+    return signIn;
+  }
+
+  /** False until the issuer's keys have been read, when no token can be told from a forgery. */
+  public boolean hasKeys() {
+    return publicKeys.map(Keys::areKnown).orElse(true);
+  }
+
+  /** If a token's key may be a new one, what to wait for before verifying it. */
+  public Optional<CompletableFuture<Void>> awaitKeyOf(String token) {
+    return publicKeys.flatMap(keys -> keys.awaitKeyOf(token));
+  }
+
   /** The access that a token grants, or empty if it is forged, expired or meant for another. */
   public Optional<Access> verify(String token) {
     try {
-      JWTClaimsSet claims = processor.process(token, null);
-      String scope = claims.getStringClaim("scope");
-      Map<String, Set<String>> only = restrictions(claims.getClaim(GROUPS));
-      return Optional.of(
-              new Access(
-                  !only.isEmpty() || EVERY_GROUP.equals(claims.getClaim(GROUPS)),
-                  only,
-                  scope != null && List.of(scope.split(" ")).contains(OPERATE),
-                  claims.getExpirationTime().toInstant().toEpochMilli(),
-                  Optional.ofNullable(claims.getSubject())))
+      return Optional.of(grants.in(processor.process(token, null)))
           .filter(access -> access.expiresMs() > System.currentTimeMillis());
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
       // The parser throws unchecked exceptions too, as for a header that is the JSON value null.
@@ -104,19 +143,9 @@ public final class Tokens {
     }
   }
 
-  private static Map<String, Set<String>> restrictions(Object claim) throws ParseException {
-    Map<String, Set<String>> only = new HashMap<>();
-    if (claim instanceof Map<?, ?> fields) {
-      for (var field : fields.entrySet()) {
-        if (!(field.getValue() instanceof List<?> values)) {
-          throw new ParseException("Each field of " + GROUPS + " must hold a list", 0);
-        }
-        only.put(
-            field.getKey().toString(),
-            values.stream().map(String::valueOf).collect(Collectors.toSet()));
-      }
-    }
-    return only;
+  @Override
+  public void close() {
+    publicKeys.ifPresent(Keys::close);
   }
 
   /** Makes a token that {@link #signedWith} the same secret and parties turns back into access. */
@@ -128,10 +157,10 @@ public final class Tokens {
             .audience(parties.audience())
             .expirationTime(Date.from(Instant.ofEpochMilli(access.expiresMs())));
     if (access.reader()) {
-      claims.claim(GROUPS, access.only().isEmpty() ? EVERY_GROUP : access.only());
+      claims.claim(Grants.GROUPS, access.only().isEmpty() ? Grants.EVERY_GROUP : access.only());
     }
     if (access.operator()) {
-      claims.claim("scope", OPERATE);
+      claims.claim("scope", Grants.OPERATE);
     }
     try {
       SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
@@ -142,10 +171,10 @@ public final class Tokens {
     }
   }
 
-  private static byte[] secret(Path file) {
-    byte[] secret;
+  /** A secret, which is the whole text of the file that a flag names. */
+  static String text(Path file, String flag) {
     try {
-      secret = Files.readString(file).strip().getBytes(StandardCharsets.UTF_8);
+      return Files.readString(file).strip();
     } catch (AccessDeniedException e) {
       throw new SetupException(
           "The user %s may not read %s. Change the file's owner, group or mode."
@@ -153,8 +182,12 @@ public final class Tokens {
           e);
     } catch (IOException e) {
       throw new SetupException(
-          "Cannot read text from " + file + ". Check the path in --jwt-secret-file.", e);
+          "Cannot read text from " + file + ". Check the path in " + flag + ".", e);
     }
+  }
+
+  private static byte[] secret(Path file) {
+    byte[] secret = text(file, "--jwt-secret-file").getBytes(StandardCharsets.UTF_8);
     if (secret.length < LEAST_SECRET_BYTES) {
       throw new SetupException(
           "The secret in %s is under %d bytes. Make one with: openssl rand -hex 32"

@@ -17,10 +17,7 @@ record DemoControl(URI address) {
   record Done(String message) {}
 
   Done press(String button, Request request) {
-    // A browser lets another site set a header only if we allow it in a preflight. We never do.
-    if (!request.getHeaders().contains("X-Requested-With")) {
-      throw Problem.forbidden("Send the header X-Requested-With, with any value.");
-    }
+    Guard.requireOwnPage(request);
     try {
       URI target = URI.create(address.toString().replaceFirst("/*$", "/") + button);
       HttpURLConnection connection = (HttpURLConnection) target.toURL().openConnection();

@@ -3,6 +3,7 @@ package dev.weir.gateway.http;
 import dev.weir.gateway.auth.Access;
 import dev.weir.gateway.auth.Tokens;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
@@ -28,13 +29,16 @@ record Guard(Optional<Tokens> tokens) {
       }
       return Access.FULL;
     }
-    String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
-    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-      throw new Problem(401, "unauthorized", "Send a token, as 'Authorization: Bearer TOKEN'.");
-    }
+    String token =
+        bearer(request)
+            .orElseThrow(
+                () ->
+                    new Problem(
+                        401, "unauthorized", "Send a token, as 'Authorization: Bearer TOKEN'."));
+    requireKeys();
     return tokens
         .get()
-        .verify(header.substring(BEARER.length()).strip())
+        .verify(token)
         .orElseThrow(
             () ->
                 new Problem(
@@ -42,6 +46,34 @@ record Guard(Optional<Tokens> tokens) {
                     "unauthorized",
                     "The token has expired, is wrongly signed, or names another issuer or"
                         + " audience. Get a new one."));
+  }
+
+  private static Optional<String> bearer(Request request) {
+    return Optional.ofNullable(request.getHeaders().get(HttpHeader.AUTHORIZATION))
+        .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
+        .map(header -> header.substring(BEARER.length()).strip());
+  }
+
+  /** If the request's token may be signed by a new key, what to wait for before identifying it. */
+  Optional<CompletableFuture<Void>> awaitKey(Request request) {
+    return tokens.flatMap(known -> bearer(request).flatMap(known::awaitKeyOf));
+  }
+
+  void requireKeys() {
+    if (!tokens.map(Tokens::hasKeys).orElse(true)) {
+      throw noProvider("This gateway cannot read the identity provider's keys. Its log says why.");
+    }
+  }
+
+  static Problem noProvider(String message) {
+    return new Problem(503, "no_provider", message);
+  }
+
+  /** A browser lets another site set a header only if we allow it in a preflight. We never do. */
+  static void requireOwnPage(Request request) {
+    if (!request.getHeaders().contains("X-Requested-With")) {
+      throw Problem.forbidden("Send the header X-Requested-With, with any value.");
+    }
   }
 
   static void requireOperator(Access access) {

@@ -53,6 +53,10 @@ public final class Router extends Handler.Abstract {
   private final Connections connections;
   private final Workers workers = new Workers();
   private final Workers archive = new Workers("weir-archive", 1, 256);
+  private final Optional<SignInApi> signIn;
+
+  /** These wait for the identity provider, so that the others never do. */
+  private final Workers signIns = new Workers("weir-sign-in", 8, 4000);
 
   private volatile Api api;
   private volatile HealthMeters healthMeters;
@@ -66,6 +70,7 @@ public final class Router extends Handler.Abstract {
       Optional<Currency> currency,
       PrometheusMeterRegistry meters) {
     this.guard = new Guard(tokens);
+    this.signIn = tokens.flatMap(Tokens::signIn).map(SignInApi::new);
     this.demo = demoControl.map(DemoControl::new);
     this.currency = currency;
     this.meters = meters;
@@ -115,7 +120,14 @@ public final class Router extends Handler.Abstract {
     Object address = Connections.addressOf(Connections.of(request));
     Exchange exchange = new Exchange(response, done, address, connections, workers);
     if (path.startsWith("/api/")) {
-      inTurn(exchange, () -> admit(path, request));
+      inTurn(exchange, () -> admitOnceKeyIsKnown(path, request));
+      return true;
+    }
+    if (path.startsWith("/auth/") && signIn.isPresent()) {
+      exchange.later(
+          signIns,
+          () -> send(() -> signIn(path, request), exchange),
+          () -> refuse(Problem.tooMany("Too many people are signing in. Try again."), exchange));
       return true;
     }
     if (exchange.connection().getMessagesIn() >= MOST_PLAIN_REQUESTS_PER_CONNECTION
@@ -131,6 +143,9 @@ public final class Router extends Handler.Abstract {
   }
 
   private Reply plain(String path, Request request) {
+    if (path.startsWith("/auth/")) {
+      throw Problem.notFound("This gateway has no identity provider to sign in with.");
+    }
     if (!request.getMethod().equals("HEAD")) {
       requireMethod(request, "GET");
     }
@@ -142,6 +157,7 @@ public final class Router extends Handler.Abstract {
         yield Reply.json(Map.of("status", "alive"));
       }
       case "/readyz" -> {
+        guard.requireKeys();
         if ((api != null || !readyWithoutApi) && !api().source().current().getAsBoolean()) {
           throw Source.behind();
         }
@@ -157,6 +173,22 @@ public final class Router extends Handler.Abstract {
         yield Reply.of("text/plain;version=0.0.4;charset=utf-8", text);
       }
       default -> Pages.find(path).orElseThrow(Router::noSuchPath);
+    };
+  }
+
+  private Reply signIn(String path, Request request) {
+    guard.requireKeys();
+    return signIn.orElseThrow().answer(path, request);
+  }
+
+  /** A request whose key is unknown holds no thread while the keys are read again. */
+  private Reply admitOnceKeyIsKnown(String path, Request request) {
+    var keysRead = guard.awaitKey(request);
+    if (keysRead.isEmpty()) {
+      return admit(path, request);
+    }
+    return exchange -> {
+      var unused = keysRead.get().thenRun(() -> inTurn(exchange, () -> admit(path, request)));
     };
   }
 
@@ -257,12 +289,17 @@ public final class Router extends Handler.Abstract {
   protected void doStart() {
     workers.start();
     archive.start();
+    if (signIn.isPresent()) {
+      signIns.start();
+    }
   }
 
   @Override
   protected void doStop() {
     workers.close();
     archive.close();
+    signIns.close();
+    guard.tokens().ifPresent(Tokens::close);
     if (api != null) {
       api.streams().close();
     }

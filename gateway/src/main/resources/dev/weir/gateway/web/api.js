@@ -1,5 +1,7 @@
 // The token lives in sessionStorage and travels in a header: never in an address, so a link to a
 // view can be shared. That is also why streams are read with fetch and not with EventSource.
+import { renew, token } from './session.js';
+
 const SILENCE_MS = 35_000;
 
 export class Problem extends Error {
@@ -14,16 +16,20 @@ const unreachable = () =>
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 
-export const signIn = token => sessionStorage.setItem('token', token);
-
-export async function request(path, params = {}, options = {}) {
-  const token = sessionStorage.getItem('token');
-  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
+export async function request(path, params = {}, options = {}, renewed = false) {
+  const sent = token();
+  const headers = { ...options.headers, ...(sent && { Authorization: `Bearer ${sent}` }) };
   const response = await fetch(`api/${path}?${new URLSearchParams(params)}`, { ...options, headers })
     .catch(() => Promise.reject(unreachable()));
   if (response.ok) return response;
   const body = await response.json().catch(() => Promise.reject(unreachable()));
-  if (response.status === 401) dispatchEvent(new CustomEvent('unauthorized', { detail: token && body.message }));
+  if (response.status === 401) {
+    const fresh = renewed ? {} : await renew(sent)
+      .catch(({ status, message }) => Promise.reject(status ? new Problem(status, 'no_provider', message) : unreachable()));
+    if (fresh.token) return request(path, params, options, true);
+    const why = fresh.error === 'unauthorized' ? fresh.message : body.message;
+    dispatchEvent(new CustomEvent('unauthorized', { detail: sent && why }));
+  }
   throw new Problem(response.status, body.error, body.message);
 }
 
@@ -51,7 +57,8 @@ export async function follow(path, params, signal, { onOpen, onEvent, onTrouble 
     } catch (error) {
       if (signal.aborted) return;
       if (error.code === 'too_old') lastId = '';
-      onTrouble(error instanceof Problem ? error : unreachable());
+      // A stream ends with its token, and the next attempt renews that.
+      if (error.code !== 'unauthorized') onTrouble(error instanceof Problem ? error : unreachable());
     }
     signal.removeEventListener('abort', stop);
     await pause(1000 + 1000 * Math.random());

@@ -1,8 +1,9 @@
 // Picks the view from the address, which holds everything needed to show it again.
-import { get, pause, request, signIn } from './api.js';
+import { get, pause, request } from './api.js';
 import { showCluster } from './cluster.js';
 import { element, fill, link, loading, notice, showConnection, toast } from './dom.js';
 import { showResults } from './results.js';
+import { finishSignIn, hasProvider, signOut, startSignIn, token, useToken } from './session.js';
 import { label, plural, useCurrency } from './words.js';
 
 const root = document.getElementById('view');
@@ -27,9 +28,11 @@ async function show() {
   const query = job.queries.find(each => each.name === params.get('query')) ?? job.queries[0];
   const cluster = job.operator && (params.get('view') === 'cluster' || !query);
   document.getElementById('demo').hidden = !job.demo;
+  document.getElementById('sign-out').hidden = !(hasProvider() && token());
   fill(document.getElementById('tabs'), tabs(job, query, cluster));
   if (cluster) showCluster(root, job, signal);
   else if (query) showResults(root, job, query, params, signal);
+  else if (hasProvider()) fill(root, notice('No results for you', 'You are signed in, but none of your groups grants access. Ask your administrator.'));
   else askForToken('Your token covers none of this job’s queries.');
 }
 
@@ -67,10 +70,16 @@ function tabs(job, current, cluster) {
 function askForToken(why) {
   leaveView();
   showConnection('waiting');
+  if (hasProvider()) {
+    document.getElementById('sign-out').hidden = true;
+    const onclick = () => startSignIn().catch(({ message }) => toast(message));
+    fill(root, notice('Sign in', why || 'These results are confidential.', element('button', { id: 'sign-in', onclick }, 'Sign in with your company account')));
+    return;
+  }
   const input = element('input', { type: 'password', placeholder: 'Access token', 'aria-label': 'Access token', required: '' });
   const onsubmit = event => {
     event.preventDefault();
-    signIn(input.value.trim());
+    useToken(input.value.trim());
     show();
   };
   fill(root, notice('Sign in', why || 'These results are confidential. Paste the token that your operator gave you.',
@@ -88,7 +97,8 @@ document.getElementById('theme').addEventListener('click', () => {
   localStorage.setItem('theme', document.documentElement.dataset.theme === 'dark' ? 'light' : 'dark');
   show();
 });
+document.getElementById('sign-out').addEventListener('click', () => signOut().catch(({ message }) => toast(message)));
 prefersDark.addEventListener('change', show);
 addEventListener('hashchange', show);
 addEventListener('unauthorized', event => askForToken(event.detail));
-show();
+finishSignIn().then(refusal => (refusal ? askForToken(refusal) : show()));
