@@ -34,12 +34,12 @@ final class Founding {
 
   /**
    * A job's groups are not known when it is founded, so its partitions stand in for its size. One
-   * shard closes a few thousand groups in about a tenth of a second, and each costs every reader a
-   * record and every window a transaction.
+   * shard closes a thousand groups from 32 readers in about a tenth of a second, and each costs
+   * every reader a record and every window a transaction.
    */
-  private static final int PARTITIONS_PER_SHARD = 100;
+  private static final int PARTITIONS_PER_SHARD = 50;
 
-  private static final int MOST_DEFAULT_SHARDS = 4;
+  private static final int MOST_DEFAULT_SHARDS = 8;
   private static final int SESSION_TIMEOUT_MS = 1500;
   private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
 

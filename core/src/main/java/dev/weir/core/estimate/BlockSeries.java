@@ -169,6 +169,7 @@ public final class BlockSeries {
     double direct = 0;
     double squares = 0;
     double lowest = 0;
+    double notable = into.leastNotable(exposure);
     for (int i = 0; i < blocks; i++) {
       double worth = slots[firstSlot + i];
       double residual =
@@ -180,9 +181,12 @@ public final class BlockSeries {
       direct += odds[i] * (odds[i] + 1) * residual * residual;
       // Chance grows with a block's length, but one event could be in a block of any length.
       double scaled = shortening[i] * residual;
-      lowest = scaled < lowest ? scaled : lowest;
-      if (residual > 0) {
+      if (scaled < lowest) {
+        lowest = scaled;
+      }
+      if (residual > notable) {
         into.addBlock(worth, Math.max(scaled, Math.min(residual, largest)), odds[i], exposure);
+        notable = into.leastNotable(exposure);
       }
     }
     into.addLowest(-lowest, exposure);

@@ -17,21 +17,31 @@ import dev.weir.core.wire.Out;
  */
 public final class BlockWorth {
 
-  /** G − Ĝ is sent as the upper half of a float. It matters only as far as r is not 1. */
-  private static final int DROPPED_BITS = 16;
+  // The worth is sent as a float without its last nine bits, and with one that says whether G − Ĝ
+  // follows. That is the upper half of a float, since it matters only as far as r is not 1.
+  private static final int DROPPED_OF_WORTH = 9;
+  private static final int DROPPED_OF_UNDECODED = 16;
 
   private double worthAtRatioOne;
   private double undecodedSize;
 
   /** Writes X and G − Ĝ. */
   public static void write(Out out, double value, double undecodedSize) {
-    int bits = Float.floatToRawIntBits((float) undecodedSize) + (1 << (DROPPED_BITS - 1));
-    out.shortReal((float) (value + undecodedSize)).number(bits >>> DROPPED_BITS);
+    int follows = undecodedSize == 0 ? 0 : 1;
+    out.triple(rounded(value + undecodedSize, DROPPED_OF_WORTH) << 1 | follows);
+    if (follows == 1) {
+      out.pair(rounded(undecodedSize, DROPPED_OF_UNDECODED));
+    }
+  }
+
+  private static int rounded(double value, int dropped) {
+    return (Float.floatToRawIntBits((float) value) + (1 << (dropped - 1))) >>> dropped;
   }
 
   public void read(In in) {
-    worthAtRatioOne = in.shortReal();
-    undecodedSize = Float.intBitsToFloat((int) in.number() << DROPPED_BITS);
+    int head = in.triple();
+    worthAtRatioOne = Float.intBitsToFloat(head >>> 1 << DROPPED_OF_WORTH);
+    undecodedSize = (head & 1) == 0 ? 0 : Float.intBitsToFloat(in.pair() << DROPPED_OF_UNDECODED);
   }
 
   /** The estimate, given the ratio of value to size among shed events. */

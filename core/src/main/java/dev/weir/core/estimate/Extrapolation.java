@@ -65,9 +65,13 @@ public final class Extrapolation {
     quadratic += quadraticPart;
   }
 
+  /** A block whose residual is no larger than this need not be added. Few are larger. */
+  double leastNotable(double partitionExposure) {
+    return Math.min(secondHighest, reachAbove / partitionExposure);
+  }
+
   /** The residual is that of a block as long as those that stand for most skipped offsets. */
   void addBlock(double worth, double residual, double standsFor, double partitionExposure) {
-    // These tests seldom pass, which keeps this cheap: it runs for every block of every group.
     if (residual * partitionExposure > reachAbove) {
       reachAbove = residual * partitionExposure;
     }

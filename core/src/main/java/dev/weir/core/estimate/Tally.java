@@ -25,6 +25,7 @@ public final class Tally {
   private static final int SHED = 2;
   private static final int DRAWN = 4;
   private static final int ROUGH = 8;
+  private static final int WIDE = 16; // Its moments are too large for floats.
 
   private double value; // Σx over decoded events
   private double decodedSize; // Σg over decoded events
@@ -213,30 +214,46 @@ public final class Tally {
   }
 
   /**
-   * Writes only the parts that are in use, and loses nothing. An exact tally takes about six bytes.
-   * While each value drawn was its whole size, the moments of x are those of g.
+   * Writes only the parts that are in use. Sums lose nothing, and moments are floats. An exact
+   * tally takes about six bytes. While each value drawn was its whole size, the moments of x are
+   * those of g.
    */
   public void write(Out out) {
     boolean rough =
         slack != 0 || ax != ag || axx != agg || axg != agg || aaxx != aagg || aaxg != aagg;
+    boolean wide = Math.max(aagg, agg) > Float.MAX_VALUE;
     int parts =
         (decodedSize != value ? SHORTFALL : 0)
             | (shedSize > 0 || reach > 0 ? SHED : 0)
             | (ag > 0 ? DRAWN : 0)
-            | (rough ? ROUGH : 0);
+            | (rough ? ROUGH : 0)
+            | (wide ? WIDE : 0);
     out.number(parts).number((long) value).number((long) largest);
     if ((parts & SHORTFALL) != 0) {
       out.number((long) (decodedSize - value));
     }
     if ((parts & SHED) != 0) {
-      out.number((long) shedSize).real(reach);
+      out.number((long) shedSize).shortReal((float) reach);
     }
     if ((parts & DRAWN) != 0) {
-      out.real(ag).real(agg).real(aagg);
+      write(out, wide, ag, agg, aagg);
     }
     if (rough) {
-      out.real(slack).real(ax).real(axx).real(axg).real(aaxx).real(aaxg);
+      write(out, wide, slack, ax, axx);
+      write(out, wide, axg, aaxx, aaxg);
     }
+  }
+
+  private static void write(Out out, boolean wide, double one, double two, double three) {
+    if (wide) {
+      out.real(one).real(two).real(three);
+    } else {
+      out.shortReal((float) one).shortReal((float) two).shortReal((float) three);
+    }
+  }
+
+  private static double moment(In in, boolean wide) {
+    return wide ? in.real() : in.shortReal();
   }
 
   /** Adds a tally that {@link #write} wrote. */
@@ -248,25 +265,25 @@ public final class Tally {
     decodedSize += (parts & SHORTFALL) != 0 ? decoded + (double) in.number() : decoded;
     if ((parts & SHED) != 0) {
       shedSize += (double) in.number();
-      reach = Math.max(reach, in.real());
+      reach = Math.max(reach, in.shortReal());
     }
     if ((parts & (DRAWN | ROUGH)) != 0) {
-      addMoments(in, (parts & DRAWN) != 0, (parts & ROUGH) != 0);
+      addMoments(in, (parts & DRAWN) != 0, (parts & ROUGH) != 0, (parts & WIDE) != 0);
     }
   }
 
-  private void addMoments(In in, boolean drawn, boolean rough) {
-    double g = drawn ? in.real() : 0;
-    double gg = drawn ? in.real() : 0;
-    double ggByOdds = drawn ? in.real() : 0;
+  private void addMoments(In in, boolean drawn, boolean rough, boolean wide) {
+    double g = drawn ? moment(in, wide) : 0;
+    double gg = drawn ? moment(in, wide) : 0;
+    double ggByOdds = drawn ? moment(in, wide) : 0;
     ag += g;
     agg += gg;
     aagg += ggByOdds;
-    slack += rough ? in.real() : 0;
-    ax += rough ? in.real() : g;
-    axx += rough ? in.real() : gg;
-    axg += rough ? in.real() : gg;
-    aaxx += rough ? in.real() : ggByOdds;
-    aaxg += rough ? in.real() : ggByOdds;
+    slack += rough ? moment(in, wide) : 0;
+    ax += rough ? moment(in, wide) : g;
+    axx += rough ? moment(in, wide) : gg;
+    axg += rough ? moment(in, wide) : gg;
+    aaxx += rough ? moment(in, wide) : ggByOdds;
+    aaxg += rough ? moment(in, wide) : ggByOdds;
   }
 }

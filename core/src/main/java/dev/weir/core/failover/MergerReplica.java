@@ -104,7 +104,6 @@ public final class MergerReplica {
   private long steppedMs;
   private long abortedWindowMs;
   private Optional<Long> rewrite = Optional.empty();
-  private boolean hasRendered;
 
   /** When the last commit that it considered would have shown, until a commit succeeds. */
   private long commitNoEarlierThanMs;
@@ -237,11 +236,8 @@ public final class MergerReplica {
       return;
     }
     long untilEndMs = schedule.endMs(openWindowMs) - nowMs;
-    long tenthsLeft = 10 * untilEndMs / schedule.windowMs();
-    // With thousands of groups the first draft takes several times as long as later ones, since
-    // its code and strata are new. So it drafts an open window for nothing, once most of it is in.
-    if (!hasRendered && merger.bytesHeld() > 0 && (tenthsLeft == 1 || tenthsLeft == 2)) {
-      render(merger.draft(openWindowMs));
+    if (untilEndMs > Math.min(ALERT_MS, schedule.windowMs() / 2)) {
+      merger.rehearsal(openWindowMs).ifPresent(this::render);
     }
     if (nowMs < owedSinceMs && untilEndMs > IDLE_MS + ALERT_MS) {
       log.letGather(IDLE_MS);
@@ -271,7 +267,6 @@ public final class MergerReplica {
 
   private void render(Merger.Draft draft) {
     log.render(draft.result(), decide(draft));
-    hasRendered |= draft.result().answers().stream().anyMatch(answer -> !answer.rows().isEmpty());
   }
 
   private Decision decide(Merger.Draft draft) {

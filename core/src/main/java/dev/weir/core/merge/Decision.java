@@ -36,7 +36,7 @@ public record Decision(
    * The version of the way from partials to a result. Raise it with any change that could move a
    * digit, so that replay declines older windows instead of giving other rows for them.
    */
-  public static final int METHOD = 10;
+  public static final int METHOD = 12;
 
   private static final int FIRST_METHOD_WITH_EXTENTS = 7;
 
@@ -51,6 +51,10 @@ public record Decision(
    *     and behind no open transaction
    */
   public record Used(int partition, boolean lossy, Extent extent, boolean isSafe) {
+
+    Used asLossy() {
+      return new Used(partition, true, extent, false);
+    }
 
     /** The offsets of a partition that lost input may be those of another log. */
     Extent trustedExtent() {

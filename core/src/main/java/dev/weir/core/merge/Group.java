@@ -70,7 +70,7 @@ final class Group {
   }
 
   boolean addsTo(StratumSums stratum, int source) {
-    return stratum.member().addsTo(query, source);
+    return stratum.addsTo(query, source);
   }
 
   /** The total of one of the query's sources, which the caller must not change. */

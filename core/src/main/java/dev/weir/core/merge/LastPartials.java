@@ -1,7 +1,6 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.job.Layout;
-import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.RowReservoir;
 import dev.weir.core.wire.In;
@@ -31,7 +30,7 @@ final class LastPartials {
   /** Chance and drift can raise the dispersion this far without any runs. */
   private static final double DISPERSION_WITHOUT_RUNS = 2;
 
-  private final Layout layout;
+  private final StratumSums cell;
   private final WindowSums sums;
   private final Coverage coverage;
   private final int terms;
@@ -48,7 +47,7 @@ final class LastPartials {
   private final double laggingShare;
 
   LastPartials(Layout layout, WindowSums sums) {
-    this.layout = layout;
+    cell = new StratumSums(layout, Roster.overflow(), -1, RowReservoir.Capacity.LEAST);
     this.sums = sums;
     coverage = sums.coverage();
     terms = layout.terms().size();
@@ -87,8 +86,8 @@ final class LastPartials {
     double stretch = unreadAfter / length;
     In in = partial.sums();
     for (int i = 0; i < partial.strata(); i++) {
-      StratumSums whole = sums.find(new Stratum(in.bytes()));
-      var cell = new StratumSums(layout, Roster.overflow(), -1, RowReservoir.Capacity.LEAST);
+      StratumSums whole = sums.find(in);
+      cell.clear();
       cell.add(in, partial, place);
       if (whole != null) {
         int home = sums.homes().of(whole);

@@ -4,15 +4,16 @@ import dev.weir.core.control.Plan;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -42,9 +43,6 @@ public final class Merger {
   /** Edges are looked up for the live window, and for so many of the oldest. */
   private static final int OLD_WINDOWS_COUNTED = 4;
 
-  /** A window with fewer covered offsets for each missing one teaches nothing. */
-  private static final int COVERED_PER_MISSING = 10;
-
   // For a publisher that is alive and stuck. A dead one is found sooner, by its silence.
   private static final long STANDBY_WAIT_MS = 1000;
   private static final long STANDBY_WAIT_WHEN_LATE_MS = 3000;
@@ -65,7 +63,7 @@ public final class Merger {
   private final Settings settings;
   private final Schedule schedule;
   private final Planner planner;
-  private final Roster roster;
+  private final RunningSums running;
   private final long startedMs;
   private final NavigableMap<Long, PendingWindow> pending = new TreeMap<>();
 
@@ -80,10 +78,9 @@ public final class Merger {
   private Plan plan;
   private PastRates pastRates = PastRates.NONE;
 
-  /** Only ever for one window, so that a backlog takes no more memory than its partials. */
-  private RunningSums running;
-
   private double rowsKeptShare = 1;
+  private boolean hasRehearsed;
+  private boolean hasRehearsedSkipping;
 
   /**
    * Feed it the shard's partials from the ledger's resume offset on.
@@ -97,7 +94,7 @@ public final class Merger {
     this.partitions = partitions;
     schedule = new Schedule(layout.job());
     planner = new Planner(layout);
-    roster = new Roster(layout, settings.room());
+    running = new RunningSums(layout, settings.room());
     plan = Plan.of(new long[0], false, layout.channels(), List.of());
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;
@@ -120,7 +117,6 @@ public final class Merger {
     if (byMs > replacedMs) {
       replacedMs = byMs;
       partitions = partitionCount;
-      running = null;
       pending.values().forEach(window -> window.draft = null);
     }
   }
@@ -140,27 +136,8 @@ public final class Merger {
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
     } else if (isNew && windowMs <= schedule.windowOf(nowMs)) {
-      addAhead(partial);
+      running.offer(windowMs, pending(windowMs).partials());
     }
-  }
-
-  /** Readers begin the next window while this one waits, so the sums stay with the older. */
-  private void addAhead(Partial partial) {
-    long windowMs = partial.windowMs();
-    if (running == null || !pending.containsKey(running.windowMs()) || isStale(running, windowMs)) {
-      running = noSums(windowMs);
-      pending(windowMs).partials().forEach(running::offer);
-    } else if (running.windowMs() == windowMs) {
-      running.offer(partial);
-    }
-  }
-
-  private boolean isStale(RunningSums sums, long arrivingWindowMs) {
-    return sums.windowMs() < arrivingWindowMs - schedule.windowMs();
-  }
-
-  private RunningSums noSums(long windowMs) {
-    return new RunningSums(windowMs, new WindowSums(layout, roster, settings.room()));
   }
 
   /** The last resort: a dropped partial is a gap. The oldest window can always use the reserve. */
@@ -239,26 +216,10 @@ public final class Merger {
     for (long windowMs : windows) {
       boolean isOwed = !ledger.has(windowMs) && windowMs > replacedMs;
       if (isOwed && nowMs >= countsFromMs(windowMs) && !pending(windowMs).isFinished(partitions)) {
-        requests.add(request(windowMs, nowMs));
+        requests.add(pending(windowMs).request(windowMs, partitions, before(windowMs), nowMs));
       }
     }
     return requests;
-  }
-
-  private Edges.Request request(long windowMs, long nowMs) {
-    PendingWindow window = pending(windowMs);
-    window.askedMs = window.askedMs == 0 ? nowMs : window.askedMs;
-    Set<Integer> wanted = new TreeSet<>();
-    Set<Integer> lackingStart = new TreeSet<>();
-    for (int p = 0; p < partitions; p++) {
-      if (!window.cover().isWhole(p) && !window.cover().isLossy(p)) {
-        wanted.add(p);
-        if (!window.cover().extent(p).hasStart() && !before(windowMs, p).closed()) {
-          lackingStart.add(p);
-        }
-      }
-    }
-    return new Edges.Request(windowMs, wanted, lackingStart);
   }
 
   /** Takes what leaders have said so far of a window's edges, by partition. */
@@ -295,58 +256,68 @@ public final class Merger {
   public Draft draft(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null) {
-      List<Decision.Used> used = used(windowMs);
-      WindowSums sums = addUp(windowMs, window.cover().partials());
-      sums.close(used, pastRates);
-      Doubts doubts = planner.doubts(sums, ledger.outliers());
-      window.draft =
-          new Draft(
-              Answering.result(layout, windowMs, settings.shard(), sums, doubts),
-              new Decision(
-                  windowMs,
-                  settings.shard(),
-                  Decision.METHOD,
-                  "",
-                  used,
-                  sums.partials().stream().map(partial -> partial.header().id()).toList(),
-                  settings.room(),
-                  doubts,
-                  sums.past(),
-                  List.of()),
-              sums,
-              window.isFinished(partitions));
+      List<Decision.Used> used = new ArrayList<>(window.used(partitions, before(windowMs)));
+      if (windowMs <= replacedMs) {
+        used.replaceAll(Decision.Used::asLossy);
+      }
+      WindowSums sums = running.take(windowMs, window.cover().partials());
+      window.draft = draft(windowMs, sums, used, window.isFinished(partitions));
     }
     return window.draft;
   }
 
-  /** A partition is lossy if its window does not carry on from the last one. */
-  private List<Decision.Used> used(long windowMs) {
-    List<Decision.Used> all = new ArrayList<>();
-    for (int partition = 0; partition < partitions; partition++) {
-      Extent before = before(windowMs, partition);
-      Decision.Used used = pending(windowMs).used(partition, before);
-      boolean carriesOn = windowMs > replacedMs && before.adjoins(used.extent());
-      all.add(carriesOn ? used : new Decision.Used(partition, true, used.extent(), false));
-    }
-    return all;
+  /**
+   * A draft of a little of an open window, which is of no use. The first draft takes several times
+   * as long as later ones, and so does the first that extrapolates, since their code is new. So it
+   * gives one of each, while there is time.
+   */
+  public Optional<Draft> rehearsal(long windowMs) {
+    PendingWindow window = pending.get(windowMs);
+    Optional<Partial> sample =
+        window == null || hasRehearsedSkipping ? Optional.empty() : window.sample(hasRehearsed);
+    return sample.map(
+        partial -> {
+          hasRehearsed = true;
+          hasRehearsedSkipping = !partial.ranges().isEmpty();
+          WindowSums sums = running.emptySums();
+          sums.add(partial);
+          List<Decision.Used> withUnread = new ArrayList<>();
+          for (Span span : partial.spans()) {
+            Extent longer = new Extent(span.from(), span.to() + 1, true);
+            withUnread.add(new Decision.Used(span.partition(), false, longer, true));
+          }
+          return draft(windowMs, sums, withUnread, false);
+        });
   }
 
-  /** A partition's extent in the window before. */
-  private Extent before(long windowMs, int partition) {
+  private Draft draft(long windowMs, WindowSums sums, List<Decision.Used> used, boolean isWhole) {
+    sums.close(used, pastRates);
+    Doubts doubts = planner.doubts(sums, ledger.outliers());
+    List<Long> ids = sums.partials().stream().map(partial -> partial.header().id()).toList();
+    int shard = settings.shard();
+    return new Draft(
+        Answering.result(layout, windowMs, shard, sums, doubts),
+        new Decision(
+            windowMs,
+            shard,
+            Decision.METHOD,
+            "",
+            used,
+            ids,
+            settings.room(),
+            doubts,
+            sums.past(),
+            List.of()),
+        sums,
+        isWhole);
+  }
+
+  /** Each partition's extent in the window before. */
+  private IntFunction<Extent> before(long windowMs) {
     PendingWindow unpublished = pending.get(windowMs - schedule.windowMs());
     return unpublished == null
-        ? ledger.boundaries().before(windowMs, partition)
-        : unpublished.used(partition, Extent.UNKNOWN).trustedExtent();
-  }
-
-  /** Carries on from what was added ahead, unless a later partial has overturned some of that. */
-  private WindowSums addUp(long windowMs, List<Partial> chosen) {
-    RunningSums all = noSums(windowMs);
-    if (running != null && running.windowMs() == windowMs) {
-      all = running.isPartOf(chosen) ? running : all;
-      running = null;
-    }
-    return all.completedWith(chosen);
+        ? partition -> ledger.boundaries().before(windowMs, partition)
+        : partition -> unpublished.used(partition, Extent.UNKNOWN).trustedExtent();
   }
 
   /** A draft's decision, with the late marks for a commit requested now. */
@@ -370,9 +341,10 @@ public final class Merger {
     }
     Draft draft = pending(windowMs).draft;
     OutlierMemory outliers = ledger.outliers();
+    IntFunction<Extent> before = before(windowMs);
     List<Extent> extents =
         IntStream.range(0, partitions)
-            .mapToObj(p -> pending(windowMs).used(p, before(windowMs, p)))
+            .mapToObj(p -> pending(windowMs).used(p, before.apply(p)))
             .map(used -> windowMs > replacedMs ? used.trustedExtent() : Extent.UNKNOWN)
             .toList();
     return ledger
@@ -388,8 +360,9 @@ public final class Merger {
     for (long windowMs : List.copyOf(pending.keySet())) {
       if (committed.has(windowMs)) {
         PendingWindow window = pending.remove(windowMs);
+        running.forget(windowMs);
         bytesHeld -= window.bytes;
-        if (window.draft != null && windowMs > learnedWindowMs && isWorthLearning(window.draft)) {
+        if (window.draft != null && windowMs > learnedWindowMs && window.isWorthLearning()) {
           learnedWindowMs = windowMs;
           plan = planner.learn(window.draft.sums());
           pastRates = PastRates.of(layout, window.draft.sums());
@@ -399,14 +372,6 @@ public final class Merger {
         pending.get(windowMs).draft = null; // It may not have known where the last one ends.
       }
     }
-  }
-
-  /** In a large cluster few windows may be whole, and one that lacks a little teaches as much. */
-  private static boolean isWorthLearning(Draft draft) {
-    Coverage coverage = draft.sums().coverage();
-    return draft.isWhole()
-        || (coverage.missing().isPresent()
-            && coverage.gaps() * COVERED_PER_MISSING <= coverage.covered());
   }
 
   public Ledger ledger() {

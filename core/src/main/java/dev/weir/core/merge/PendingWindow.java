@@ -3,18 +3,29 @@ package dev.weir.core.merge;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Span;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
 
 /** What a merger holds of a window that is not yet published. */
 final class PendingWindow {
 
+  /** A window with fewer covered offsets for each missing one teaches nothing. */
+  private static final int COVERED_PER_MISSING = 10;
+
   private final List<Partial> partials = new ArrayList<>();
   private final Set<Long> ids = new HashSet<>();
   private final Map<Integer, Edges> edges = new HashMap<>();
+
+  /** The partitions that some span closes. Until all are, there is no need to make a cover. */
+  private final BitSet closed = new BitSet();
+
   private Cover cover;
 
   /** The number of partitions for which {@link #finished} was worked out; negative if stale. */
@@ -39,6 +50,7 @@ final class PendingWindow {
       return false;
     }
     partials.add(partial);
+    partial.spans().stream().filter(Span::closes).forEach(span -> closed.set(span.partition()));
     firstOffset = Math.min(firstOffset, offset);
     bytes += partial.bytes();
     cover = null;
@@ -70,9 +82,53 @@ final class PendingWindow {
   boolean isFinished(int partitions) {
     if (finishedFor != partitions) {
       finishedFor = partitions;
-      finished = cover().isFinished(partitions);
+      finished = closed.nextClearBit(0) >= partitions && cover().isFinished(partitions);
     }
     return finished;
+  }
+
+  /** A partial that skipped offsets, or else any with strata unless only such a one is wanted. */
+  Optional<Partial> sample(boolean mustSkip) {
+    List<Partial> some = partials.stream().filter(partial -> partial.strata() > 0).toList();
+    return some.stream()
+        .filter(partial -> !partial.ranges().isEmpty())
+        .findFirst()
+        .or(() -> some.stream().filter(any -> !mustSkip).findFirst());
+  }
+
+  /** In a large cluster few windows may be whole, and one that lacks a little teaches as much. */
+  boolean isWorthLearning() {
+    Coverage coverage = draft.sums().coverage();
+    return draft.isWhole()
+        || (coverage.missing().isPresent()
+            && coverage.gaps() * COVERED_PER_MISSING <= coverage.covered());
+  }
+
+  /** What to ask leaders, given each partition's extent in the window before. */
+  Edges.Request request(long windowMs, int partitions, IntFunction<Extent> before, long nowMs) {
+    askedMs = askedMs == 0 ? nowMs : askedMs;
+    Set<Integer> wanted = new TreeSet<>();
+    Set<Integer> lackingStart = new TreeSet<>();
+    for (int p = 0; p < partitions; p++) {
+      if (!cover().isWhole(p) && !cover().isLossy(p)) {
+        wanted.add(p);
+        if (!cover().extent(p).hasStart() && !before.apply(p).closed()) {
+          lackingStart.add(p);
+        }
+      }
+    }
+    return new Edges.Request(windowMs, wanted, lackingStart);
+  }
+
+  /** All partitions. One is lossy if it does not carry on from the window before. */
+  List<Decision.Used> used(int partitions, IntFunction<Extent> before) {
+    List<Decision.Used> all = new ArrayList<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      Extent last = before.apply(partition);
+      Decision.Used used = used(partition, last);
+      all.add(last.adjoins(used.extent()) ? used : used.asLossy());
+    }
+    return all;
   }
 
   /**

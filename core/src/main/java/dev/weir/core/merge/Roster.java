@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +22,11 @@ final class Roster {
     private final GroupKey[] keys;
     private final boolean[][] addsTo;
 
-    private Member(Stratum stratum, int queries) {
+    private Member(Stratum stratum, GroupKey[] keys, boolean[][] addsTo) {
       this.stratum = stratum;
       nameBytes = Stratum.bytesInJson(stratum.name(), stratum.name().length);
-      keys = new GroupKey[queries];
-      addsTo = new boolean[queries][];
+      this.keys = keys;
+      this.addsTo = addsTo;
     }
 
     Stratum stratum() {
@@ -42,8 +43,9 @@ final class Roster {
       return keys[query];
     }
 
-    boolean addsTo(int query, int source) {
-      return addsTo[query][source];
+    /** By query and source. Most members share one, so that it stays in the cache. */
+    boolean[][] addsTo() {
+      return addsTo;
     }
   }
 
@@ -55,6 +57,7 @@ final class Roster {
   private final Event fields;
   private final Map<Stratum, Member> members = new HashMap<>();
   private final Map<GroupKey, GroupKey> keys = new HashMap<>();
+  private final Map<String, boolean[][]> patterns = new HashMap<>();
   private long roomUsed;
 
   /** It starts afresh whenever it has met more strata than a window has {@code room} for. */
@@ -74,14 +77,18 @@ final class Roster {
       roomUsed = 0;
       members.clear();
       keys.clear();
+      patterns.clear();
     }
     stratum.copyTo(layout.job(), fields);
-    Member member = new Member(stratum, layout.outputs().size());
-    for (int query = 0; query < layout.outputs().size(); query++) {
+    GroupKey[] ofQueries = new GroupKey[layout.outputs().size()];
+    boolean[][] addsTo = new boolean[ofQueries.length][];
+    for (int query = 0; query < ofQueries.length; query++) {
       Layout.Output output = layout.outputs().get(query);
-      member.keys[query] = keyOf(output.query().groupBy());
-      member.addsTo[query] = passes(output.sources());
+      ofQueries[query] = keyOf(output.query().groupBy());
+      addsTo[query] = passes(output.sources());
     }
+    boolean[][] shared = patterns.computeIfAbsent(Arrays.deepToString(addsTo), first -> addsTo);
+    Member member = new Member(stratum, ofQueries, shared);
     members.put(stratum, member);
     roomUsed += roomFor(member);
     return member;
@@ -110,6 +117,6 @@ final class Roster {
 
   /** The member for the strata that a window had no room for. It is in no group. */
   static Member overflow() {
-    return new Member(Stratum.OVERFLOW, 0);
+    return new Member(Stratum.OVERFLOW, new GroupKey[0], new boolean[0][]);
   }
 }

@@ -1,43 +1,67 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.job.Layout;
 import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.Set;
 
 /**
- * A window's sums, built as its partials arrive, so that only the last ones are left to add when it
- * closes. It takes each partial that fits beside those it has, which is nearly always what the
- * {@link Cover} will choose.
+ * The live window's sums, built as its partials arrive, so that only the last ones are left to add
+ * when it closes. It takes each partial that fits beside those it has, which is nearly always what
+ * the {@link Cover} will choose.
+ *
+ * <p>It holds one window at a time, so that a backlog takes no more memory than its partials.
  */
 final class RunningSums {
 
-  private final long windowMs;
-  private final WindowSums sums;
-  private final Packing added = new Packing(Set.of());
+  private final Layout layout;
+  private final Roster roster;
+  private final int room;
+  private long windowMs;
+  private int offered;
+  private Packing added;
 
-  RunningSums(long windowMs, WindowSums empty) {
-    this.windowMs = windowMs;
-    sums = empty;
+  /** Null if it holds no window. */
+  private WindowSums sums;
+
+  RunningSums(Layout layout, int room) {
+    this.layout = layout;
+    this.room = room;
+    roster = new Roster(layout, room);
   }
 
-  long windowMs() {
-    return windowMs;
+  WindowSums emptySums() {
+    return new WindowSums(layout, roster, room);
   }
 
-  void offer(Partial partial) {
-    if (added.add(partial)) {
-      sums.add(partial);
+  /** Takes a window's partials so far. Readers begin the next window while this one still waits. */
+  void offer(long ofWindowMs, List<Partial> partials) {
+    if (sums == null || ofWindowMs > windowMs + layout.job().windowMs()) {
+      windowMs = ofWindowMs;
+      offered = 0;
+      added = new Packing(Set.of());
+      sums = emptySums();
+    }
+    for (; ofWindowMs == windowMs && offered < partials.size(); offered++) {
+      if (added.add(partials.get(offered))) {
+        sums.add(partials.get(offered));
+      }
     }
   }
 
-  /** Whether all that it has added is among these partials. */
-  boolean isPartOf(List<Partial> chosen) {
-    return Set.copyOf(chosen).containsAll(sums.partials());
+  void forget(long ofWindowMs) {
+    sums = ofWindowMs == windowMs ? null : sums;
   }
 
-  /** Adds the rest of them, and gives the sums. */
-  WindowSums completedWith(List<Partial> chosen) {
-    chosen.stream().filter(partial -> !added.has(partial)).forEach(sums::add);
-    return sums;
+  /**
+   * The sums of the chosen partials. It starts again if a later one has overturned any it added.
+   */
+  WindowSums take(long ofWindowMs, List<Partial> chosen) {
+    boolean carriesOn =
+        sums != null && ofWindowMs == windowMs && Set.copyOf(chosen).containsAll(sums.partials());
+    WindowSums all = carriesOn ? sums : emptySums();
+    forget(ofWindowMs);
+    chosen.stream().filter(partial -> !carriesOn || !added.has(partial)).forEach(all::add);
+    return all;
   }
 }

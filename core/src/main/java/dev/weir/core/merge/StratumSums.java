@@ -20,8 +20,11 @@ public final class StratumSums {
   private static final int COLUMNS = 3;
 
   private static final int[] NO_BLOCKS = {};
+  private static final RowReservoir[] NO_ROWS = {};
 
   private final Roster.Member member;
+  private final byte[] name;
+  private final boolean[][] addsTo;
   private final int number;
   private final Tally[] tallies;
   private final RowReservoir[] rows;
@@ -30,6 +33,7 @@ public final class StratumSums {
   private int[] blocks = NO_BLOCKS;
 
   private int cellsWithBlocks;
+  private double events;
   private double eventsSkipped;
   private int home;
   private double eventsAtHome;
@@ -37,12 +41,17 @@ public final class StratumSums {
   /** Σc(c − 1)/n over its cells, each with c of the n events that its partial read. */
   private double pairs;
 
+  /** The stratum that is most likely to come next in a partial. */
+  StratumSums next;
+
   StratumSums(Layout layout, Roster.Member member, int number, RowReservoir.Capacity rowCapacity) {
     this.member = member;
+    name = member.stratum().name();
+    addsTo = member.addsTo();
     this.number = number;
     tallies = new Tally[layout.terms().size()];
     Arrays.setAll(tallies, term -> new Tally());
-    rows = new RowReservoir[layout.divisions().size()];
+    rows = layout.divisions().isEmpty() ? NO_ROWS : new RowReservoir[layout.divisions().size()];
     for (int division = 0; division < rows.length; division++) {
       rows[division] = new RowReservoir(rowCapacity);
     }
@@ -54,12 +63,12 @@ public final class StratumSums {
    * @param place the partial's place among those of the window
    */
   void add(In cell, Partial partial, int place) {
-    double before = events();
     for (Tally tally : tallies) {
       tally.add(cell);
     }
-    double events = events() - before;
-    pairs += events * (events - 1) / (double) Math.max(1, partial.counts().eventsRead());
+    double added = tallies[0].size() - events;
+    events += added;
+    pairs += added * (added - 1) / (double) Math.max(1, partial.counts().eventsRead());
     for (RowReservoir reservoir : rows) {
       reservoir.add(cell);
     }
@@ -72,12 +81,12 @@ public final class StratumSums {
   }
 
   /** The count is never too high, and is right if one partition has nearly all the events. */
-  private void vote(int partition, double events) {
+  private void vote(int partition, double votes) {
     if (partition == home) {
-      eventsAtHome += events;
-    } else if (events > eventsAtHome) {
+      eventsAtHome += votes;
+    } else if (votes > eventsAtHome) {
       home = partition;
-      eventsAtHome = events;
+      eventsAtHome = votes;
     }
   }
 
@@ -119,6 +128,23 @@ public final class StratumSums {
     return member;
   }
 
+  /** Whether a cell, whose name's length has been read, is of this stratum. */
+  boolean isNamedBy(In cell, int length) {
+    return cell.isAt(name, length);
+  }
+
+  boolean addsTo(int query, int source) {
+    return addsTo[query][source];
+  }
+
+  /** Forgets its tallies and counts, so that it can read one cell after another. */
+  void clear() {
+    for (Tally tally : tallies) {
+      tally.clear();
+    }
+    events = eventsSkipped = 0;
+  }
+
   /** Its place among its window's strata. */
   int number() {
     return number;
@@ -148,7 +174,7 @@ public final class StratumSums {
 
   /** Its events among the offsets that were read. */
   public double events() {
-    return tallies[0].size();
+    return events;
   }
 
   /** Its events among those that were read or skipped. */

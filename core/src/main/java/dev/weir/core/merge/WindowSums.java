@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -32,7 +31,7 @@ public final class WindowSums {
 
   private final Layout layout;
   private final Roster roster;
-  private final Map<Stratum, StratumSums> strata = new LinkedHashMap<>();
+  private final StrataByName strata = new StrataByName();
   private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
   private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
   private final StratumSums overflow;
@@ -96,7 +95,7 @@ public final class WindowSums {
   /** Ends the adding. A stratum that is likely to be in the unread offsets alone gets sums too. */
   void close(List<Decision.Used> used, PastRates known) {
     coverage = new Coverage(partials, used, layout.job().bounds() == Job.Bounds.LEARNED);
-    homes = new Homes(strata.values(), coverage);
+    homes = new Homes(strata.all(), coverage);
     past = known.neededBy(coverage);
     for (PastRates.Rate rate : past.strata()) {
       StratumSums sums = strata.get(rate.stratum());
@@ -107,10 +106,9 @@ public final class WindowSums {
   }
 
   private void addCell(In cell, Partial partial) {
-    Stratum stratum = new Stratum(cell.bytes());
-    StratumSums sums = strata.get(stratum);
+    StratumSums sums = strata.find(cell);
     if (sums == null) {
-      sums = admit(stratum, cell);
+      sums = admit(strata.unknown(), cell);
     }
     rowsHeld -= sums.rowsHeld();
     sums.add(cell, partial, partials.size());
@@ -132,8 +130,8 @@ public final class WindowSums {
   }
 
   private StratumSums enter(Stratum stratum) {
-    var sums = new StratumSums(layout, roster.memberFor(stratum), strata.size(), rowCapacity);
-    strata.put(sums.stratum(), sums);
+    var sums = new StratumSums(layout, roster.memberFor(stratum), strata.all().size(), rowCapacity);
+    strata.add(sums);
     roomUsed += roster.roomFor(sums.member());
     return sums;
   }
@@ -154,7 +152,7 @@ public final class WindowSums {
   private void halveReservoirs() {
     rowCapacity = rowCapacity.halved();
     rowsHeld = overflow.rowsHeld();
-    for (StratumSums sums : strata.values()) {
+    for (StratumSums sums : strata.all()) {
       sums.shrinkRowsTo(rowCapacity);
       rowsHeld += sums.rowsHeld();
     }
@@ -174,19 +172,18 @@ public final class WindowSums {
 
   private List<Group> group(Layout.Output output) {
     int query = layout.outputs().indexOf(output);
-    Map<GroupKey, Group> byKey = new HashMap<>(2 * strata.size());
+    Map<GroupKey, Group> byKey = new HashMap<>(2 * strata.all().size());
     List<Group> all = new ArrayList<>();
-    strata.forEach(
-        (stratum, sums) -> {
-          GroupKey key = sums.member().key(query);
-          Group group = byKey.get(key);
-          if (group == null) {
-            group = new Group(key, query);
-            byKey.put(key, group);
-            all.add(group);
-          }
-          group.add(sums);
-        });
+    for (StratumSums sums : strata.all()) {
+      GroupKey key = sums.member().key(query);
+      Group group = byKey.get(key);
+      if (group == null) {
+        group = new Group(key, query);
+        byKey.put(key, group);
+        all.add(group);
+      }
+      group.add(sums);
+    }
     all.removeIf(group -> !group.total(output.sources()) && !isExpected(group));
     for (int number = 0; number < all.size(); number++) {
       all.get(number).numbered(number);
@@ -248,13 +245,13 @@ public final class WindowSums {
     return pastRates.isEmpty() ? null : pastRates.get(stratum);
   }
 
-  /** Null if it has no sums of its own. */
-  StratumSums find(Stratum stratum) {
-    return strata.get(stratum);
+  /** Reads a cell's name, and gives null if that stratum has no sums of its own. */
+  StratumSums find(In cell) {
+    return strata.find(cell);
   }
 
   public Collection<StratumSums> strata() {
-    return strata.values();
+    return strata.all();
   }
 
   public Counts counts() {

@@ -30,6 +30,9 @@ final class Cell {
   /** Its place among its scanner's cells. */
   int number;
 
+  /** Its place among the cells of the current partial, in the order of their first events. */
+  int entry;
+
   /** Whether it has events in the current partial. */
   boolean inPartial;
 

@@ -40,7 +40,7 @@ public final class Partial {
     }
   }
 
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private final Header header;
   private final Counts counts;
@@ -64,7 +64,7 @@ public final class Partial {
         Header.read(in),
         Counts.read(in),
         in.list(SampledRange::read),
-        new Strata.Share(in.number(), in.integer(), in.bytes()));
+        new Strata.Share(in.number(), in.integer(), in.compressed()));
   }
 
   public byte[] toBytes() {
@@ -72,7 +72,7 @@ public final class Partial {
     header.write(out);
     counts.write(out);
     out.list(ranges, SampledRange::write);
-    return out.number(share.invalid()).number(share.strata()).bytes(share.sums()).seal();
+    return out.number(share.invalid()).number(share.strata()).compressed(share.sums()).seal();
   }
 
   /** Tells apart two readings of the same offsets that would lead to different results. */
@@ -118,8 +118,8 @@ public final class Partial {
   }
 
   /**
-   * For each stratum: its name, a tally for each term, rows for each division, its home partition
-   * and, if there are any {@link #ranges}, its worth in each block.
+   * For each stratum, in the order of their names: its name, a tally for each term, rows for each
+   * division, its home partition and, if there are any {@link #ranges}, its worth in each block.
    */
   public In sums() {
     return new In(share.sums());

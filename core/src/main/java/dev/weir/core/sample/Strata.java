@@ -8,6 +8,7 @@ import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -35,6 +36,13 @@ final class Strata {
 
   private static final int AHEAD = 64;
 
+  /** Two cells can have one name, and replay must order them alike whichever is the older. */
+  private static final Comparator<Cell> BY_NAME =
+      (one, other) -> {
+        int byName = Arrays.compareUnsigned(one.stratum.name(), other.stratum.name());
+        return byName != 0 ? byName : Integer.compare(one.entry, other.entry);
+      };
+
   private final Layout layout;
   private final Decoder decoder;
   private final int shards;
@@ -48,6 +56,9 @@ final class Strata {
 
   /** By number. */
   private final List<Cell> cells = new ArrayList<>();
+
+  /** As they were last sorted, so that sorting them again takes one pass. */
+  private final List<Cell> byName = new ArrayList<>();
 
   private final List<Cell> entered = new ArrayList<>();
 
@@ -99,6 +110,7 @@ final class Strata {
     if (kept.size() < cells.size() * 3 / 4) {
       int[] numbers = new int[cells.size()];
       cells.clear();
+      byName.clear();
       for (Cell cell : kept) {
         numbers[cell.number] = cells.size();
         register(cell);
@@ -111,6 +123,7 @@ final class Strata {
   private Cell register(Cell cell) {
     cell.number = cells.size();
     cells.add(cell);
+    byName.add(cell);
     gates.reserve(cells.size());
     return cell;
   }
@@ -235,6 +248,7 @@ final class Strata {
     cell.windowMs = windowMs;
     cell.home = partition;
     cell.inPartial = true;
+    cell.entry = entered.size();
     entered.add(cell);
     return cell;
   }
@@ -249,14 +263,21 @@ final class Strata {
     return entered.size();
   }
 
-  /** Each shard's cells, in the order of their first events. All shards get the overflow. */
+  /**
+   * Each shard's cells. All shards get the overflow. They are in the order of their names, which
+   * compresses well and lets a merger pass through its own strata in step with them.
+   */
   List<Share> shares(long allInvalid, boolean withBlocks) {
     gates.closeAll();
     Out[] sums = IntStream.range(0, shards).mapToObj(shard -> new Out()).toArray(Out[]::new);
     int[] strata = new int[shards];
     long[] invalid = new long[shards];
     invalid[0] = allInvalid; // Shard 0 counts those that belong to no group.
-    for (Cell cell : entered) {
+    byName.sort(BY_NAME);
+    for (Cell cell : byName) {
+      if (!cell.inPartial) {
+        continue;
+      }
       invalid[0] -= cell.invalid;
       invalid[cell.shard] += cell.invalid;
       int last = isOverflow(cell) ? shards - 1 : cell.shard;

@@ -48,7 +48,7 @@ public record Trail(
   /** See {@link Scanner#endBlock}. */
   public record EndOfBlock() implements Step {}
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   private static final int READ = 0;
   private static final int END_OF_RANGE = 1;

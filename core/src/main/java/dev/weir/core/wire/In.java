@@ -2,28 +2,34 @@ package dev.weir.core.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.nio.BufferUnderflowException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /** Reads what {@link Out} wrote, in the same order. */
 public final class In {
 
-  private final ByteBuffer buffer;
+  /** LZ4 cannot make anything shorter by more than this factor. */
+  private static final int BEST_COMPRESSION = 255;
+
+  private final byte[] bytes;
+  private int position;
 
   public In(byte[] bytes) {
-    buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    this.bytes = bytes;
   }
 
   /** Reads on from here without moving this one. */
   public In ahead() {
-    In ahead = new In(buffer.array());
-    ahead.buffer.position(buffer.position());
+    In ahead = new In(bytes);
+    ahead.position = position;
     return ahead;
   }
 
@@ -36,7 +42,7 @@ public final class In {
     CRC32C crc = new CRC32C();
     crc.update(bytes, 0, length);
     In in = new In(bytes);
-    return in.buffer.getInt(length) == (int) crc.getValue() ? Optional.of(in) : Optional.empty();
+    return in.intAt(length) == (int) crc.getValue() ? Optional.of(in) : Optional.empty();
   }
 
   /**
@@ -56,7 +62,7 @@ public final class In {
   public long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      byte next = buffer.get();
+      byte next = bytes[skip(1)];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
         return value;
@@ -86,27 +92,72 @@ public final class In {
   }
 
   public long word() {
-    return buffer.getLong();
+    int at = skip(Long.BYTES);
+    return Integer.toUnsignedLong(intAt(at)) | (long) intAt(at + Integer.BYTES) << Integer.SIZE;
   }
 
   public double real() {
-    return buffer.getDouble();
+    return Double.longBitsToDouble(word());
   }
 
   public float shortReal() {
-    return buffer.getFloat();
+    return Float.intBitsToFloat(intAt(skip(Float.BYTES)));
+  }
+
+  /** Reads what {@link Out#pair} wrote. */
+  public int pair() {
+    int at = skip(2);
+    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8;
+  }
+
+  /** Reads what {@link Out#triple} wrote. */
+  public int triple() {
+    int at = skip(3);
+    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8 | (bytes[at + 2] & 0xFF) << 16;
+  }
+
+  private int intAt(int at) {
+    return (bytes[at] & 0xFF)
+        | (bytes[at + 1] & 0xFF) << 8
+        | (bytes[at + 2] & 0xFF) << 16
+        | bytes[at + 3] << 24;
   }
 
   public byte[] bytes() {
-    byte[] value = new byte[count()];
-    buffer.get(value);
+    return bytes(count());
+  }
+
+  /** The next bytes, whose number has been read already. */
+  public byte[] bytes(int length) {
+    int start = skip(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
+  }
+
+  /** Whether the next bytes, whose number has been read already, are these. It does not move. */
+  public boolean isAt(byte[] expected, int length) {
+    return length == expected.length
+        && Arrays.equals(bytes, position, position + length, expected, 0, length);
+  }
+
+  /** Reads what {@link Out#compressed} wrote. */
+  public byte[] compressed() {
+    int length = integer();
+    int compressedLength = count();
+    byte[] value = new byte[Objects.checkIndex(length, BEST_COMPRESSION * compressedLength)];
+    LZ4SafeDecompressor lz4 = LZ4Factory.fastestInstance().safeDecompressor();
+    if (lz4.decompress(bytes, skip(compressedLength), compressedLength, value, 0) != length) {
+      throw new BufferUnderflowException();
+    }
     return value;
   }
 
   /** Passes over bytes without copying them, and says where they start. */
   public int skip(int length) {
-    int start = buffer.position();
-    buffer.position(start + length);
+    int start = position;
+    if (length > bytes.length - start) {
+      throw new BufferUnderflowException();
+    }
+    position = start + length;
     return start;
   }
 
@@ -119,7 +170,7 @@ public final class In {
   }
 
   public int remaining() {
-    return buffer.remaining();
+    return bytes.length - position;
   }
 
   public String text() {

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
 
 /** Writes the compact form in which nodes talk to each other. {@link In} reads it. */
 public final class Out {
@@ -47,6 +49,23 @@ public final class Out {
 
   public Out shortReal(float value) {
     return fixed(Float.floatToRawIntBits(value), Float.BYTES);
+  }
+
+  /** The lowest two bytes of a number. */
+  public Out pair(int value) {
+    return fixed(value, 2);
+  }
+
+  /** The lowest three bytes of a number. */
+  public Out triple(int value) {
+    return fixed(value, 3);
+  }
+
+  /** For bytes with much repetition in them. */
+  public Out compressed(byte[] value) {
+    LZ4Compressor lz4 = LZ4Factory.fastestInstance().fastCompressor();
+    byte[] shorter = new byte[lz4.maxCompressedLength(value.length)];
+    return number(value.length).bytes(shorter, 0, lz4.compress(value, shorter));
   }
 
   public Out bytes(byte[] value) {

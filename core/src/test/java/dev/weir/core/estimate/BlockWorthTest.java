@@ -19,9 +19,9 @@ class BlockWorthTest {
     BlockWorth worth = new BlockWorth();
     worth.read(in);
 
-    assertThat(worth.at(1)).isCloseTo(value + undecodedSize, withinPercentage(1e-4));
+    assertThat(worth.at(1)).isCloseTo(value + undecodedSize, withinPercentage(0.004));
     assertThat(worth.at(0.9)).isCloseTo(value + 0.9 * undecodedSize, withinPercentage(0.05));
-    assertThat(out.size()).isLessThanOrEqualTo(7);
+    assertThat(out.size()).isLessThanOrEqualTo(5);
     assertThat(in.remaining()).isZero();
   }
 }

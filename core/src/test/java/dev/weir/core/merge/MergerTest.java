@@ -201,6 +201,17 @@ class MergerTest {
   }
 
   @Test
+  void itRehearsesOnceAndThatChangesNothingEither() {
+    assertThat(merger.rehearsal(window(0))).isEmpty();
+    send(0, 0, 0, 10, true, true);
+    assertThat(merger.rehearsal(window(0))).isPresent();
+    assertThat(merger.rehearsal(window(0))).isEmpty();
+
+    send(0, 1, 0, 20, true, true);
+    assertThat(sum(0)).isEqualTo(Bound.exact(Toy.sum(0, 10) + Toy.sum(0, 20)));
+  }
+
+  @Test
   void aPublishedWindowIsForgottenAndNeverDueAgain() {
     sendWhole(0);
     publish(window(0));
