@@ -1,6 +1,7 @@
 package dev.weir.core.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weir.core.wire.In;
@@ -86,12 +87,31 @@ class TallyTest {
       overWire.add(new In(out.toBytes()));
     }
 
-    assertThat(overWire.bound(SURE)).isEqualTo(inMemory.bound(SURE));
-    assertThat(overWire.roughness()).isEqualTo(inMemory.roughness());
+    Bound sent = inMemory.bound(SURE);
+    Bound got = overWire.bound(SURE);
+    var rounding = within(1e-3 * (sent.high() - sent.low())); // So an exact one stays exact.
+    assertThat(overWire.decodedValue()).isEqualTo(inMemory.decodedValue());
+    assertThat(overWire.most()).isEqualTo(inMemory.most());
+    assertThat(got.estimate()).isCloseTo(sent.estimate(), rounding);
+    assertThat(got.low()).isCloseTo(sent.low(), rounding);
+    assertThat(got.high()).isCloseTo(sent.high(), rounding);
+    assertThat(overWire.roughness()).isCloseTo(inMemory.roughness(), within(1e-6));
   }
 
   @Test
-  void aSampleWhoseValuesWereItsSizesIsWrittenShortAndLosesNothing() {
+  void momentsTooLargeForAFloatAreSentWhole() {
+    tally.addDecoded(0x1p59, 0x1p60, 1e-3);
+    tally.addShed(0x1p61, 0x1p70);
+    Out out = new Out();
+    tally.write(out);
+    Tally read = new Tally();
+    read.add(new In(out.toBytes()));
+
+    assertThat(read).usingRecursiveComparison().isEqualTo(tally);
+  }
+
+  @Test
+  void aSampleWhoseValuesWereItsSizesIsWrittenShortAndStaysSmooth() {
     tally.addDecoded(30, 30, 0.3);
     tally.addDecoded(700, 700, 0.9);
     tally.addShed(5000, 80);
@@ -100,8 +120,10 @@ class TallyTest {
     Tally read = new Tally();
     read.add(new In(out.toBytes()));
 
-    assertThat(read).usingRecursiveComparison().isEqualTo(tally);
-    assertThat(out.size()).isLessThan(40);
+    assertThat(read.bound(SURE)).isEqualTo(tally.bound(SURE));
+    assertThat(read.ratio()).isEqualTo(1);
+    assertThat(read.roughness()).isZero();
+    assertThat(out.size()).isLessThan(25);
   }
 
   @Test
