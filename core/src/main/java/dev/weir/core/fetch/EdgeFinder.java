@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -31,7 +30,7 @@ import java.util.function.ToLongFunction;
  * an offset before the window's start, which shows if that start is known. So when a start has to
  * be looked up too, the batch there is fetched, to see that a broker stamped it.
  *
- * <p>{@link #find} is for any thread. One thread calls {@link #step} and the log's handlers.
+ * <p>One thread owns an instance.
  */
 public final class EdgeFinder {
 
@@ -56,9 +55,9 @@ public final class EdgeFinder {
   /** What is wanted and known of one partition in one window. */
   private static final class Search {
     final Key key;
-    volatile long wantedMs;
-    volatile boolean needsStart;
-    volatile Edges edges;
+    long wantedMs;
+    boolean needsStart;
+    Edges edges;
     long nextAttemptMs;
 
     /** The leader that has yet to answer, if any. */
@@ -124,7 +123,7 @@ public final class EdgeFinder {
   private final InputLog log;
   private final long windowLengthMs;
   private final Runnable onNewWork;
-  private final Map<Key, Search> searches = new ConcurrentSkipListMap<>();
+  private final Map<Key, Search> searches = new TreeMap<>();
 
   /** The runnable should see to it that {@link #step} is called soon. */
   public EdgeFinder(InputLog log, long windowLengthMs, Runnable onNewWork) {

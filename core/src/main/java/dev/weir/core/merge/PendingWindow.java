@@ -62,7 +62,7 @@ final class PendingWindow {
   void hear(Map<Integer, Edges> found) {
     found.forEach(
         (partition, told) -> {
-          if (!told.equals(edges.put(partition, told))) {
+          if (!told.equals(edges.put(partition, told)) && !cover().isWhole(partition)) {
             draft = null;
           }
         });

@@ -129,7 +129,8 @@ final class AdTraffic {
     int click = random.nextInt(CLICKS_ONE_IN) == 0 ? 1 : 0;
     int stratum = 2 * campaign + click;
     long cost = click == 1 ? 0 : (long) (2000 * Math.exp(0.7 * random.nextGaussian()));
-    int partition = keys == Keys.HASHED ? ((stratum * 0x9E3779B9) >>> 12) % partitions : anyPartition;
+    int partition =
+        keys == Keys.HASHED ? ((stratum * 0x9E3779B9) >>> 12) % partitions : anyPartition;
     if (sizes[partition] == log[partition].length) {
       log[partition] = Arrays.copyOf(log[partition], 2 * sizes[partition]);
     }

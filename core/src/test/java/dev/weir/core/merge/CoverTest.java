@@ -139,7 +139,9 @@ class CoverTest {
         partials.stream()
             .flatMap(partial -> partial.spans().stream())
             .flatMap(
-                s -> LongStream.range(s.from(), s.to()).mapToObj(at -> END * s.partition() + at))
+                s ->
+                    LongStream.range(s.from(), s.to())
+                        .mapToObj(at -> (long) END * s.partition() + at))
             .toList();
     return Set.copyOf(all).size() < all.size();
   }
