@@ -11,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,10 +108,15 @@ class OpenApiTest {
     for (String filter : List.of("filter[campaign_id]", "filter%5Bcampaign_id%5D")) {
       assertThat(served.get(path + filter + "=c0042").text()).isEqualTo(one);
     }
+    assertThat(served.get(path + "filter=campaign_id%3Dc0042").text()).isEqualTo(one);
+    assertThat(served.get(path + "filter=campaign_id=c0042&filter=campaign_id=a=b").text())
+        .isEqualTo(one);
     String json = URLEncoder.encode("{\"campaign_id\": \"c0042\"}", StandardCharsets.UTF_8);
     assertThat(served.get(path + "filter=" + json).text()).isEqualTo(one);
     assertThat(served.get(path + "filter=").text()).isEqualTo(served.get(path).text());
-    for (String wrong : List.of("filter=c0042", "filter=null", "filter=+", "filter[typo]=c0042")) {
+    for (String wrong :
+        List.of(
+            "filter=c0042", "filter=null", "filter=+", "filter=typo=c0042", "filter[typo]=c0042")) {
       assertThat(served.get(path + wrong).error()).as(wrong).isEqualTo("400 bad_request");
     }
   }
@@ -179,11 +183,9 @@ class OpenApiTest {
 
   private static String pair(JsonNode parameter) {
     JsonNode example = parameter.get("example");
-    var pair =
-        example.isObject()
-            ? example.properties().iterator().next()
-            : Map.entry(parameter.get("name").asText(), example);
-    return pair.getKey() + "=" + pair.getValue().asText();
+    return parameter.get("name").asText()
+        + "="
+        + (example.isArray() ? example.get(0) : example).asText();
   }
 
   private JsonNode resolve(JsonNode node) {

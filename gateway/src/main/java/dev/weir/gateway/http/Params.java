@@ -33,12 +33,15 @@ final class Params {
     }
   }
 
-  /** Clients that are generated from openapi.json send its object of filters in several ways. */
+  /** Generated clients cannot name a job's fields, so they send them inside {@code filter}. */
   private void put(String name, String value) {
     if (name.startsWith("filter[") && name.endsWith("]")) {
       put("group." + name.substring("filter[".length(), name.length() - 1), value);
     } else if (!name.equals("filter")) {
       left.computeIfAbsent(name, n -> new ArrayList<>()).add(value);
+    } else if (value.indexOf('=') > 0 && !value.startsWith("{")) {
+      int equals = value.indexOf('=');
+      put("group." + value.substring(0, equals), value.substring(equals + 1));
     } else if (!value.isEmpty()) {
       parseFilters(value).forEach((field, wanted) -> put("group." + field, wanted));
     }
