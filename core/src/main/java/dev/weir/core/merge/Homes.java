@@ -14,24 +14,25 @@ final class Homes {
   /** A stratum has a home if no more of its events are strays. The same makes a topic hashed. */
   private static final double MOST_STRAYS = 0.1;
 
-  /** If keys are not hashed, it takes this many events to show that one stratum has a home. */
-  private static final int MANY_EVENTS = 30;
+  /** A lack of strays shows something only if spread keys would have caused this many. */
+  private static final int TELLING_STRAYS = 30;
 
-  private final double scale;
+  private final Coverage coverage;
+  private final boolean hasOnePartition;
 
-  /**
-   * False if nearly all that was read is in one of several partitions, where any key looks home.
-   */
+  /** False if nearly nothing was read outside one of several partitions. */
   private final boolean canTell;
 
   private final boolean areKeysHashed;
 
   Homes(Collection<StratumSums> strata, Coverage coverage) {
-    scale = (double) coverage.covered() / (double) Math.max(1, coverage.read());
+    this.coverage = coverage;
     long[] offsets = coverage.offsets();
     int[] busy = IntStream.range(0, offsets.length).filter(p -> offsets[p] > 0).toArray();
     long mostRead = IntStream.of(busy).mapToLong(coverage::read).max().orElse(0);
-    canTell = busy.length == 1 || (double) mostRead <= (1 - MOST_STRAYS) * (double) coverage.read();
+    long mostCovered = IntStream.of(busy).mapToLong(coverage::covered).max().orElse(0);
+    hasOnePartition = busy.length == 1;
+    canTell = hasOnePartition || coverage.read() - mostRead >= TELLING_STRAYS;
     double events = 0;
     double strays = 0;
     for (StratumSums stratum : strata) {
@@ -40,12 +41,8 @@ final class Homes {
         strays += strays(stratum);
       }
     }
-    areKeysHashed = strays < MOST_STRAYS * (1 - leastShareAtHome(mostRead, coverage)) * events;
-  }
-
-  /** What a stratum's fullest partition would have even if keys were spread. */
-  private static double leastShareAtHome(long mostRead, Coverage coverage) {
-    return mostRead == coverage.read() ? 0 : (double) mostRead / (double) coverage.read();
+    double ifSpread = hasOnePartition ? 1 : 1 - (double) mostCovered / (double) coverage.covered();
+    areKeysHashed = strays < MOST_STRAYS * ifSpread * events;
   }
 
   boolean areKeysHashed() {
@@ -58,13 +55,22 @@ final class Homes {
       return stratum.estimatedEvents();
     }
     // Its own partition may have been read far more fully than those where it strayed.
-    double each = Math.max(scale, stratum.estimatedEvents() / stratum.events());
+    long coveredElsewhere = coverage.covered() - coverage.covered(stratum.home());
+    double each = (double) coveredElsewhere / Math.max(1, readElsewhere(stratum));
     return Math.min(stratum.estimatedEvents(), each * (stratum.events() - stratum.eventsAtHome()));
+  }
+
+  private double readElsewhere(StratumSums stratum) {
+    return (double) (coverage.read() - coverage.read(stratum.home()));
   }
 
   /** The partition in which a stratum lives, or {@link #NONE}. */
   int of(StratumSums stratum) {
-    boolean isShown = stratum.events() >= (areKeysHashed ? 1 : MANY_EVENTS);
+    boolean isShown =
+        stratum.events() > 0
+            && (areKeysHashed
+                || stratum.events() * readElsewhere(stratum)
+                    >= TELLING_STRAYS * (double) coverage.read());
     return isShown && strays(stratum) <= MOST_STRAYS * stratum.estimatedEvents()
         ? stratum.home()
         : NONE;

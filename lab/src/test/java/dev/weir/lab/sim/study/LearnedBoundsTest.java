@@ -131,7 +131,8 @@ class LearnedBoundsTest {
     read(0, block -> Packed.withGroup(event(0, PRICE), 0, block * block % 7), block -> 0.2);
     Bound spend = spend(publish().result(), 0);
 
-    assertThat(spend.estimate()).isCloseTo(EVENTS * PRICE, withinPercentage(1e-6));
+    // A block's worth is sent with 15 significant bits.
+    assertThat(spend.estimate()).isCloseTo(EVENTS * PRICE, withinPercentage(100 * 0x1p-15));
     assertThat(spend.isWithin(0.005)).isTrue();
   }
 
