@@ -246,15 +246,15 @@ public final class Membership implements Worker.Task {
 
   private void apply() {
     replicas.take(share.seats());
-    if (context.clock().nowMs() < takeAtMs && awaitedUntilMs.isEmpty()) {
-      return;
-    }
     Set<Integer> gained = new HashSet<>(share.partitions());
     gained.removeAll(lanes.partitions());
+    // Near a close, a dead node's partitions are left to rescuers.
+    boolean someWait =
+        context.clock().nowMs() < takeAtMs && gained.retainAll(awaitedUntilMs.keySet());
     Set<TopicPartition> asked =
         gained.stream().map(p -> new TopicPartition(topic(), p)).collect(Collectors.toSet());
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
-    applied = true;
+    applied = !someWait;
     for (TopicPartition partition : asked) {
       String text = Optional.ofNullable(saved.get(partition)).map(at -> at.metadata()).orElse("");
       long untilMs = awaitedUntilMs.getOrDefault(partition.partition(), 0L);
