@@ -52,6 +52,17 @@
     <dependency>
       <groupId>dev.weir</groupId>
       <artifactId>weir-query</artifactId>
+      <!-- Flink brings its own versions of these. -->
+      <exclusions>
+        <exclusion>
+          <groupId>org.apache.calcite</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.codehaus.janino</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -90,7 +90,7 @@ final class RecountCommand implements Callable<Integer> {
 
   /** Says whether all of it could be written. */
   private static boolean print(Job job, Query query, String range, ExactTotals totals) {
-    List<Field> fields = query.groupBy().stream().map(job.fields()::get).toList();
+    List<Field> fields = job.groupFields(query);
     StringJoiner header = new StringJoiner(",", "", "\n").add("from,to");
     fields.forEach(field -> header.add(field.name()));
     query.measures().forEach(measure -> header.add(measure.name()));

@@ -4,6 +4,7 @@ import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.Summaries;
 import dev.weir.cli.watch.WindowSummary;
+import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
@@ -96,7 +97,7 @@ final class TailCommand implements Runnable {
 
   private Query choose(Job job) {
     Query query = JobOptions.query(job, queryName);
-    List<String> fields = query.groupBy().stream().map(f -> job.fields().get(f).name()).toList();
+    List<String> fields = job.groupFields(query).stream().map(Field::name).toList();
     if (!fields.containsAll(where.keySet())) {
       throw new SetupException(
           "--where takes the fields that the query groups by: " + fields + ".");

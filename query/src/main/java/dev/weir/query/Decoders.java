@@ -3,6 +3,7 @@ package dev.weir.query;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.NestedJson;
+import java.util.stream.Stream;
 
 /**
  * The one place that chooses a job's decoder, so that readers, replay and recounts all read an
@@ -14,17 +15,29 @@ public final class Decoders {
       job ->
           JsonDecoder.canRead(job)
               ? new JsonDecoder(job)
-              : new FullDecoder(job, new NestedJson(job.fields()));
+              : new FullDecoder(job, new NestedJson(job.members()));
 
   private Decoders() {}
 
-  /** A new decoder, for one thread. */
+  /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
-    return JSON.decoder(job);
+    Decoder members = JSON.decoder(job);
+    if (job.members().size() == job.fields().size()) {
+      return members;
+    }
+    Decoder computing = new ComputingDecoder(job, members);
+    return peekComputes(job) ? new FullDecoder(job, computing::decode) : computing;
   }
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */
   public static boolean hasCheapPeek(Job job) {
-    return JsonDecoder.canRead(job);
+    boolean computes = job.members().size() < job.fields().size();
+    return (JsonDecoder.canRead(job) || computes) && !peekComputes(job);
+  }
+
+  /** Whether an event's stratum or one of its sizes is the value of an expression. */
+  private static boolean peekComputes(Job job) {
+    return Stream.concat(job.strata().stream(), job.summedFields().stream())
+        .anyMatch(field -> job.fields().get(field).computation().isPresent());
   }
 }

@@ -98,7 +98,7 @@ public final class JobFile {
             file.find("namespace").map(JobFile::topicName).orElse("weir"),
             topic,
             schema.fields(),
-            strata(file, schema, queries.get(0)),
+            strata(file, schema, queries),
             keySeparator,
             windowMs,
             List.copyOf(queries),
@@ -112,7 +112,7 @@ public final class JobFile {
       if (job.strata().contains(field)) {
         throw file.wrong(
             "%s is both summed and part of the stratum. Give a `key` or `strata` without it.",
-            schema.names().get(field));
+            job.fields().get(field).name());
       }
       if (!job.peek() && !job.fields().get(field).hasMax()) {
         throw file.wrong(
@@ -177,7 +177,8 @@ public final class JobFile {
         sql.measures(),
         entry.find("target").map(target -> target.percentage(0, 100)).orElse(0.01),
         entry.find("confidence").map(level -> level.percentage(50, 100)).orElse(0.95),
-        entry.find("deadline").map(deadline -> deadline.durationMs(100, 3_600_000)).orElse(2000L));
+        entry.find("deadline").map(deadline -> deadline.durationMs(100, 3_600_000)).orElse(2000L),
+        sql.aliases());
   }
 
   private static char keySeparator(Setting key) {
@@ -188,7 +189,7 @@ public final class JobFile {
     return signs.isEmpty() ? '|' : signs.charAt(0);
   }
 
-  private static List<Integer> strata(Setting file, Schema schema, Query first) {
+  private static List<Integer> strata(Setting file, Schema schema, List<Query> queries) {
     Optional<Setting> key = file.find("key");
     Optional<Setting> strata = file.find("strata");
     if (key.isPresent() && strata.isPresent()) {
@@ -202,7 +203,7 @@ public final class JobFile {
       List<String> names = strata.get().items().stream().map(Setting::text).toList();
       return stratumFields(strata.get(), names, schema);
     }
-    return defaultStrata(first, schema.fields());
+    return defaultStrata(queries, schema.fields());
   }
 
   private static List<Integer> stratumFields(Setting setting, List<String> names, Schema schema) {
@@ -229,19 +230,27 @@ public final class JobFile {
   /**
    * The group, and the text and booleans that its counts filter on, which makes those counts exact.
    */
-  private static List<Integer> defaultStrata(Query query, List<Field> fields) {
+  private static List<Integer> defaultStrata(List<Query> queries, List<Field> fields) {
+    Query query = queries.get(0);
+    List<Integer> summed =
+        queries.stream().flatMap(JobFile::aggregates).map(Aggregate::field).toList();
     Stream<Integer> filtered =
-        query.measures().stream()
-            .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+        aggregates(query)
             .filter(aggregate -> aggregate.field() == Aggregate.COUNT)
             .flatMap(count -> fieldsRead(count.filter()))
+            .filter(field -> fields.get(field).computation().isEmpty())
             .filter(
                 field ->
                     fields.get(field).isText() || fields.get(field).type() == Field.Type.BOOLEAN);
     return Stream.concat(query.groupBy().stream(), filtered)
-        .filter(field -> !fields.get(field).optional())
+        .filter(field -> !fields.get(field).optional() && !summed.contains(field))
         .distinct()
         .toList();
+  }
+
+  private static Stream<Aggregate> aggregates(Query query) {
+    return query.measures().stream()
+        .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()));
   }
 
   private static Stream<Integer> fieldsRead(Condition condition) {

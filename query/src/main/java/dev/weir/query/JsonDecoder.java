@@ -34,12 +34,12 @@ public final class JsonDecoder implements Decoder {
   private final NameSearch sizeAndStratumSearch;
 
   public JsonDecoder(Job job) {
-    fields = job.fields();
-    List<Integer> stratumFields = job.strata();
+    fields = job.members();
+    List<Integer> stratumFields = job.strata().stream().filter(f -> f < fields.size()).toList();
     readers = new FieldReader[fields.size()];
     Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
     strata = stratumFields.stream().mapToInt(Integer::intValue).toArray();
-    summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
+    summed = job.summedFields().stream().mapToInt(f -> f).filter(f -> f < fields.size()).toArray();
     peeksSizes = job.peek() && summed.length > 0;
 
     List<FieldReader> keyParts = stratumFields.stream().map(field -> readers[field]).toList();
@@ -49,9 +49,9 @@ public final class JsonDecoder implements Decoder {
     sizeAndStratumSearch = searchFor(IntStream.concat(IntStream.of(summed), IntStream.of(strata)));
   }
 
-  /** Whether each of a job's fields is a top-level member of its own. */
+  /** Whether each field that a job reads is a top-level member of its own. */
   static boolean canRead(Job job) {
-    List<Field> fields = job.fields();
+    List<Field> fields = job.members();
     return fields.stream().allMatch(field -> field.path().size() == 1)
         && fields.stream().map(Field::path).distinct().count() == fields.size();
   }

@@ -65,9 +65,14 @@ public final class FlatRows {
     copy(Type.DOUBLE, "confidence");
     copy(Type.BOOLEAN, "degraded", "late");
     add("reasons", Type.STRING, FlatRows::reasons);
-    for (int index : query.groupBy()) {
-      Field field = job.fields().get(index);
-      Type type = field.type() == Field.Type.INTEGER ? Type.INT64 : Type.STRING;
+    for (Field field : job.groupFields(query)) {
+      Type type =
+          switch (field.type()) {
+            case TEXT -> Type.STRING;
+            case INTEGER, TIMESTAMP -> Type.INT64;
+            case DECIMAL -> Type.DOUBLE;
+            case BOOLEAN -> Type.BOOLEAN;
+          };
       add(field.name(), type, record -> record.path("group").path(field.name()));
     }
     for (Measure measure : query.measures()) {

@@ -3,9 +3,10 @@ package dev.weir.core.job;
 /**
  * Reads a job's fields from an event's bytes, at three prices. One thread owns an instance.
  *
- * <p>No method throws on any input or allocates per event, and each is a pure function of the bytes
- * that it is given, because replay must see what the reader saw. Buffers have at least {@link
- * #PADDING} readable bytes of arbitrary content after the slice, so code may load whole words.
+ * <p>No method throws on any input, and each is a pure function of the bytes that it is given,
+ * because replay must see what the reader saw. Buffers have at least {@link #PADDING} readable
+ * bytes of arbitrary content after the slice, so code may load whole words. A JSON job without
+ * expressions allocates nothing for a valid event.
  */
 public interface Decoder {
 

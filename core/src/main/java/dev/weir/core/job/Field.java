@@ -3,6 +3,7 @@ package dev.weir.core.job;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * A value that a job reads from each event. Everywhere else a field is its index in {@link
@@ -20,6 +21,7 @@ import java.util.Locale;
  * @param values the legal values of a text field, or empty if any non-empty text is legal
  * @param optional whether it may be absent or null. An illegal value makes the event invalid either
  *     way.
+ * @param computation present if it is computed from other fields, and not read at its path
  */
 public record Field(
     String name,
@@ -29,7 +31,8 @@ public record Field(
     long min,
     long max,
     List<String> values,
-    boolean optional) {
+    boolean optional,
+    Optional<Computation> computation) {
 
   /** The first millisecond of the year 1, and the last of the year 9999, as in SQL. */
   private static final long EARLIEST_MS = -62_135_596_800_000L;
@@ -56,7 +59,8 @@ public record Field(
   }
 
   public static Field text(String name, String... values) {
-    return new Field(name, List.of(name), Type.TEXT, 0, 0, 0, List.of(values), false);
+    return new Field(
+        name, List.of(name), Type.TEXT, 0, 0, 0, List.of(values), false, Optional.empty());
   }
 
   public static Field integer(String name, long min, long max) {
@@ -77,15 +81,24 @@ public record Field(
   }
 
   private static Field ofUnits(String name, Type type, int scale, long min, long max) {
-    return new Field(name, List.of(name), type, scale, min, max, List.of(), false);
+    return new Field(
+        name, List.of(name), type, scale, min, max, List.of(), false, Optional.empty());
   }
 
   public Field asOptional() {
-    return new Field(name, path, type, scale, min, max, values, true);
+    return new Field(name, path, type, scale, min, max, values, true, computation);
   }
 
   public Field at(List<String> otherPath) {
-    return new Field(name, otherPath, type, scale, min, max, values, optional);
+    return new Field(name, otherPath, type, scale, min, max, values, optional, computation);
+  }
+
+  public Field named(String otherName) {
+    return new Field(otherName, path, type, scale, min, max, values, optional, computation);
+  }
+
+  public Field computedBy(Computation how) {
+    return new Field(name, List.of(), type, scale, min, max, values, optional, Optional.of(how));
   }
 
   public boolean isText() {

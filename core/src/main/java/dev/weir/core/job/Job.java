@@ -68,6 +68,18 @@ public record Job(
         bounds);
   }
 
+  /** The fields that are read from an event. They come before those that are computed. */
+  public List<Field> members() {
+    return fields.stream().filter(field -> field.computation().isEmpty()).toList();
+  }
+
+  /** The fields that a query groups by, under the names that its results give them. */
+  public List<Field> groupFields(Query query) {
+    return query.groupBy().stream()
+        .map(i -> fields.get(i).named(query.aliases().getOrDefault(i, fields.get(i).name())))
+        .toList();
+  }
+
   /** Whether a query groups by a field outside the stratum, and so is answered from rows. */
   public boolean isBreakdown(Query query) {
     return !strata.containsAll(query.groupBy());

@@ -1,12 +1,14 @@
 package dev.weir.core.job;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * One aggregate query over the job's tumbling window.
  *
  * @param target the widest arm of a bound, relative to its estimate, that is not degraded
  * @param deadlineMs how long after the window's end its result is due
+ * @param aliases by field, the name in results of each group field that does not go by its own
  */
 public record Query(
     String name,
@@ -15,4 +17,18 @@ public record Query(
     List<Measure> measures,
     double target,
     double confidence,
-    long deadlineMs) {}
+    long deadlineMs,
+    Map<Integer, String> aliases) {
+
+  /** A query with no aliases. */
+  public Query(
+      String name,
+      List<Integer> groupBy,
+      Condition where,
+      List<Measure> measures,
+      double target,
+      double confidence,
+      long deadlineMs) {
+    this(name, groupBy, where, measures, target, confidence, deadlineMs, Map.of());
+  }
+}

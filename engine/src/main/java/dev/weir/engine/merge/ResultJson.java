@@ -60,7 +60,7 @@ public final class ResultJson {
     beforeField = new byte[query.groupBy().size()][];
     groupFields = new Field[beforeField.length];
     for (int i = 0; i < beforeField.length; i++) {
-      Field field = job.fields().get(query.groupBy().get(i));
+      Field field = job.groupFields(query).get(i);
       beforeField[i] = json.raw(i == 0 ? "" : ",").string(field.name()).raw(":").take();
       groupFields[i] = field;
     }

@@ -7,6 +7,7 @@ import dev.weir.gateway.auth.Access;
 import dev.weir.gateway.store.Filter;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The groups of a query that a caller asked for and may see. Every endpoint that returns results
@@ -37,11 +38,8 @@ record Selection(Query query, List<Field> fields, Filter filter, Access access) 
                 .formatted(name));
       }
       if (!asked.isEmpty()) {
-        // Text is never empty, so the empty value is free to mean an absent field.
         Field field = fields.get(position);
-        filter =
-            filter.and(
-                position, asked.stream().map(v -> v.isEmpty() ? null : spelt(field, v)).toList());
+        filter = filter.and(position, asked.stream().flatMap(v -> meanings(field, v)).toList());
       } else if (granted != null) {
         filter = filter.and(position, granted);
       }
@@ -50,12 +48,15 @@ record Selection(Query query, List<Field> fields, Filter filter, Access access) 
     return new Selection(query, fields, filter, access);
   }
 
-  /** A value as results spell it. One that is not of the field's type matches no group. */
-  private static String spelt(Field field, String value) {
+  /** A value as results spell it. The empty one also stands for null, as it does in CSV. */
+  private static Stream<String> meanings(Field field, String value) {
+    if (value.isEmpty()) {
+      return Stream.of(null, "");
+    }
     try {
-      return field.canonical(value);
+      return Stream.of(field.canonical(value));
     } catch (NumberFormatException e) {
-      return value;
+      return Stream.of(value); // It matches no group.
     }
   }
 
@@ -64,7 +65,7 @@ record Selection(Query query, List<Field> fields, Filter filter, Access access) 
   }
 
   static List<Field> fields(Job job, Query query) {
-    return query.groupBy().stream().map(job.fields()::get).toList();
+    return job.groupFields(query);
   }
 
   static List<String> names(Job job, Query query) {

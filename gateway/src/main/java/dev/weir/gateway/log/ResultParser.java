@@ -42,12 +42,14 @@ public final class ResultParser {
   /** Where a query's group fields and measures are among the job's. */
   private static final class Shape {
     final String query;
+    final List<Field> groupFields;
     final int[] fields;
     final int[] measures;
 
-    Shape(Query query, List<String> measureNames) {
+    Shape(Job job, Query query, List<String> fieldNames, List<String> measureNames) {
       this.query = query.name();
-      fields = query.groupBy().stream().mapToInt(Integer::intValue).toArray();
+      groupFields = job.groupFields(query);
+      fields = groupFields.stream().map(Field::name).mapToInt(fieldNames::indexOf).toArray();
       measures =
           query.measures().stream().map(Measure::name).mapToInt(measureNames::indexOf).toArray();
     }
@@ -87,9 +89,14 @@ public final class ResultParser {
             .map(Measure::name)
             .distinct()
             .toList();
-    job.queries().forEach(query -> queries.put(query.name(), new Shape(query, names)));
-    fieldNames =
-        job.fields().stream().map(Field::name).map(JsonCursor::name).toArray(byte[][]::new);
+    List<String> groupNames =
+        job.queries().stream()
+            .flatMap(q -> job.groupFields(q).stream())
+            .map(Field::name)
+            .distinct()
+            .toList();
+    job.queries().forEach(q -> queries.put(q.name(), new Shape(job, q, groupNames, names)));
+    fieldNames = groupNames.stream().map(JsonCursor::name).toArray(byte[][]::new);
     measureNames = names.stream().map(JsonCursor::name).toArray(byte[][]::new);
     fields = new String[fieldNames.length];
     measures = new Bound[measureNames.length];
@@ -177,7 +184,8 @@ public final class ResultParser {
   private void addRow(Shape shape, Basis basis, long offset) {
     String[] values = new String[shape.fields.length];
     for (int position = 0; position < values.length; position++) {
-      values[position] = fields[shape.fields[position]];
+      String value = fields[shape.fields[position]];
+      values[position] = value == null ? null : shape.groupFields.get(position).canonical(value);
     }
     List<Bound> bounds = new ArrayList<>(shape.measures.length);
     for (int measure : shape.measures) {
@@ -217,9 +225,6 @@ public final class ResultParser {
         in.skipValue();
       } else {
         fields[field] = in.text();
-        if (fields[field] != null) {
-          fields[field] = job.fields().get(field).canonical(fields[field]);
-        }
       }
     }
   }

@@ -16,7 +16,10 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Jobs that are not the pacing example: other types, and files that {@code init} wrote. */
+/**
+ * Jobs that are not the pacing example: other types, expressions, and files that {@code init}
+ * wrote.
+ */
 class OtherTopicsIT {
 
   private static final String ORDERS =
@@ -25,8 +28,9 @@ class OtherTopicsIT {
       fields:
         country: {type: text, path: shop.country}
         paid: {type: boolean}
-        rate: {type: decimal, scale: 2}
+        rate: {type: decimal, scale: 2, min: 0}
         price: {type: decimal, scale: 2, min: 0}
+        at: {type: timestamp}
       queries:
         sales:
           deadline: 2s
@@ -34,6 +38,12 @@ class OtherTopicsIT {
             SELECT country, paid, rate, SUM(price) AS revenue, AVG(price) AS mean
             FROM impressions WHERE price > 0.50
             GROUP BY TUMBLE(INTERVAL '10' SECOND), country, paid, rate
+        taxes:
+          sql: >
+            SELECT UPPER(country) AS country, HOUR(at), SUM(price * rate) AS tax,
+                   SUM(CAST(1 / rate AS INT)) FILTER (WHERE rate > 0) AS inverse
+            FROM impressions WHERE REGEXP(country, '[12]$')
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), UPPER(country), HOUR(at)
       """;
 
   @TempDir private Path folder;
@@ -91,7 +101,8 @@ class OtherTopicsIT {
       List<String> results = records(site, site.topics().results());
       assertThat(records(site, site.input() + "_again")).isEqualTo(results);
       assertThat(results)
-          .anyMatch(row -> row.contains("{\"country\":\"c1\",\"paid\":true,\"rate\":0.10}"));
+          .anyMatch(row -> row.contains("{\"country\":\"c1\",\"paid\":true,\"rate\":0.10}"))
+          .anyMatch(row -> row.contains("{\"country\":\"C1\",\"EXPR$1\":8}"));
     }
   }
 

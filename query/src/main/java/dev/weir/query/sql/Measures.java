@@ -18,13 +18,15 @@ import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.operators.arithmetic.Division;
 import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
+import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 
 /** Reduces a selected expression to a constant, times one aggregate, over at most one other. */
 final class Measures {
 
   private static final Pattern REAL_TYPE = Pattern.compile("(?i)DOUBLE( PRECISION)?|FLOAT|REAL");
 
-  private final Schema schema;
+  private final Scope scope;
+  private final Condition where;
 
   /** {@code scale} times the product of {@code above}, over the product of {@code below}. */
   private record Fraction(Scale scale, List<Aggregate> above, List<Aggregate> below) {
@@ -49,8 +51,9 @@ final class Measures {
     }
   }
 
-  Measures(Schema schema) {
-    this.schema = schema;
+  Measures(Scope scope, Condition where) {
+    this.scope = scope;
+    this.where = where;
   }
 
   Measure of(String name, Expression expression) {
@@ -79,7 +82,7 @@ final class Measures {
       return fraction(product.getLeftExpression()).times(fraction(product.getRightExpression()));
     }
     if (expression instanceof Division ratio) {
-      return fraction(ratio.getLeftExpression()).over(fraction(ratio.getRightExpression()));
+      return fraction(ratio.getLeftExpression()).over(divisor(ratio.getRightExpression()));
     }
     if (expression instanceof CastExpression cast
         && REAL_TYPE.matcher(cast.getColDataType().toString()).matches()) {
@@ -88,6 +91,8 @@ final class Measures {
     if (expression instanceof Function call) {
       var arguments = call.getParameters();
       Expression argument = arguments == null || arguments.isEmpty() ? null : arguments.get(0);
+      // The parser takes a second pair of brackets for part of the list.
+      argument = arguments instanceof ParenthesedExpressionList ? arguments : argument;
       return aggregate(call, call.getName(), argument, null);
     }
     if (expression instanceof AnalyticExpression call
@@ -97,39 +102,82 @@ final class Measures {
     throw unsupported(expression);
   }
 
-  private Fraction aggregate(Expression call, String name, Expression argument, Expression where) {
-    String function = name.toUpperCase(Locale.ROOT);
-    if (!List.of("SUM", "COUNT", "AVG").contains(function)) {
-      throw new SqlException(
-          function + " cannot be bounded from a sample",
-          "Use SUM, COUNT or AVG. For extremes, try COUNT(*) FILTER (WHERE field > limit).");
+  /** A ratio over zero is null here anyway, so NULLIF(..., 0) changes nothing. */
+  private Fraction divisor(Expression expression) {
+    if (Syntax.unwrap(expression) instanceof Function call
+        && call.getName().equalsIgnoreCase("NULLIF")
+        && call.getParameters() != null
+        && call.getParameters().size() == 2
+        && Syntax.number(call.getParameters().get(1)).filter(n -> n.signum() == 0).isPresent()) {
+      return fraction(call.getParameters().get(0));
     }
-    if (call.toString().startsWith(name + "(DISTINCT ")) {
+    return fraction(expression);
+  }
+
+  private Fraction aggregate(Expression call, String name, Expression argument, Expression clause) {
+    String function = name.toUpperCase(Locale.ROOT);
+    if (!Scope.isAggregate(function)) {
+      throw unsupported(call);
+    }
+    if (call.toString().startsWith(name + "(DISTINCT ") || function.contains("DISTINCT")) {
       throw new SqlException(
           "`" + call + "` cannot be bounded from a sample, as any event left out could be new",
           "Remove DISTINCT, or GROUP BY that field.");
     }
+    if (!List.of("SUM", "COUNT", "AVG").contains(function)) {
+      throw otherAggregate(function);
+    }
     String plain =
-        name + "(" + argument + ")" + (where == null ? "" : " FILTER (WHERE " + where + ")");
+        name + "(" + argument + ")" + (clause == null ? "" : " FILTER (WHERE " + clause + ")");
     if (argument == null || !call.toString().strip().equals(plain)) {
       throw unsupported(call);
     }
 
-    Condition filter = new Conditions(schema).of(where);
+    Condition filter = new Conditions(scope).of(clause, where);
     if (function.equals("COUNT") && List.of("*", "1").contains(argument.toString())) {
       return Fraction.of(Aggregate.count(filter));
     }
-    int field = schema.indexOf(argument);
+    Condition needed = Conditions.all(List.of(where, filter));
+    int field = scope.fieldOf(withoutCastToReal(argument), needed);
     Condition present = Conditions.all(List.of(filter, new Condition.Present(field, false)));
     Fraction count = Fraction.of(Aggregate.count(present));
     if (function.equals("COUNT")) {
       return count;
     }
-    Field summed = schema.fields().get(field);
+    Field summed = scope.field(field);
     checkSummable(summed);
     Scale unit = Scale.of(BigDecimal.ONE.movePointLeft(summed.scale()));
     Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);
+  }
+
+  /** A number is cast to a double only to make its average a fraction, as it always is here. */
+  private Expression withoutCastToReal(Expression argument) {
+    if (Syntax.unwrap(argument) instanceof CastExpression cast
+        && REAL_TYPE.matcher(cast.getColDataType().toString()).matches()
+        && scope.column(cast.getLeftExpression()).stream()
+            .anyMatch(f -> scope.field(f).isNumeric())) {
+      return cast.getLeftExpression();
+    }
+    return argument;
+  }
+
+  private static SqlException otherAggregate(String function) {
+    if (function.equals("MIN") || function.equals("MAX")) {
+      return new SqlException(
+          function
+              + " is not supported: a sample bounds it on one side only, and Weir keeps only sums",
+          "Count the events beyond a limit, with COUNT(*) FILTER (WHERE field > limit).");
+    }
+    if (function.startsWith("STDDEV") || function.startsWith("VAR")) {
+      return new SqlException(
+          function
+              + " is not supported: it joins three sums, and Weir bounds one or a ratio of two",
+          "Select AVG(x) and AVG(x * x), and work it out from those.");
+    }
+    return new SqlException(
+        function + " is not supported: it needs the values themselves, and Weir keeps only sums",
+        "Group by a band of the value, such as x / 100, and count the events in each.");
   }
 
   private static void checkSummable(Field field) {
@@ -141,7 +189,7 @@ final class Measures {
     if (field.min() < 0 || field.max() < 1) {
       throw new SqlException(
           "Weir bounds only sums without negatives, and " + field.name() + " may have some",
-          "Declare it with a min of 0 or more, and no max or one above 0.");
+          "Declare a min of 0 or more, and no max or one above 0; or sum GREATEST(..., 0).");
     }
   }
 
@@ -154,6 +202,7 @@ final class Measures {
     return new SqlException(
         "Weir cannot bound `" + expression + "`",
         "A measure is a SUM, COUNT or AVG with an optional FILTER, or one sum or count divided by"
-            + " another, and may be scaled by a constant.");
+            + " another, and may be scaled by a constant. Move other arithmetic inside the"
+            + " aggregate, as in SUM(a + b), or apply it to the results.");
   }
 }

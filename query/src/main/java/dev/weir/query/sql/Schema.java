@@ -1,18 +1,46 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.Computation;
+import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import java.util.ArrayList;
 import java.util.List;
-import net.sf.jsqlparser.expression.Expression;
-import net.sf.jsqlparser.schema.Column;
 
-/** The one table that a job's SQL can see: its topic, with its fields as columns. */
-public record Schema(String topic, List<Field> fields) {
+/**
+ * The one table that a job's SQL can see: its topic, with its declared fields as columns. It also
+ * collects the fields that the job's queries compute from those.
+ */
+public final class Schema {
 
   /** The reserved name of the log's clock: the time at which a broker saved an event. */
   public static final String LOG_TIME = "log_time";
 
+  private final String topic;
+  private final List<Field> declared;
+  private final List<Field> fields;
+
+  public Schema(String topic, List<Field> declared) {
+    this.topic = topic;
+    this.declared = List.copyOf(declared);
+    fields = new ArrayList<>(declared);
+  }
+
+  String topic() {
+    return topic;
+  }
+
+  List<Field> declared() {
+    return declared;
+  }
+
+  /** The declared fields, and then those that the queries so far compute. */
+  public List<Field> fields() {
+    return List.copyOf(fields);
+  }
+
+  /** The names of the declared fields. */
   public List<String> names() {
-    return fields.stream().map(Field::name).toList();
+    return declared.stream().map(Field::name).toList();
   }
 
   /** What to tell someone who used a name that is not declared. */
@@ -20,18 +48,18 @@ public record Schema(String topic, List<Field> fields) {
     return "no field '" + name + "' is declared under `fields`. " + Spelling.hint(name, names());
   }
 
-  /** The index of the field that an expression names. */
-  int indexOf(Expression expression) {
-    if (!(Syntax.unwrap(expression) instanceof Column column)) {
-      throw new SqlException(
-          "`" + expression + "` is not a field",
-          "Name a field here; to use a computed value, have the producer write it.");
+  /** Adds a computed field, unless one has the same formula, and gives its index. */
+  int add(Field computed) {
+    Computation wanted = computed.computation().orElseThrow();
+    for (int index = declared.size(); index < fields.size(); index++) {
+      Computation known = fields.get(index).computation().orElseThrow();
+      if (known.formula().equals(wanted.formula())) {
+        Condition either = new Condition.Any(List.of(known.needed(), wanted.needed()));
+        fields.set(index, fields.get(index).computedBy(new Computation(known.formula(), either)));
+        return index;
+      }
     }
-    String name = Syntax.unquote(column.toString());
-    int index = names().indexOf(name);
-    if (index < 0) {
-      throw new SqlException(noSuchField(name));
-    }
-    return index;
+    fields.add(computed);
+    return fields.size() - 1;
   }
 }

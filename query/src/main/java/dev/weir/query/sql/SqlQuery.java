@@ -4,10 +4,12 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Measure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import net.sf.jsqlparser.expression.Alias;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
-import net.sf.jsqlparser.schema.Column;
 import net.sf.jsqlparser.schema.Table;
+import net.sf.jsqlparser.statement.select.AllColumns;
 import net.sf.jsqlparser.statement.select.GroupByElement;
 import net.sf.jsqlparser.statement.select.PlainSelect;
 import net.sf.jsqlparser.statement.select.SelectItem;
@@ -15,12 +17,16 @@ import net.sf.jsqlparser.statement.select.TableFunction;
 
 /** What one SELECT asks for. Anything that Weir would not honour is refused, never ignored. */
 public record SqlQuery(
-    long windowMs, List<Integer> groupBy, Condition where, List<Measure> measures) {
+    long windowMs,
+    List<Integer> groupBy,
+    Condition where,
+    List<Measure> measures,
+    Map<Integer, String> aliases) {
 
   /**
-   * Parses a query against the job's fields.
+   * Parses a query against the job's fields, and adds to them those that it computes.
    *
-   * @throws SqlException if it is wrong, or asks for something that a sample cannot bound
+   * @throws SqlException if it is wrong, or asks for something that Weir does not support
    */
   public static SqlQuery parse(String sql, Schema schema) {
     PlainSelect select = Syntax.parse(sql);
@@ -28,41 +34,51 @@ public record SqlQuery(
 
     List<Function> windows = new ArrayList<>(from(select, schema));
     int tables = windows.size();
-    List<Integer> groupBy = new ArrayList<>();
-    for (Expression term : groupTerms(select)) {
+    Alias alias = select.getFromItem().getAlias();
+    Scope scope =
+        new Scope(schema, alias == null ? schema.topic() : Syntax.unquote(alias.getName()));
+    Condition where = new Conditions(scope).of(select.getWhere(), Condition.ALWAYS);
+    Grouping grouping = new Grouping(scope, where, select.getSelectItems());
+    for (Expression term : groupTerms(select).stream().map(grouping::resolve).toList()) {
       if (Tumble.isWindow(term)) {
         windows.add((Function) term);
       } else if (Tumble.isEdge(term)) {
         Tumble.checkEdge(term);
-      } else if (!groupBy.contains(schema.indexOf(term))) {
-        groupBy.add(schema.indexOf(term));
+      } else {
+        grouping.groupBy(term);
       }
     }
     if (windows.size() != 1) {
       throw new SqlException(
           "a query needs exactly one window", "Write GROUP BY " + Tumble.EXAMPLE + ", ...");
     }
-    return new SqlQuery(
-        Tumble.lengthMs(windows.get(0), tables),
-        List.copyOf(groupBy),
-        new Conditions(schema).of(select.getWhere()),
-        measures(select, groupBy, schema));
+    long windowMs = Tumble.lengthMs(windows.get(0), tables);
+    List<Measure> measures = measures(select, grouping, new Measures(scope, where));
+    return new SqlQuery(windowMs, grouping.fields(), where, measures, grouping.aliases());
   }
 
   private static void refuseOtherClauses(PlainSelect select) {
     if (select.getJoins() != null && !select.getJoins().isEmpty()) {
       throw new SqlException(
-          "a join of samples cannot be bounded",
-          "Join upstream, and read the joined topic with Weir.");
+          "joins are not supported: samples of two streams miss most pairs, and a job has no"
+              + " lookup tables",
+          "Join upstream, or write a small lookup as a CASE.");
     }
     if (select.getDistinct() != null) {
       throw new SqlException(
-          "SELECT DISTINCT cannot be bounded from a sample", "Use GROUP BY with COUNT(*).");
+          "SELECT DISTINCT is not supported, and each group has one row anyway",
+          "Use GROUP BY with COUNT(*).");
     }
     if (select.getHaving() != null) {
       throw new SqlException(
-          "HAVING would keep or drop a group on the strength of an estimate",
+          "HAVING is not supported: a group may or may not pass it, and results cannot mark a row as uncertain",
           "Remove it, and filter the results by their bounds.");
+    }
+    if (select.getOrderByElements() != null || select.getLimit() != null) {
+      throw new SqlException(
+          "ORDER BY and LIMIT are not supported: rows have no order, and results cannot mark one as"
+              + " perhaps in the top few",
+          "Remove them, and rank the results by their bounds.");
     }
     // JSqlParser knows dozens of dialects' clauses. Rebuilding from the ones that Weir honours
     // finds all the others without naming them.
@@ -78,13 +94,13 @@ public record SqlQuery(
     if (!honoured.toString().equals(select.toString())) {
       throw new SqlException(
           "only SELECT, FROM, WHERE and a plain GROUP BY are supported",
-          "Remove the rest (ORDER BY, LIMIT, WITH, ROLLUP, ...), and apply it to the results.");
+          "Remove the rest (WITH, ROLLUP, ...), and apply it to the results.");
     }
   }
 
   /** Checks that the query reads the job's topic, and returns the window if FROM holds it. */
   private static List<Function> from(PlainSelect select, Schema schema) {
-    if (select.getFromItem() instanceof Table table && isTopic(table, schema)) {
+    if (select.getFromItem() instanceof Table table && isPlain(table, schema)) {
       return List.of();
     }
     if (select.getFromItem() instanceof TableFunction table) {
@@ -97,8 +113,14 @@ public record SqlQuery(
       }
     }
     throw new SqlException(
-        "a query reads the job's topic, with no alias or subquery",
+        "a query reads the job's topic, and cannot have a subquery or a sample of its own",
         "Write FROM \"" + schema.topic() + "\".");
+  }
+
+  private static boolean isPlain(Table table, Schema schema) {
+    String name = table.getFullyQualifiedName();
+    String alias = table.getAlias() == null ? "" : table.getAlias().toString();
+    return isTopic(name, schema) && !alias.contains("(") && table.toString().equals(name + alias);
   }
 
   private static Expression firstArgument(Function call) {
@@ -118,42 +140,28 @@ public record SqlQuery(
     return terms.stream().map(term -> Syntax.unwrap((Expression) term)).toList();
   }
 
-  private static List<Measure> measures(PlainSelect select, List<Integer> groupBy, Schema schema) {
+  private static List<Measure> measures(PlainSelect select, Grouping grouping, Measures reducer) {
     List<Measure> measures = new ArrayList<>();
-    for (SelectItem<?> item : select.getSelectItems()) {
+    for (int position = 0; position < select.getSelectItems().size(); position++) {
+      SelectItem<?> item = select.getSelectItem(position);
       Expression expression = Syntax.unwrap(item.getExpression());
+      String name = Grouping.nameOf(item, position);
       if (Tumble.isEdge(expression)) {
         Tumble.checkEdge(expression);
-        continue;
-      }
-      if (expression instanceof Column) {
-        checkGroupColumn(item, groupBy, schema);
-        continue;
-      }
-      String name = item.getAlias() == null ? "" : Syntax.unquote(item.getAlias().getName());
-      Measure measure = new Measures(schema).of(name, expression);
-      if (name.isEmpty() || measures.stream().anyMatch(other -> other.name().equals(name))) {
+      } else if (expression instanceof AllColumns) {
+        throw new SqlException("results are groups, and not events", "Replace * with measures.");
+      } else if (!Scope.hasAggregate(expression)) {
+        grouping.select(position);
+      } else if (name.isEmpty() || measures.stream().anyMatch(m -> m.name().equals(name))) {
         throw new SqlException(
             "`" + expression + "` needs a name of its own", "Give it one with AS.");
+      } else {
+        measures.add(reducer.of(name, expression));
       }
-      measures.add(measure);
     }
     if (measures.isEmpty()) {
       throw new SqlException("the query measures nothing", "Select a SUM, COUNT or AVG.");
     }
     return List.copyOf(measures);
-  }
-
-  private static void checkGroupColumn(SelectItem<?> item, List<Integer> groupBy, Schema schema) {
-    if (!groupBy.contains(schema.indexOf(item.getExpression()))) {
-      throw new SqlException(
-          "`" + item.getExpression() + "` is selected but not grouped",
-          "Add it to GROUP BY, or aggregate it.");
-    }
-    if (item.getAlias() != null) {
-      throw new SqlException(
-          "results name a group by its fields, so `" + item + "` has no effect",
-          "Remove the alias.");
-    }
   }
 }

@@ -22,8 +22,7 @@ final class Syntax {
   static PlainSelect parse(String sql) {
     Statements statements;
     try {
-      // Not CCJSqlParserUtil.parse, which starts a thread and can leave it running.
-      statements = new CCJSqlParser(sql).withAllowComplexParsing(false).Statements();
+      statements = statements(sql);
     } catch (ParseException e) {
       Token token = e.currentToken == null ? null : e.currentToken.next;
       String where =
@@ -43,6 +42,16 @@ final class Syntax {
           "a query is one plain SELECT, with no UNION", "Give each SELECT a name under `queries`.");
     }
     return select;
+  }
+
+  /** Not CCJSqlParserUtil.parse, which starts a thread and can leave it running. */
+  private static Statements statements(String sql) throws ParseException {
+    try {
+      return new CCJSqlParser(sql).withAllowComplexParsing(false).Statements();
+    } catch (ParseException e) {
+      // The slower grammar allows a condition in more places, such as after THEN.
+      return new CCJSqlParser(sql).withAllowComplexParsing(true).Statements();
+    }
   }
 
   static Expression unwrap(Expression expression) {

@@ -65,9 +65,18 @@ final class Tumble {
    */
   static long lengthMs(Function window, int first) {
     var arguments = window.getParameters();
-    if (!upper(window.getName()).equals("TUMBLE")
-        || arguments == null
-        || arguments.size() <= first) {
+    String kind = upper(window.getName());
+    if (kind.equals("SESSION")) {
+      throw new SqlException(
+          "a session ends at a gap between events, and a sample has gaps that the stream has not",
+          "Use " + EXAMPLE + ".");
+    }
+    if (!kind.equals("TUMBLE")) {
+      throw new SqlException(
+          kind + " is not supported: Weir publishes each event in one window only",
+          "Use " + EXAMPLE + " with the slide or step, and ask the API for totals over a range.");
+    }
+    if (arguments == null || arguments.size() <= first) {
       throw new SqlException("`" + window + "` is not a tumbling window", "Use " + EXAMPLE + ".");
     }
     arguments.subList(first, arguments.size() - 1).forEach(Tumble::checkTimeColumn);

@@ -78,10 +78,10 @@ final class Pipeline {
   }
 
   /** The next window's result from each shard. */
-  List<Result> window(List<Sale> sales, Supplier<Budget> budgets) {
+  List<Result> window(List<? extends Written> sales, Supplier<Budget> budgets) {
     windowMs += layout.job().windowMs();
     int half = sales.size() / 2;
-    List<Deque<Sale>> left =
+    List<Deque<Written>> left =
         List.of(
             new ArrayDeque<>(sales.subList(0, half)),
             new ArrayDeque<>(sales.subList(half, sales.size())));
@@ -92,13 +92,13 @@ final class Pipeline {
     return IntStream.range(0, SHARDS).mapToObj(shard -> merge(shard, outputs)).toList();
   }
 
-  private Scanner.Output scan(List<Deque<Sale>> left, boolean opens, Supplier<Budget> budgets) {
+  private Scanner.Output scan(List<Deque<Written>> left, boolean opens, Supplier<Budget> budgets) {
     long[] from = positions.clone();
     List<List<Block>> blocks = List.of(new ArrayList<>(), new ArrayList<>());
     scanner.begin(windowMs, readerRoom, this::size);
     while (random.nextInt(24) > 0) {
       int partition = random.nextInt(PARTITIONS);
-      Deque<Sale> sales = left.get(partition);
+      Deque<Written> sales = left.get(partition);
       int length = Math.min(sales.size(), 1 + random.nextInt(40));
       if (length > 0) {
         Block block =

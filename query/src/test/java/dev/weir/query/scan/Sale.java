@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * @param tip may be null, as may {@code device}
  */
 record Sale(
-    String shop, int tier, boolean refund, long price, Integer tip, String device, Form form) {
+    String shop, int tier, boolean refund, long price, Integer tip, String device, Form form)
+    implements Written {
 
   /** How it is written. */
   enum Form {
@@ -51,7 +52,8 @@ record Sale(
     };
   }
 
-  byte[] key() {
+  @Override
+  public byte[] key() {
     String key =
         switch (form) {
           case KEYED, KEY_DISAGREES, INVALID_KEYED -> shop + "|" + tier + "|" + kind(refund);
@@ -61,7 +63,8 @@ record Sale(
     return key.getBytes(UTF_8);
   }
 
-  byte[] value() {
+  @Override
+  public byte[] value() {
     boolean lies = form == Form.KEY_DISAGREES;
     String members =
         "\"shop\":\"%s\",\"tier\":%s,\"kind\":\"%s\",\"price\":%s,\"tip\":%s"

@@ -17,7 +17,7 @@ final class SaleBlock implements Block, Block.Events {
 
   private int index;
 
-  SaleBlock(long baseOffset, List<Sale> sales) {
+  SaleBlock(long baseOffset, List<? extends Written> sales) {
     this.baseOffset = baseOffset;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     starts = new int[2 * sales.size() + 1];

@@ -12,6 +12,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Scale;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,7 @@ class SqlQueryTest {
   private static final int SITE = 0;
   private static final int N = 1;
   private static final String WINDOW = " GROUP BY TUMBLE(INTERVAL '10' SECOND)";
-  private static final Schema SCHEMA =
+  private final Schema schema =
       new Schema(
           "web.logs",
           List.of(
@@ -44,8 +45,9 @@ class SqlQueryTest {
       })
   void spellingsOfOneQueryMeanTheSame(String sql) {
     Measure count = Measure.of("c", Aggregate.count(Condition.ALWAYS));
-    assertThat(SqlQuery.parse(sql, SCHEMA))
-        .isEqualTo(new SqlQuery(120_000, List.of(SITE), Condition.ALWAYS, List.of(count)));
+    assertThat(SqlQuery.parse(sql, schema))
+        .isEqualTo(
+            new SqlQuery(120_000, List.of(SITE), Condition.ALWAYS, List.of(count), Map.of()));
   }
 
   @Test
@@ -108,7 +110,7 @@ class SqlQueryTest {
           """)
   void conditionsFollowSqlNullsIncluded(String clause, String expected) {
     String sql = "SELECT COUNT(*) FILTER (WHERE %1$s) c FROM web.logs WHERE %1$s".formatted(clause);
-    SqlQuery query = SqlQuery.parse(sql + WINDOW, SCHEMA);
+    SqlQuery query = SqlQuery.parse(sql + WINDOW, schema);
     StringBuilder actual = new StringBuilder();
     for (Event event : List.of(event("a", 4), event("b", 5), event("it's", 6), new Event(3))) {
       actual.append(query.where().test(event) ? 'T' : 'F');
@@ -123,10 +125,13 @@ class SqlQueryTest {
       quoteCharacter = '~',
       textBlock =
           """
-          MAX(n) m                                     | MAX cannot be bounded
+          MAX(n) m                                     | on one side only
+          STDDEV_POP(n) m                              | AVG(x * x)
+          PERCENTILE(n, 0.5) m                         | keeps only sums
+          ROUND(AVG(n), 2) m                           | apply it to the results
           COUNT(DISTINCT site) m                       | Remove DISTINCT
           SUM(DISTINCT n) FILTER (WHERE n > 1) m       | Remove DISTINCT
-          DISTINCT COUNT(*) m                          | SELECT DISTINCT cannot
+          DISTINCT COUNT(*) m                          | SELECT DISTINCT is not
           SUM(n) OVER () m                             | cannot bound
           SUM(n) FILTER (WHERE n > 1) OVER () m        | cannot bound
           SUM(n, n) m                                  | cannot bound
@@ -136,13 +141,23 @@ class SqlQueryTest {
           AVG(n) / COUNT(*) m                          | cannot bound
           1 / COUNT(*) m                               | cannot bound
           CAST(SUM(n) AS INT) m                        | cannot bound
-          *                                            | cannot bound
+          *                                            | Replace * with measures
           -1 * SUM(n) m                                | positive number
           SUM(n) / 0 m                                 | positive number
-          SUM(n * 2) m                                 | is not a field
+          SUM(SUM(n)) m                                | not inside each other
+          SUM(n * 1e0) m                               | CAST(... AS DECIMAL(18, 4))
+          SUM(n + m) m                                 | no field 'm' is declared
+          SUM(n + RAND()) m                            | no function RAND
+          SUM(n + (SELECT 1)) m                        | no subquery
+          COUNT(UPER(site)) m                          | Did you mean 'UPPER'?
+          COUNT(HOUR(site)) m                          | Check its names and types
+          COUNT(HOUR(log_time)) m                      | not a value of the event
+          COUNT(REGEXP(site, cache)) m                 | Give it constants
+          COUNT(REGEXP(site, '(?=a)')) m               | RE2's syntax
+          COUNT(REGEXP_EXTRACT(site, 'a', 1)) m        | no group 1
+          COUNT(REPEAT(site, n)) m                     | no function REPEAT
           SUM(site) m                                  | text and cannot be summed
           SUM(bytes) m                                 | The choices are: site, n, cache.
-          SUM(n)                                       | Give it one with AS
           SUM(n) m, COUNT(*) m                         | a name of its own
           site, COUNT(*) m                             | Add it to GROUP BY
           window_start                                 | measures nothing
@@ -150,12 +165,10 @@ class SqlQueryTest {
           COUNT(*) FILTER (WHERE site = 'a) m          | SQL has
           COUNT(*) FILTER (WHERE cache = 'hits') m     | Did you mean 'hit'?
           COUNT(*) FILTER (WHERE cache = "hit") m      | single quotes
-          COUNT(*) FILTER (WHERE n = '5') m            | that it can have, without quotes
-          COUNT(*) FILTER (WHERE n < 1.5) m            | is of type integer
+          COUNT(*) FILTER (WHERE n = '5') m            | a number without quotes
+          COUNT(*) FILTER (WHERE n + 1) m              | not true or false
           COUNT(*) FILTER (WHERE n = NULL) m           | IS NULL
-          COUNT(*) FILTER (WHERE site < 'b') m         | Use =, <> or IN
-          COUNT(*) FILTER (WHERE site LIKE 'a%') m     | not a supported condition
-          COUNT(*) FILTER (WHERE n IN (SELECT 1)) m    | not a supported condition
+          COUNT(*) FILTER (WHERE n IN (SELECT 1)) m    | no subquery
           """)
   void aSelectListThatCannotBeHonouredIsRefused(String items, String explanation) {
     assertRefused("SELECT " + items + " FROM web.logs" + WINDOW, explanation);
@@ -170,15 +183,16 @@ class SqlQueryTest {
           web.logs JOIN b ON n = x %s                  | Join upstream
           web.logs, b %s                               | Join upstream
           other %s                                     | Write FROM "web.logs"
-          (SELECT * FROM web.logs) %s                  | no alias or subquery
-          web.logs TABLESAMPLE SYSTEM (1) %s           | no alias or subquery
+          (SELECT * FROM web.logs) %s                  | cannot have a subquery
+          web.logs TABLESAMPLE SYSTEM (1) %s           | cannot have a subquery
           web.logs %s HAVING COUNT(*) > 1              | filter the results
-          web.logs %s ORDER BY m                       | Remove the rest
-          web.logs %s LIMIT 5                          | Remove the rest
+          web.logs %s ORDER BY m                       | rank the results
+          web.logs %s LIMIT 5                          | rank the results
           web.logs %s WITH ROLLUP                      | Remove the rest
           web.logs %s UNION SELECT 1                   | one plain SELECT
           web.logs %s; SELECT 1                        | one plain SELECT
-          web.logs %s, UPPER(site)                     | is not a field
+          web.logs %s, 7                               | no column has the number 7
+          web.logs %s, m                               | has an aggregate
           web.logs %s, TUMBLE(INTERVAL '1' SECOND)     | exactly one window
           web.logs GROUP BY site                       | exactly one window
           web.logs                                     | exactly one window
@@ -187,7 +201,8 @@ class SqlQueryTest {
           web.logs GROUP BY TUMBLE(INTERVAL '0' HOUR)  | not a window length
           web.logs GROUP BY TUMBLE(INTERVAL '1' MONTH) | not a window length
           web.logs GROUP BY TUMBLE(n, INTERVAL 1 HOUR) | the log's clock
-          web.logs GROUP BY HOP(ts, INTERVAL 1 HOUR)   | not a tumbling window
+          web.logs GROUP BY HOP(ts, INTERVAL 1 HOUR)   | in one window only
+          web.logs GROUP BY SESSION(INTERVAL 1 HOUR)   | a sample has gaps
           """)
   void aClauseThatCannotBeHonouredIsRefused(String rest, String explanation) {
     assertRefused("SELECT COUNT(*) m FROM " + rest.replace("%s", WINDOW), explanation);
@@ -206,19 +221,53 @@ class SqlQueryTest {
     assertRefused(sql, "log_time");
   }
 
-  private static void assertRefused(String sql, String explanation) {
-    assertThatThrownBy(() -> SqlQuery.parse(sql, SCHEMA))
+  @Test
+  void columnsTakeTheirAliasesOrElseFlinksNames() {
+    SqlQuery query =
+        SqlQuery.parse(
+            "SELECT l.site AS host, n / 10, UPPER(site) AS loud, SUM(l.n), cache FROM web.logs AS l"
+                + WINDOW
+                + ", host, (l.n)/10, 5, n > 3",
+            schema);
+
+    assertThat(query.groupBy()).containsExactly(SITE, 3, 2, 4, 5);
+    assertThat(query.aliases())
+        .isEqualTo(Map.of(SITE, "host", 3, "EXPR$1", 4, "EXPR$5", 5, "loud"));
+    assertThat(query.measures()).map(Measure::name).containsExactly("EXPR$3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          n * n + 1                               | 1 | 10001
+          CASE WHEN n > 5 THEN 100 - n ELSE 0 END | 0 | 100
+          LEAST(GREATEST(0, n - 30), 50)          | 0 | 50
+          n * 0.25                                | 0 | 2500
+          GREATEST(n - 30, 0)                     | 0 | 70
+          """)
+  void theLimitsOfAComputedValueFollowFromThoseOfItsFields(String summed, long min, long max) {
+    int field = measure("SUM(" + summed + ")").numerator().field();
+
+    assertThat(schema.fields().get(field))
+        .extracting(Field::min, Field::max)
+        .containsExactly(min, max);
+  }
+
+  private void assertRefused(String sql, String explanation) {
+    assertThatThrownBy(() -> SqlQuery.parse(sql, schema))
         .isInstanceOf(SqlException.class)
         .hasMessageContaining(explanation);
   }
 
-  private static Measure measure(String expression) {
+  private Measure measure(String expression) {
     String sql = "SELECT " + expression + " AS m FROM web.logs" + WINDOW;
-    return SqlQuery.parse(sql, SCHEMA).measures().get(0);
+    return SqlQuery.parse(sql, schema).measures().get(0);
   }
 
   private static Event event(String site, long n) {
-    Event event = new Event(SCHEMA.fields().size());
+    Event event = new Event(3);
     event.setText(SITE, site.getBytes(UTF_8), 0, site.length());
     event.setNumber(N, n);
     return event;

@@ -36,6 +36,7 @@ public final class ResultParser {
 
   private final Job job;
   private final ObjectMapper mapper;
+  private final Map<String, List<Field>> groupFields = new HashMap<>();
 
   /** Millions of rows may be held at once, and most repeat the last heading and an old group. */
   private final Map<List<String>, List<String>> groups = new HashMap<>();
@@ -44,6 +45,7 @@ public final class ResultParser {
 
   public ResultParser(Job job) {
     this.job = job;
+    job.queries().forEach(query -> groupFields.put(query.name(), job.groupFields(query)));
     mapper = job.fields().stream().anyMatch(field -> field.scale() > 0) ? WITH_DECIMALS : JSON;
   }
 
@@ -91,10 +93,9 @@ public final class ResultParser {
 
   private Result row(JsonNode json, Heading heading) throws IOException {
     List<String> group = new ArrayList<>();
-    for (int index : heading.query().groupBy()) {
-      String name = job.fields().get(index).name();
-      JsonNode value = field(json.path("group"), name, JsonNode::isValueNode);
-      boolean isDecimal = job.fields().get(index).type() == Field.Type.DECIMAL && value.isNumber();
+    for (Field column : groupFields.get(heading.query().name())) {
+      JsonNode value = field(json.path("group"), column.name(), JsonNode::isValueNode);
+      boolean isDecimal = column.type() == Field.Type.DECIMAL && value.isNumber();
       String text = isDecimal ? value.decimalValue().toPlainString() : value.asText();
       group.add(value.isNull() ? null : text);
     }

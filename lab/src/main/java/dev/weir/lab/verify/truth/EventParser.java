@@ -43,6 +43,7 @@ public final class EventParser {
           .build();
 
   private final Job job;
+  private final int members;
   private final Member top = new Member();
 
   /** A member that is some fields' value, or is on the way to them. */
@@ -54,7 +55,8 @@ public final class EventParser {
 
   public EventParser(Job job) {
     this.job = job;
-    for (int field = 0; field < job.fields().size(); field++) {
+    members = job.members().size();
+    for (int field = 0; field < members; field++) {
       Member member = top;
       for (String name : job.fields().get(field).path()) {
         member.fieldsBelow.add(field);
@@ -68,7 +70,7 @@ public final class EventParser {
   public ParsedEvent parse(byte[] key, byte[] value) {
     Object[] fromKey = readKey(key);
     Object[] fromValue = readValue(value);
-    if (fromValue == null) {
+    if (fromValue == null || !Sql.compute(job, members, fromValue)) {
       return fromKey == null ? ParsedEvent.NOTHING : new ParsedEvent(Arrays.asList(fromKey), false);
     }
     if (fromKey != null) {
@@ -179,7 +181,7 @@ public final class EventParser {
   }
 
   private boolean hasRequired(Object[] fields) {
-    for (int i = 0; i < fields.length; i++) {
+    for (int i = 0; i < members; i++) {
       if (fields[i] == null && !job.fields().get(i).optional()) {
         return false;
       }

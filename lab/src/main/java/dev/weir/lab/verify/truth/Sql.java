@@ -1,14 +1,42 @@
 package dev.weir.lab.verify.truth;
 
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Computation;
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** What a job's conditions and aggregates mean for one event, worked out afresh from their data. */
 final class Sql {
 
   private Sql() {}
+
+  /**
+   * Fills in an event's computed fields, and says whether it is still valid. The formulas are the
+   * engine's own, so it is the comparison with DuckDB that checks those.
+   */
+  static boolean compute(Job job, int first, Object[] fields) {
+    List<Condition> failed = new ArrayList<>();
+    for (int index = first; index < fields.length; index++) {
+      Field field = job.fields().get(index);
+      Computation computation = field.computation().orElseThrow();
+      boolean legal;
+      try {
+        fields[index] = computation.formula().evaluate(fields);
+        legal = fields[index] != null || field.optional();
+      } catch (RuntimeException noValue) {
+        legal = false;
+      }
+      if (!legal || (fields[index] instanceof Long n && (n < field.min() || n > field.max()))) {
+        failed.add(computation.needed());
+        fields[index] = field.optional() ? null : field.isText() ? "" : (Object) field.min();
+      }
+    }
+    return !someIs(true, failed, Arrays.asList(fields));
+  }
 
   /** What an event adds to an aggregate. */
   static long contribution(Aggregate aggregate, List<Object> fields) {

@@ -1,0 +1,124 @@
+package dev.weir.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Computation;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Adds a job's computed fields to each event that another decoder has decoded. A peek computes
+ * nothing, so a shed event never pays for an expression. One thread owns an instance.
+ */
+final class ComputingDecoder implements Decoder {
+
+  private final Decoder members;
+  private final List<Field> fields;
+  private final int first;
+  private final int[] inputs;
+
+  // By field.
+  private final Computation[] computations;
+  private final Object[] values;
+  private final String[] failures;
+  private final byte[][] texts;
+
+  ComputingDecoder(Job job, Decoder members) {
+    this.members = members;
+    fields = job.fields();
+    first = job.members().size();
+    computations =
+        fields.stream().map(field -> field.computation().orElse(null)).toArray(Computation[]::new);
+    inputs =
+        Arrays.stream(computations, first, computations.length)
+            .flatMap(computation -> computation.formula().inputs().stream())
+            .mapToInt(Integer::intValue)
+            .filter(field -> field < first)
+            .distinct()
+            .toArray();
+    values = new Object[fields.size()];
+    failures = new String[fields.size()];
+    texts = new byte[fields.size()][PADDING];
+  }
+
+  @Override
+  public boolean readKey(byte[] buffer, int start, int length, Event into) {
+    return members.readKey(buffer, start, length, into);
+  }
+
+  @Override
+  public void peekSizes(byte[] buffer, int start, int length, Event into) {
+    members.peekSizes(buffer, start, length, into);
+  }
+
+  @Override
+  public boolean peek(byte[] buffer, int start, int length, Event into) {
+    return members.peek(buffer, start, length, into);
+  }
+
+  @Override
+  public String decode(byte[] buffer, int start, int length, Event into) {
+    String problem = members.decode(buffer, start, length, into);
+    if (problem != null) {
+      return problem;
+    }
+    for (int field : inputs) {
+      values[field] = into.isNumber(field) ? (Object) into.number(field) : into.text(field);
+    }
+    for (int field = first; field < values.length; field++) {
+      failures[field] = compute(field);
+      store(field, into);
+    }
+    for (int field = first; field < values.length; field++) {
+      if (failures[field] != null && computations[field].needed().test(into)) {
+        return explain(field);
+      }
+    }
+    return null;
+  }
+
+  /** Sets a field's value, and says why if it is only a stand-in. */
+  private String compute(int index) {
+    Field field = fields.get(index);
+    String failure;
+    try {
+      Object value = computations[index].formula().evaluate(values);
+      boolean legal =
+          value instanceof Long units
+              ? units >= field.min() && units <= field.max()
+              : value != null || field.optional();
+      if (legal) {
+        values[index] = value;
+        return null;
+      }
+      failure = value == null ? "it has no value" : "its value is out of range";
+    } catch (RuntimeException e) {
+      failure = e.getMessage() == null ? e.getClass().getSimpleName() : e.getMessage();
+    }
+    values[index] = field.optional() ? null : field.isText() ? "" : (Object) field.min();
+    return failure;
+  }
+
+  private void store(int field, Event into) {
+    if (values[field] instanceof String text) {
+      byte[] bytes = text.getBytes(UTF_8);
+      if (texts[field].length < bytes.length + PADDING) {
+        texts[field] = new byte[2 * bytes.length + PADDING];
+      }
+      System.arraycopy(bytes, 0, texts[field], 0, bytes.length);
+      into.setText(field, texts[field], 0, bytes.length);
+    } else if (values[field] instanceof Long units) {
+      into.setNumber(field, units);
+    } else {
+      into.setNull(field);
+    }
+  }
+
+  private String explain(int field) {
+    return fields.get(field).name() + " fails: " + failures[field];
+  }
+}

@@ -1,0 +1,152 @@
+package dev.weir.query.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Formula;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.calcite.DataContext;
+import org.apache.calcite.adapter.enumerable.RexToLixTranslator;
+import org.apache.calcite.linq4j.function.Function1;
+import org.apache.calcite.linq4j.tree.BlockBuilder;
+import org.apache.calcite.linq4j.tree.Expression;
+import org.apache.calcite.linq4j.tree.Expressions;
+import org.apache.calcite.linq4j.tree.ParameterExpression;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexProgramBuilder;
+import org.codehaus.commons.compiler.CompileException;
+import org.codehaus.janino.ClassBodyEvaluator;
+
+/** An expression as Java code, which Calcite writes and Janino compiles. Any thread may run it. */
+final class CompiledExpression implements Formula {
+
+  /** The same for all spellings of an expression over the same fields. */
+  private final String digest;
+
+  private final List<Integer> inputs;
+  private final int scale;
+  private final Function1<Object, Object> code;
+
+  CompiledExpression(Translator translator, RexNode node, List<Field> fields, int scale)
+      throws CompileException, ReflectiveOperationException {
+    digest = node + ":" + node.getType().getFullTypeString();
+    inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
+    this.scale = scale;
+    code = load(source(translator, node, fields));
+  }
+
+  private static String source(Translator translator, RexNode node, List<Field> fields) {
+    RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
+    program.addProject(node, "value");
+    ParameterExpression row = Expressions.parameter(Object.class, "row");
+    BlockBuilder body = new BlockBuilder();
+    Expression value =
+        RexToLixTranslator.translateProjects(
+                program.getProgram(false),
+                translator.types,
+                Translator.DIALECT,
+                body,
+                null,
+                null,
+                Expressions.constant(null, DataContext.class),
+                (block, index, storage) -> input(row, index, fields.get(index)),
+                null)
+            .get(0);
+    body.add(Expressions.return_(null, Expressions.box(value)));
+    // Inside a class, Calcite moves constants and its cache of LIKE patterns into static fields.
+    BlockBuilder outer = new BlockBuilder();
+    var apply =
+        Expressions.methodDecl(
+            Modifier.PUBLIC, Object.class, "apply", List.of(row), body.toBlock());
+    outer.add(
+        Expressions.return_(null, Expressions.new_(Function1.class, List.of(), List.of(apply))));
+    return "public Object get() " + Expressions.toString(outer.toBlock());
+  }
+
+  /** Code that gives a field's value in the form that Calcite holds its type in. */
+  private static Expression input(Expression row, int index, Field field) {
+    Expression held =
+        Expressions.arrayIndex(
+            Expressions.convert_(row, Object[].class), Expressions.constant(index));
+    if (field.type() == Field.Type.DECIMAL) {
+      return Expressions.call(Units.class, "decimal", held, Expressions.constant(field.scale()));
+    }
+    if (field.type() == Field.Type.BOOLEAN) {
+      return unboxed(Expressions.call(Units.class, "truth", held), field);
+    }
+    Type type = field.isText() ? String.class : Long.class;
+    return unboxed(Expressions.convert_(held, type), field);
+  }
+
+  private static Expression unboxed(Expression value, Field field) {
+    return field.optional() ? value : Expressions.unbox(value);
+  }
+
+  @SuppressWarnings("unchecked") // The source returns a Function1.
+  private static Function1<Object, Object> load(String source)
+      throws CompileException, ReflectiveOperationException {
+    ClassBodyEvaluator compiler = new ClassBodyEvaluator();
+    compiler.setParentClassLoader(CompiledExpression.class.getClassLoader());
+    compiler.setImplementedInterfaces(new Class<?>[] {Supplier.class});
+    compiler.cook(source);
+    Supplier<?> factory = (Supplier<?>) compiler.getClazz().getConstructor().newInstance();
+    return (Function1<Object, Object>) factory.get();
+  }
+
+  @Override
+  public List<Integer> inputs() {
+    return inputs;
+  }
+
+  @Override
+  public Object evaluate(Object[] fields) {
+    Object value = code.apply(fields);
+    if (value == null) {
+      return null;
+    }
+    if (value instanceof String text) {
+      return wholeCharacters(text);
+    }
+    if (value instanceof BigDecimal decimal) {
+      return decimal
+          .setScale(scale, RoundingMode.HALF_UP)
+          .scaleByPowerOfTen(scale)
+          .longValueExact();
+    }
+    if (value instanceof Boolean truth) {
+      return truth ? 1L : 0L;
+    }
+    return value instanceof Long ? value : (Object) ((Number) value).longValue();
+  }
+
+  /** A substring may hold half of a surrogate pair, which UTF-8 writes as a question mark. */
+  private static String wholeCharacters(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return new String(text.getBytes(UTF_8), UTF_8);
+      }
+    }
+    return text;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof CompiledExpression that && digest.equals(that.digest);
+  }
+
+  @Override
+  public int hashCode() {
+    return digest.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return digest;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.weir.query.expression;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.calcite.linq4j.function.SemiStrict;
+import org.apache.calcite.linq4j.function.Strict;
+
+/**
+ * The few functions of Flink's that Calcite lacks or defines otherwise. Generated code calls them.
+ *
+ * <p>Regular expressions run on RE2/J, whose time is linear in the text and which uses no stack. So
+ * no event can stall a reader, or fail on one thread and succeed in replay.
+ */
+public final class FlinkFunctions {
+
+  private static final int LONGEST_NUMBER = 100;
+  private static final int LONGEST_EXPONENT = "e+999".length();
+
+  // Patterns and formats are constants of the job, so these cannot grow with the input.
+  private static final Map<String, Pattern> PATTERNS = new ConcurrentHashMap<>();
+  private static final Map<String, DateTimeFormatter> FORMATS = new ConcurrentHashMap<>();
+
+  private FlinkFunctions() {}
+
+  static Pattern pattern(String regex) {
+    Pattern known = PATTERNS.get(regex);
+    return known != null ? known : PATTERNS.computeIfAbsent(regex, Pattern::compile);
+  }
+
+  /** Whether some part of the text matches. */
+  @Strict
+  public static boolean regexp(String text, String regex) {
+    return pattern(regex).matcher(text).find();
+  }
+
+  /** The first match, or null. */
+  @SemiStrict
+  public static String regexpMatch(String text, String regex) {
+    return regexpExtract(text, regex, 0);
+  }
+
+  /** A group of the first match, or null. */
+  @SemiStrict
+  public static String regexpExtract(String text, String regex, long group) {
+    Matcher matcher = pattern(regex).matcher(text);
+    return matcher.find() ? matcher.group(Math.toIntExact(group)) : null;
+  }
+
+  /** Replaces every match. As in Flink, the replacement is taken literally. */
+  @Strict
+  public static String regexpReplace(String text, String regex, String replacement) {
+    return pattern(regex).matcher(text).replaceAll(Matcher.quoteReplacement(replacement));
+  }
+
+  /** One of the parts between separators, counting from 0, or null. */
+  @SemiStrict
+  public static String splitIndex(String text, String separator, long index) {
+    if (index < 0 || text.isEmpty() || separator.isEmpty()) {
+      return null;
+    }
+    int start = 0;
+    for (long part = 0; part < index; part++) {
+      int found = text.indexOf(separator, start);
+      if (found < 0) {
+        return null;
+      }
+      start = found + separator.length();
+    }
+    int end = text.indexOf(separator, start);
+    return text.substring(start, end < 0 ? text.length() : end);
+  }
+
+  /** A time in UTC, in one of the JDK's formats. */
+  @Strict
+  public static String dateFormat(long epochMs, String format) {
+    return FORMATS
+        .computeIfAbsent(format, pattern -> DateTimeFormatter.ofPattern(pattern, Locale.US))
+        .format(Instant.ofEpochMilli(epochMs).atOffset(ZoneOffset.UTC));
+  }
+
+  /** Passes text on to a cast, but spoils any like 1e99999999, which takes minutes to round. */
+  @Strict
+  public static String modestNumber(String text) {
+    String number = text.strip();
+    int exponent = Math.max(number.indexOf('e'), number.indexOf('E'));
+    boolean modest =
+        number.length() <= LONGEST_NUMBER
+            && (exponent < 0 || number.length() - exponent <= LONGEST_EXPONENT);
+    return modest ? text : "not a number";
+  }
+}

@@ -1,0 +1,104 @@
+package dev.weir.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An expression that has no value for an event makes that event invalid, and does no more harm. */
+class ExpressionFailureTest {
+
+  private static final String EVENT =
+      "{\"big\":9223372036854775807,\"zero\":0,\"word\":\"x1\",\"huge\":\"1e99999999\"}";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          COUNT(big / zero)                                 | by zero
+          COUNT(MOD(big, zero))                             | by zero
+          COUNT(CAST(1.5 / zero AS DECIMAL(9, 2)))          | by zero
+          COUNT(big + 1)                                    | overflow
+          COUNT(big * 2 - big)                              | overflow
+          COUNT(ABS(-big - 1))                              | out of range
+          COUNT(big * 1.5)                                  | Overflow
+          COUNT(CAST(big AS INT))                           | out of range
+          COUNT(CAST(word AS BIGINT))                       | x1
+          COUNT(CAST(word AS TIMESTAMP))                    | x1
+          COUNT(CAST(huge AS DECIMAL(9, 2)))                | CAST(huge AS
+          COUNT(CAST(LN(zero - 1) AS BIGINT))               | LN(zero - 1)
+          COUNT(CAST(SQRT(zero - 1) AS BIGINT))             | SQRT(zero - 1)
+          COUNT(*) FILTER (WHERE zero = 0 AND 1 / zero > 0) | by zero
+          """)
+  void aFailureIsExplained(String measure, String reason) {
+    assertThat(decode(job(measure, "TRUE", ""))).containsIgnoringCase(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          COUNT(big / zero)                             | zero <> 0                  | ~~
+          COUNT(big / zero) FILTER (WHERE zero > 0)     | TRUE                       | ~~
+          COUNT(CASE WHEN zero > 0 THEN big / zero END) | TRUE                       | ~~
+          COUNT(TRY_CAST(word AS BIGINT))               | TRUE                       | ~~
+          COUNT(TRY_CAST(huge AS DECIMAL(9, 2)))        | TRUE                       | ~~
+          COUNT(*)                                      | 1 / zero > 0 AND zero <> 0 | ~~
+          COUNT(*)                                      | REGEXP(word, '^[0-9]+$')   | , CAST(word AS INT)
+          """)
+  void aValueThatNoQueryUsesCannotFail(String measure, String where, String groups) {
+    assertThat(decode(job(measure, where, groups))).isNull();
+  }
+
+  @Test
+  void aValueFailsIfAnyOfItsUsesNeedsIt() {
+    assertThat(decode(job("COUNT(1 / zero) FILTER (WHERE zero > 0), COUNT(1/zero)", "TRUE", "")))
+        .contains("by zero");
+  }
+
+  @Test
+  void aPeekIsCheapUnlessAStratumOrASumIsComputed() {
+    assertThat(Decoders.hasCheapPeek(job("SUM(zero)", "word LIKE 'x%'", ", word"))).isTrue();
+    assertThat(Decoders.hasCheapPeek(job("SUM(zero + 1)", "TRUE", ""))).isFalse();
+    assertThat(Decoders.hasCheapPeek(job("SUM(zero)", "TRUE", ", UPPER(word)"))).isFalse();
+  }
+
+  @Test
+  void jobsAreEqualIfTheirExpressionsAre() {
+    assertThat(job("SUM(zero + 1)", "TRUE", ""))
+        .isEqualTo(job("SUM(zero+1)", "TRUE", ""))
+        .isNotEqualTo(job("SUM(zero + 2)", "TRUE", ""));
+  }
+
+  private static Job job(String measure, String where, String groups) {
+    return JobFile.parse(
+        """
+        topic: t
+        fields:
+          big: {type: integer}
+          zero: {type: integer, min: 0}
+          word: {type: text}
+          huge: {type: text}
+        queries:
+          q:
+            sql: SELECT %s FROM t WHERE %s GROUP BY TUMBLE(INTERVAL '1' SECOND)%s
+        """
+            .formatted(measure, where, groups));
+  }
+
+  private static String decode(Job job) {
+    byte[] value = EVENT.getBytes(UTF_8);
+    byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
+    return Decoders.of(job).decode(padded, 0, value.length, new Event(job.fields().size()));
+  }
+}

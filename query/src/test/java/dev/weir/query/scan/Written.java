@@ -1,0 +1,9 @@
+package dev.weir.query.scan;
+
+/** An event as a producer writes it. An empty key is none. */
+interface Written {
+
+  byte[] key();
+
+  byte[] value();
+}
