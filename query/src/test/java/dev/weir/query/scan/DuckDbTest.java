@@ -10,7 +10,6 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Budget;
 import dev.weir.query.Decoders;
 import dev.weir.query.scan.RandomSql.Sql;
 import java.math.BigDecimal;
