@@ -13,6 +13,8 @@ import dev.weir.lab.sim.study.ScaleStudy;
 import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.StarvationStudy;
 import dev.weir.lab.sim.study.StragglerStudy;
+import dev.weir.lab.sim.study.SparseTotalsStudy;
+import dev.weir.lab.sim.study.TailsStudy;
 import dev.weir.lab.sim.study.ThresholdStudy;
 import dev.weir.lab.sim.study.TotalsStudy;
 import picocli.CommandLine.Command;
@@ -28,7 +30,9 @@ import picocli.CommandLine.Command;
       StragglerStudy.class,
       CoverageStudy.class,
       SkippingStudy.class,
+      TailsStudy.class,
       TotalsStudy.class,
+      SparseTotalsStudy.class,
       MutationStudy.class,
       ControllerStudy.class,
       ProcessStudy.class,

@@ -12,6 +12,9 @@ public final class Jobs {
 
   public static final long WINDOW_MS = 10_000;
 
+  /** The most that an event of {@link #sizes} may be worth. It fits a {@link Packed} event. */
+  public static final long LARGEST_SIZE = 33_000_000;
+
   static final int CAMPAIGN = 0;
   static final int REGION = 1;
   static final int TYPE = 2;
@@ -102,6 +105,18 @@ public final class Jobs {
     String measures = SPEND + ", " + IMPRESSIONS + " AS impressions, AVG(cost_micros) AS price";
     return JobFile.parse(
         SCHEMA + QUERY.formatted("by_campaign", 1, confidence, "campaign_id", measures));
+  }
+
+  /**
+   * For values that span many decades. Its first query has a sum and a count, with a target that a
+   * sample of some thousands of events can meet, and its second has their average.
+   */
+  public static Job sizes(int confidence) {
+    String sums = SPEND + ", COUNT(*) AS events";
+    return JobFile.parse(
+        SCHEMA.replace("max: 1000000", "max: " + LARGEST_SIZE)
+            + QUERY.formatted("sums", 25, confidence, GROUP, sums)
+            + QUERY.formatted("means", 25, confidence, GROUP, "AVG(cost_micros) AS price"));
   }
 
   /** Has a query of each name that the others use. */

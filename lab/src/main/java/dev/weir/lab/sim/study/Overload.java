@@ -78,6 +78,19 @@ enum Overload {
     return left / (sorted.length - whole);
   }
 
+  /**
+   * Budgets that read a share of a window, and decode all of that.
+   *
+   * @param lightFirst whether light partitions are favoured, as they are when keys are hashed
+   */
+  static Pipeline.Budgets keeping(double share, boolean lightFirst, List<Double> offsets) {
+    double level = level(share, offsets);
+    return (partition, timeMs) ->
+        new Budget(
+            lightFirst ? Math.min(1, level / offsets.get(partition)) : share,
+            Double.POSITIVE_INFINITY);
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -16,6 +16,7 @@ import dev.weir.lab.sim.model.Jobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,16 +60,15 @@ final class TotalsTrial {
     double squares;
   }
 
-  private final Store totals = store();
-  private final List<Store> audited = NARROWINGS.stream().map(factor -> store()).toList();
+  private final Store totals = store(JOB);
+  private final List<Store> audited = NARROWINGS.stream().map(factor -> store(JOB)).toList();
   private final int[] firstAlarms = new int[NARROWINGS.size()];
   private final Map<List<String>, Spend> byGroup = new HashMap<>();
   private final Groups groups = new Groups();
-  private long offset;
   private int windows;
 
-  private static Store store() {
-    Store store = new Store(JOB, 1, Jobs.START_MS, Long.MAX_VALUE);
+  static Store store(Job job) {
+    Store store = new Store(job, 1, Jobs.START_MS, Long.MAX_VALUE);
     store.loaded(Cursor.start(1), 0);
     return store;
   }
@@ -105,9 +105,17 @@ final class TotalsTrial {
   }
 
   private dev.weir.gateway.store.Result published(Result result, boolean recount) {
-    ResultParser parser = new ResultParser(JOB, recount, 0, groups);
+    return published(JOB, result, recount, groups, windows);
+  }
+
+  /** The first query's answer in the nth result of a topic, as a gateway reads it. */
+  static dev.weir.gateway.store.Result published(
+      Job job, Result result, boolean recount, Groups groups, int nth) {
+    ResultParser parser = new ResultParser(job, recount, 0, groups);
+    List<Boolean> late = Collections.nCopies(job.queries().size(), false);
+    long offset = (long) nth << Integer.SIZE;
     try {
-      for (byte[] json : ResultJson.records(JOB, 1, result, List.of(false))) {
+      for (byte[] json : ResultJson.records(job, 1, result, late)) {
         parser.read(json, 0, json.length, offset++);
       }
     } catch (IOException e) {
