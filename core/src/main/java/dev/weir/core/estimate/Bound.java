@@ -7,8 +7,10 @@ import dev.weir.core.job.Scale;
  *
  * @param estimate NaN if the measure is undefined
  * @param high infinite if no finite upper bound can be promised
+ * @param standardError of an extrapolated sum's estimate, as far as its sample shows. Totals need
+ *     it, since the rest of an arm does not grow as a variance does. NaN if it is not stated.
  */
-public record Bound(double estimate, double low, double high) {
+public record Bound(double estimate, double low, double high, double standardError) {
 
   /** SQL's null: a ratio whose denominator is exactly zero, or a sum of no values. */
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.NaN);
@@ -20,6 +22,14 @@ public record Bound(double estimate, double low, double high) {
 
   /** The most that a billion additions can round a sum by, relative to it. */
   private static final double ROUNDING = 0x1p-23;
+
+  public Bound(double estimate, double low, double high) {
+    this(estimate, low, high, Double.NaN);
+  }
+
+  public Bound withStandardError(double error) {
+    return new Bound(estimate, low, high, error);
+  }
 
   public static Bound exact(double value) {
     return new Bound(value, value, value);
@@ -59,7 +69,7 @@ public record Bound(double estimate, double low, double high) {
     Bound scaled = over(ONE, scale);
     return scaled.isExact() && scaled.high >= LARGEST_EXACT_SUM
         ? new Bound(scaled.estimate, Math.nextDown(scaled.low), Math.nextUp(scaled.high))
-        : scaled;
+        : scaled.withStandardError(standardError * scale.apply(1, 1));
   }
 
   /** Holds whenever both this bound and the denominator's do. */

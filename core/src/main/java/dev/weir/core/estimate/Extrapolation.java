@@ -160,15 +160,34 @@ public final class Extrapolation {
    * the mere number of events would cause.
    */
   private double variance(Confidence confidence) {
+    return Math.max(
+        variance * studentFactor(confidence),
+        Math.max(1, borrowedDispersion) * (eventWorth * linear - quadratic));
+  }
+
+  private double studentFactor(Confidence confidence) {
     double perDegree = variance == 0 ? 0 : unsteadiness / (variance * variance);
     if (borrowedDispersion > 0) {
       perDegree /= 1 + BORROWED_DEGREES * perDegree;
     }
     double excess = (confidence.z() * confidence.z() + 1) / 4 * perDegree;
     double student = 1 + excess + excess * excess;
-    return Math.max(
-        variance * student * student,
-        Math.max(1, borrowedDispersion) * (eventWorth * linear - quadratic));
+    return student * student;
+  }
+
+  /**
+   * The variance of this sum less a mean times the count of its events, raised as for the sum. What
+   * is left is how values differ from that mean, and not how many of them there are.
+   */
+  public double varianceAbout(
+      double mean, Extrapolation count, double covariance, Confidence confidence) {
+    double left = variance - 2 * mean * covariance + mean * mean * count.variance;
+    return Math.max(0, left) * studentFactor(confidence);
+  }
+
+  /** The variance that the blocks show. */
+  public double variance() {
+    return variance;
   }
 
   /** The reach of the phantom that the group's own blocks in this window suggest. */

@@ -106,6 +106,23 @@ public final class Layout {
         : Optional.of(Aggregate.count(new Condition.All(parts)));
   }
 
+  /** Whether a measure divides a sum by the count of the very events that it adds up. */
+  public static boolean isAverage(Measure measure) {
+    Aggregate sum = measure.numerator();
+    return sum.field() != Aggregate.COUNT
+        && measure
+            .denominator()
+            .filter(count -> count.field() == Aggregate.COUNT)
+            .filter(count -> tests(count, sum.field()).equals(tests(sum, sum.field())))
+            .isPresent();
+  }
+
+  /** The parts of an aggregate's filter, but for a test that a field has a value. */
+  private static List<Condition> tests(Aggregate aggregate, int field) {
+    Condition present = new Condition.Present(field, false);
+    return conjuncts(aggregate.filter()).filter(part -> !part.equals(present)).toList();
+  }
+
   private Source source(Query query, Aggregate aggregate) {
     int channel = summedFields.indexOf(aggregate.field()) + 1;
     List<Condition> onStrata = new ArrayList<>();

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 
 /**
  * Reasons to flag or widen a result that come from earlier windows, and so must be recorded for
@@ -23,7 +22,7 @@ public record Doubts(boolean recentInvalid, List<BitSet> plannedTooSmall, List<H
   /** What a merger has that knows of no earlier window. */
   public static Doubts none(Layout layout) {
     int queries = layout.outputs().size();
-    History blank = new History(new BitSet(), new TreeMap<>());
+    History blank = History.none();
     return new Doubts(
         false, Collections.nCopies(queries, new BitSet()), Collections.nCopies(queries, blank));
   }

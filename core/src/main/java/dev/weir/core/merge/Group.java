@@ -109,6 +109,15 @@ final class Group {
     return events;
   }
 
+  /** Roughly the events that they have in skipped blocks. */
+  double skippedEvents(int source) {
+    double events = 0;
+    for (StratumSums stratum : strata) {
+      events += addsTo(stratum, source) ? stratum.estimatedEvents() - stratum.events() : 0;
+    }
+    return Math.max(0, events);
+  }
+
   /** Takes an extrapolation for each source, and a covariance for each measure. */
   void extrapolated(Extrapolation[] bySource, double[] byMeasure) {
     extrapolations = bySource;

@@ -1,9 +1,9 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.TailRates;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -13,8 +13,21 @@ import java.util.TreeMap;
  *
  * @param newGroups those that had no row in the window before
  * @param outliers by {@link #place}, the residual of a block that was once an outlier
+ * @param spreads by {@link #place}, what a group's largest events add to the standard deviation of
+ *     each
+ * @param tails by source, how often groups have had events that nothing foretold
+ * @param emptyShare the highest share of a recent window's offsets that held no event
  */
-public record History(BitSet newGroups, SortedMap<Long, Float> outliers) {
+public record History(
+    BitSet newGroups,
+    SortedMap<Long, Float> outliers,
+    SortedMap<Long, Float> spreads,
+    SortedMap<Integer, TailRates> tails,
+    float emptyShare) {
+
+  static History none() {
+    return new History(new BitSet(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), 0);
+  }
 
   static long place(int group, int source) {
     return (long) source << Integer.SIZE | group;
@@ -24,18 +37,42 @@ public record History(BitSet newGroups, SortedMap<Long, Float> outliers) {
     return outliers.isEmpty() ? 0 : outliers.getOrDefault(place(group, source), 0f);
   }
 
+  double spread(int group, int source) {
+    return spreads.isEmpty() ? 0 : spreads.getOrDefault(place(group, source), 0f);
+  }
+
   void write(Out out) {
-    out.bytes(newGroups.toByteArray()).number(outliers.size());
-    for (Map.Entry<Long, Float> outlier : outliers.entrySet()) {
-      out.number(outlier.getKey()).shortReal(outlier.getValue());
-    }
+    out.bytes(newGroups.toByteArray());
+    write(outliers, out);
+    write(spreads, out);
+    out.number(tails.size());
+    tails.forEach((source, rates) -> rates.write(out.number(source)));
+    out.shortReal(emptyShare);
+  }
+
+  private static void write(SortedMap<Long, Float> byPlace, Out out) {
+    out.number(byPlace.size());
+    byPlace.forEach((place, value) -> out.number(place).shortReal(value));
   }
 
   static History read(In in) {
-    History history = new History(BitSet.valueOf(in.bytes()), new TreeMap<>());
-    for (int left = in.integer(); left > 0; left--) {
-      history.outliers.put(in.number(), in.shortReal());
+    return new History(
+        BitSet.valueOf(in.bytes()), byPlace(in), byPlace(in), tails(in), in.shortReal());
+  }
+
+  private static SortedMap<Long, Float> byPlace(In in) {
+    SortedMap<Long, Float> byPlace = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      byPlace.put(in.number(), in.shortReal());
     }
-    return history;
+    return byPlace;
+  }
+
+  private static SortedMap<Integer, TailRates> tails(In in) {
+    SortedMap<Integer, TailRates> bySource = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      bySource.put(in.integer(), TailRates.read(in));
+    }
+    return bySource;
   }
 }

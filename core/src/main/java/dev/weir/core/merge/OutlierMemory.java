@@ -4,6 +4,7 @@ import dev.weir.core.estimate.Extrapolation;
 import dev.weir.core.job.Layout;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,24 +13,25 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The outlying blocks that a shard's groups have had, so that a group whose dear events are rare
- * goes on allowing for them in the windows that happen to show none. It is committed in the {@link
- * Ledger}, and so outlives any merger. Immutable.
+ * The unusual things that a shard has seen, so that bounds go on allowing for them in the windows
+ * that happen to show none. It is committed in the {@link Ledger}, and so outlives any merger.
+ * Immutable.
  *
- * <p>An outlier fades only in windows that could have hidden another like it, and the more slowly
- * the more they skipped. Light-tailed traffic has no outliers, and leaves this empty.
+ * <p>An outlying block fades only in windows that could have hidden another like it, and the more
+ * slowly the more they skipped. Light-tailed traffic has none.
  *
- * @param residuals by a hash of query, source and group, the least recently seen first. Two groups
- *     that share a hash only widen each other's bounds.
+ * @param residuals of outlying blocks, by {@link LargestEvents#key}, the least recently seen first
+ * @param tails what single events have been like
+ * @param emptyShare the highest share of a recent window's offsets that held no event
  */
-public record OutlierMemory(Map<Integer, Float> residuals) {
+public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, float emptyShare) {
 
-  public static final OutlierMemory EMPTY = new OutlierMemory(Map.of());
+  public static final OutlierMemory EMPTY = new OutlierMemory(Map.of(), TailMemory.EMPTY, 0);
 
   /** They take eight bytes each. */
   static final int MOST_OUTLIERS = 4096;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** An outlier halves in about the time it would take to open this many, if one came a window. */
   private static final double HALF_LIFE = 4;
@@ -37,16 +39,24 @@ public record OutlierMemory(Map<Integer, Float> residuals) {
   /** Windows without one show that outliers are rarer than a single window's sample can tell. */
   private static final double SHARE_RECALLED = 0.5;
 
-  private static int key(int query, int source, Group group) {
-    return group.key().hashCode() + 0x9E3779B9 * (query << 16 | source);
+  /** The share of empty offsets that each window leaves of the last: half after 23 windows. */
+  private static final double EMPTY_SHARE_KEPT = 0.97;
+
+  /** What one query's groups must allow for. */
+  History recall(int query, Layout.Output output, List<Group> groups, BitSet newGroups) {
+    return new History(
+        newGroups,
+        recallBlocks(query, groups),
+        tails.spreads(query, groups),
+        tails.rates(query, output.sources().size()),
+        emptyShare);
   }
 
-  /** The residuals that one query's groups must allow for, by {@link History#place}. */
-  SortedMap<Long, Float> recall(int query, List<Group> groups) {
+  private SortedMap<Long, Float> recallBlocks(int query, List<Group> groups) {
     SortedMap<Long, Float> recalled = new TreeMap<>();
     for (Group group : residuals.isEmpty() ? List.<Group>of() : groups) {
       for (int source = 0; source < group.sources(); source++) {
-        Float residual = residuals.get(key(query, source, group));
+        Float residual = residuals.get(LargestEvents.key(query, source, group));
         if (residual != null) {
           recalled.put(History.place(group.number(), source), (float) (SHARE_RECALLED * residual));
         }
@@ -57,14 +67,18 @@ public record OutlierMemory(Map<Integer, Float> residuals) {
 
   /** What is known once a window has been seen too. */
   OutlierMemory after(Layout layout, WindowSums sums) {
-    if (!sums.skipsAny()) {
-      return this;
-    }
+    return new OutlierMemory(
+        sums.skipsAny() ? residualsAfter(layout, sums) : residuals,
+        tails.after(LargestEvents.of(layout, sums)),
+        (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare));
+  }
+
+  private Map<Integer, Float> residualsAfter(Layout layout, WindowSums sums) {
     Map<Integer, Float> next = new LinkedHashMap<>(residuals);
     for (int query = 0; query < layout.outputs().size(); query++) {
       for (Group group : sums.groups(layout.outputs().get(query))) {
         for (int source = 0; source < group.sources(); source++) {
-          learn(next, key(query, source, group), group.extrapolation(source));
+          learn(next, LargestEvents.key(query, source, group), group.extrapolation(source));
         }
       }
     }
@@ -72,7 +86,7 @@ public record OutlierMemory(Map<Integer, Float> residuals) {
       oldest.next();
       oldest.remove();
     }
-    return new OutlierMemory(next);
+    return next;
   }
 
   private static void learn(Map<Integer, Float> residuals, int key, Extrapolation seen) {
@@ -91,7 +105,8 @@ public record OutlierMemory(Map<Integer, Float> residuals) {
   }
 
   void write(Out out) {
-    Out entries = new Out().number(VERSION);
+    Out entries = new Out().number(VERSION).shortReal(emptyShare);
+    tails.write(entries);
     residuals.forEach(
         (key, residual) ->
             entries.word((long) key << Integer.SIZE | Float.floatToIntBits(residual)));
@@ -101,11 +116,16 @@ public record OutlierMemory(Map<Integer, Float> residuals) {
   /** What another version wrote is forgotten. */
   static OutlierMemory read(In in) {
     In entries = new In(in.bytes());
+    if (entries.number() != VERSION) {
+      return EMPTY;
+    }
+    float emptyShare = entries.shortReal();
+    TailMemory tails = TailMemory.read(entries);
     Map<Integer, Float> residuals = new LinkedHashMap<>();
-    for (boolean known = entries.number() == VERSION; known && entries.remaining() > 0; ) {
+    while (entries.remaining() > 0) {
       long entry = entries.word();
       residuals.put((int) (entry >> Integer.SIZE), Float.intBitsToFloat((int) entry));
     }
-    return new OutlierMemory(residuals);
+    return new OutlierMemory(residuals, tails, emptyShare);
   }
 }

@@ -71,7 +71,7 @@ public final class Planner {
               : roughness.get(q).tooSmall(sums.groups(output)));
       if (sums.skipsAny()) {
         List<Group> groups = sums.groups(output);
-        histories.add(new History(roughness.get(q).newGroups(groups), outliers.recall(q, groups)));
+        histories.add(outliers.recall(q, output, groups, roughness.get(q).newGroups(groups)));
       }
     }
     return new Doubts(windowsSinceInvalid < INVALID_MEMORY_WINDOWS, tooSmall, histories);

@@ -22,32 +22,66 @@ import java.util.Optional;
 final class SkippedBounds {
 
   private static final double NEARLY_ALL = 0.99;
-  private static final double LONE_QUANTILE = 0.9;
+
+  /** Even if none was seen, this share of the skipped offsets may hold no event. */
+  private static final double UNSEEN_EMPTY_SHARE = 0.0035;
+
+  /** The skipped offsets may be emptier than those read by this many times the most lately seen. */
+  private static final double EMPTY_SHARE_MARGIN = 2;
+
+  /** An average allows for unseen events that are this many times the mean above it. */
+  private static final double LEAST_EXCESS = 2;
 
   private final boolean learned;
+  private final Layout.Output output;
+
+  /** By measure. */
+  private final boolean[] averages;
+
+  /** The share of what skipped offsets are taken to be worth that aborts may have taken away. */
+  private final double abortedShare;
+
+  /** The offsets in one phantom block, in the worst case. */
+  private final double worstReach;
 
   // By source.
   private final double[] mostSkipped;
   private final double[] unlistedReaches;
+  private final double[] runLengths;
 
-  /** By source and group. */
+  // By source and group: of a phantom block, and of one large event.
   private final double[][] reaches;
+  private final double[][] tailReaches;
 
   SkippedBounds(Layout layout, Layout.Output output, WindowSums sums, History history) {
     learned = layout.job().bounds() == Job.Bounds.LEARNED;
+    this.output = output;
+    averages = new boolean[output.query().measures().size()];
+    for (int measure = 0; measure < averages.length; measure++) {
+      averages[measure] = Layout.isAverage(output.query().measures().get(measure));
+    }
+    abortedShare =
+        UNSEEN_EMPTY_SHARE
+            + EMPTY_SHARE_MARGIN * Math.max(0, history.emptyShare() - sums.emptyShare());
+    worstReach = sums.unopened().reach();
     List<Group> groups = sums.groups(output);
     mostSkipped = new double[output.sources().size()];
     unlistedReaches = new double[mostSkipped.length];
+    runLengths = new double[mostSkipped.length];
     reaches = new double[mostSkipped.length][groups.size()];
+    tailReaches = new double[mostSkipped.length][groups.size()];
     for (int source = 0; source < mostSkipped.length; source++) {
       double cap = layout.cap(output.sources().get(source).channel());
       mostSkipped[source] = sums.unopened().events() * cap;
       if (learned) {
+        runLengths[source] = Extrapolator.runLength(groups, source);
+        TailAllowance tail = new TailAllowance(history, source, output.query().confidence());
         learnReaches(groups, source, history, new Peers(output.query().confidence()));
-        unlistedReaches[source] = unlistedReach(groups, source, sums.samples().exposure());
+        learnTailReaches(groups, source, tail);
+        unlistedReaches[source] = unlistedReach(groups, source, sums.samples().exposure(), tail);
       } else {
-        unlistedReaches[source] = sums.unopened().reach() * cap;
-        Arrays.fill(reaches[source], sums.unopened().reach() * cap);
+        unlistedReaches[source] = worstReach * cap;
+        Arrays.fill(reaches[source], worstReach * cap);
       }
     }
   }
@@ -67,30 +101,45 @@ final class SkippedBounds {
     }
   }
 
+  /** A group has as many more events as were extrapolated, and perhaps a few that none showed. */
+  private void learnTailReaches(List<Group> groups, int source, TailAllowance tail) {
+    double phantoms = Confidence.stated(output.query().confidence()).phantoms();
+    for (Group group : groups) {
+      double unseen = group.skippedEvents(source) + group.extrapolation(source).exposure();
+      if (unseen > 0) {
+        tailReaches[source][group.number()] =
+            tail.of(group, group.events(source), unseen) / phantoms;
+      }
+    }
+  }
+
   /**
    * A group without a row may be in the partition that was read least. Its blocks are taken to be
-   * like a run of an average group's events, or like the larger of the groups that nearly had no
-   * row, whose worth was in a single block. With no group at all, nothing is known.
+   * like a run of an average group's events, or like the average group that nearly had no row,
+   * whose worth was in a single block. With no group at all, nothing is known.
    */
-  private static double unlistedReach(List<Group> groups, int source, double meanExposure) {
+  private double unlistedReach(
+      List<Group> groups, int source, double meanExposure, TailAllowance tail) {
     if (groups.isEmpty()) {
       return Double.POSITIVE_INFINITY;
     }
     double exposure = meanExposure;
     double eventWorth = 0;
-    double[] lone = new double[groups.size()];
+    double lone = 0;
     int loners = 0;
     for (Group group : groups) {
       Extrapolation skipped = group.extrapolation(source);
       exposure = Math.max(exposure, skipped.exposure());
       eventWorth += skipped.eventWorth() / groups.size();
       if (skipped.highestWorth() > NEARLY_ALL * group.tally(source).scannedEstimate()) {
-        lone[loners++] = skipped.highestWorth();
+        lone += skipped.highestWorth();
+        loners++;
       }
     }
-    Arrays.sort(lone, 0, loners);
-    double run = eventWorth * Extrapolator.runLength(groups, source);
-    return exposure * Math.max(run, lone[(int) (LONE_QUANTILE * loners)]);
+    double run = eventWorth * runLengths[source];
+    double phantoms = Confidence.stated(output.query().confidence()).phantoms();
+    return Math.max(
+        exposure * Math.max(run, lone / Math.max(1, loners)), tail.ofAnyGroup(exposure) / phantoms);
   }
 
   /** What a total must allow for the groups that were skipped altogether. */
@@ -100,22 +149,46 @@ final class SkippedBounds {
 
   /** What one phantom block is worth to a group. */
   double reach(Group group, int source) {
-    return reaches[source][group.number()];
+    return Math.max(reaches[source][group.number()], tailReaches[source][group.number()]);
   }
 
   /** The error of the extrapolation, together with that of decoding only some events. */
   Arms arms(Group group, int source, Confidence confidence) {
     Extrapolation skipped = group.extrapolation(source);
     Arms ofBlocks = skipped.arms(confidence, reach(group, source));
-    if (!learned) {
-      ofBlocks =
-          new Arms(skipped.amount(), ofBlocks.below() + skipped.thinAmount(), ofBlocks.above());
-    }
-    return group.tally(source).arms(confidence, group.scale(source)).plus(ofBlocks);
+    double below =
+        Math.max(ofBlocks.below(), ofEmptyOffsets(skipped, confidence))
+            + (learned ? 0 : skipped.thinAmount());
+    return ofDecoding(group, source, confidence)
+        .plus(new Arms(skipped.amount(), below, ofBlocks.above()));
+  }
+
+  private static Arms ofDecoding(Group group, int source, Confidence confidence) {
+    return group.tally(source).arms(confidence, group.scale(source));
+  }
+
+  /**
+   * Skipped offsets are extrapolated as events, but some may be aborted records or markers. If a
+   * group fills every offset that was read, its blocks all agree, and only this is left of its
+   * lower arm. In the worst case whole blocks are empty.
+   */
+  private double ofEmptyOffsets(Extrapolation skipped, Confidence confidence) {
+    double offsets = learned ? skipped.exposure() : worstReach;
+    double ofPhantoms = confidence.arm(0, offsets * skipped.eventWorth());
+    return Math.min(skipped.amount(), Math.max(abortedShare * skipped.amount(), ofPhantoms));
   }
 
   Bound bound(Group group, int source, Confidence confidence) {
-    return possible(arms(group, source, confidence), group, source);
+    Bound bound = possible(arms(group, source, confidence), group, source);
+    return learned ? bound.withStandardError(standardError(group, source, confidence)) : bound;
+  }
+
+  /** It is rounded up, to keep results short. */
+  private static double standardError(Group group, int source, Confidence confidence) {
+    Arms decoded = ofDecoding(group, source, confidence);
+    double ofDecoding = Math.max(decoded.below(), decoded.above()) / confidence.z();
+    double error = Math.sqrt(group.extrapolation(source).variance() + ofDecoding * ofDecoding);
+    return error < 100 ? Math.ceil(8 * error) / 8 : Math.ceil(error);
   }
 
   private Bound possible(Arms arms, Group group, int source) {
@@ -136,8 +209,44 @@ final class SkippedBounds {
       return Optional.empty();
     }
     double covariance = confidence.z() * confidence.z() * group.covariance(measure);
+    Arms arms =
+        averages[measure]
+            ? average(group, measure, top, bottom, confidence)
+            : ofTop.over(ofBottom, covariance, denominator.low());
     Bound widest = numerator.over(denominator);
-    return Optional.of(
-        ofTop.over(ofBottom, covariance, denominator.low()).within(widest.low(), widest.high()));
+    return Optional.of(arms.within(widest.low(), widest.high()));
+  }
+
+  /**
+   * Unseen events add to both parts of an average, so only their distance from the mean can move
+   * it. A phantom is a run of events at the group's extremes, and it adds to the count as well.
+   */
+  private Arms average(Group group, int measure, int top, int bottom, Confidence confidence) {
+    Extrapolation sum = group.extrapolation(top);
+    Extrapolation count = group.extrapolation(bottom);
+    double events = group.estimate(bottom);
+    double mean = group.estimate(top) / events;
+    double variance = sum.varianceAbout(mean, count, group.covariance(measure), confidence);
+    double ofValues = sum.variance() == 0 ? 1 : Math.min(1, Math.sqrt(variance / sum.variance()));
+
+    double run = count.amount() > 0 ? Math.max(runLengths[bottom], count.dispersion()) : 1;
+    double unseen = Math.max(run * count.exposure(), count.exposure() == 0 ? count.reach() : 0);
+    double diluted = unseen * events / (events + confidence.phantoms() * unseen);
+    double excess =
+        Math.max(
+            group.tally(top).largest() - mean, LEAST_EXCESS * Math.max(mean, sum.eventWorth()));
+    double reachAbove =
+        Math.max(
+            Math.max(diluted * excess, tailReaches[top][group.number()]),
+            ofValues * reaches[top][group.number()]);
+
+    Arms ofBlocks =
+        new Arms(0, confidence.arm(variance, diluted * mean), confidence.arm(variance, reachAbove));
+    Arms ofCount = ofDecoding(group, bottom, confidence);
+    Arms all =
+        ofBlocks
+            .plus(ofDecoding(group, top, confidence))
+            .plus(new Arms(0, mean * ofCount.above(), mean * ofCount.below()));
+    return new Arms(mean, all.below() / events, all.above() / events);
   }
 }

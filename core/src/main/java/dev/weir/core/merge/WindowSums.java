@@ -208,6 +208,16 @@ public final class WindowSums {
     return unopened().events() > 0;
   }
 
+  /** The share of the offsets read that held no event: transaction markers and aborted records. */
+  double emptyShare() {
+    long offsets = 0;
+    for (Partial partial : partials) {
+      offsets += partial.spans().stream().mapToLong(span -> span.to() - span.from()).sum();
+    }
+    long empty = offsets - counts.events();
+    return empty <= 0 ? 0 : (double) empty / (double) (offsets - unopened().events());
+  }
+
   BlockSamples samples() {
     if (samples == null) {
       samples = new BlockSamples(partials);

@@ -26,6 +26,7 @@ public final class ResultJson {
 
   private static final byte[] LOW = ",\"low\":".getBytes(UTF_8);
   private static final byte[] HIGH = ",\"high\":".getBytes(UTF_8);
+  private static final byte[] STD_ERROR = ",\"std_error\":".getBytes(UTF_8);
 
   /** What follows a row's last measure, for each basis. */
   private static final Map<Result.Basis, byte[]> BASES = new EnumMap<>(Result.Basis.class);
@@ -131,6 +132,9 @@ public final class ResultJson {
       Bound bound = row.measures().get(i);
       json.raw(beforeMeasure[i]).number(bound.estimate());
       json.raw(LOW).number(bound.low()).raw(HIGH).number(bound.high());
+      if (!Double.isNaN(bound.standardError())) {
+        json.raw(STD_ERROR).number(bound.standardError());
+      }
     }
     json.raw(BASES.get(row.basis()));
     return json.raw(rowEnds.computeIfAbsent(row.reasons(), rowEnd)).take();

@@ -35,6 +35,7 @@ public final class ResultParser {
   private static final byte[] ESTIMATE = JsonCursor.name("estimate");
   private static final byte[] LOW = JsonCursor.name("low");
   private static final byte[] HIGH = JsonCursor.name("high");
+  private static final byte[] STD_ERROR = JsonCursor.name("std_error");
 
   /** What a row says of a measure that it leaves out. */
   private static final Bound UNKNOWN = new Bound(Double.NaN, 0, Double.POSITIVE_INFINITY);
@@ -75,6 +76,7 @@ public final class ResultParser {
   private final byte[][] measureNames;
   private final String[] fields;
   private final Bound[] measures;
+  private final double[] standardErrors;
   private final List<String> reasons = new ArrayList<>();
 
   /** For the results topic or, since it has the same records, the recounts topic. */
@@ -100,6 +102,7 @@ public final class ResultParser {
     measureNames = names.stream().map(JsonCursor::name).toArray(byte[][]::new);
     fields = new String[fieldNames.length];
     measures = new Bound[measureNames.length];
+    standardErrors = new double[measureNames.length];
   }
 
   /**
@@ -121,6 +124,7 @@ public final class ResultParser {
     Basis basis = null;
     Arrays.fill(fields, null);
     Arrays.fill(measures, UNKNOWN);
+    Arrays.fill(standardErrors, Double.NaN);
     reasons.clear();
     in.open(buffer, start, length);
     while (in.nextField()) {
@@ -188,13 +192,15 @@ public final class ResultParser {
       values[position] = value == null ? null : shape.groupFields.get(position).canonical(value);
     }
     List<Bound> bounds = new ArrayList<>(shape.measures.length);
+    double[] errors = new double[shape.measures.length];
     for (int measure : shape.measures) {
+      errors[bounds.size()] = standardErrors[measure];
       bounds.add(measures[measure]);
     }
     Rows.Builder rows = begun(shape.query, offset).rows;
     Group fresh = new Group(values);
     Group shared = groups.share(fresh);
-    rows.add(shared == null ? fresh : shared, bounds, basis, reasons);
+    rows.add(shared == null ? fresh : shared, bounds, errors, basis, reasons);
     if (shared == null) {
       rows.own(fresh);
     }
@@ -235,12 +241,12 @@ public final class ResultParser {
       if (measure < 0) {
         in.skipValue();
       } else {
-        measures[measure] = readBound();
+        measures[measure] = readBound(measure);
       }
     }
   }
 
-  private Bound readBound() throws IOException {
+  private Bound readBound(int measure) throws IOException {
     double estimate = Double.NaN;
     double low = Double.NaN;
     double high = Double.POSITIVE_INFINITY;
@@ -251,6 +257,9 @@ public final class ResultParser {
         low = in.number(low);
       } else if (in.nameIs(HIGH)) {
         high = in.number(high);
+      } else if (in.nameIs(STD_ERROR)) {
+        double error = in.number(Double.NaN);
+        standardErrors[measure] = error >= 0 && Double.isFinite(error) ? error : Double.NaN;
       } else {
         in.skipValue();
       }

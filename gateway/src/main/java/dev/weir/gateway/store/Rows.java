@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.merge.Result.Basis;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,18 +12,24 @@ import java.util.stream.IntStream;
 public final class Rows {
 
   // Column 0 indexes the reasons and 1 the bases; then come estimate, low and high for each
-  // measure.
+  // measure. If any row states a standard error, one for each measure follows.
   private static final int FIRST_BOUND = 2;
   private static final List<Basis> BASES = List.of(Basis.values());
 
   private final Table table;
+  private final int measures;
 
   private final List<List<String>> reasons;
   private final long bytes;
   private final int offTarget;
 
   private Rows(Builder builder) {
-    table = Table.of(List.copyOf(builder.rows.keySet()), List.copyOf(builder.rows.values()));
+    measures = builder.measures;
+    int width = FIRST_BOUND + (builder.hasErrors ? 4 : 3) * measures;
+    table =
+        Table.of(
+            List.copyOf(builder.rows.keySet()),
+            builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).toList());
     reasons = List.copyOf(builder.reasons);
     bytes = table.bytes() + builder.newGroupBytes;
     offTarget = builder.offTarget;
@@ -56,14 +63,19 @@ public final class Rows {
   }
 
   boolean isExact(int row) {
-    return IntStream.range(0, (table.width() - FIRST_BOUND) / 3)
-        .allMatch(measure -> bound(row, measure).isExact());
+    return IntStream.range(0, measures).allMatch(measure -> bound(row, measure).isExact());
   }
 
   public Bound bound(int row, int measure) {
     int column = FIRST_BOUND + 3 * measure;
     return new Bound(
         table.get(row, column), table.get(row, column + 1), table.get(row, column + 2));
+  }
+
+  /** NaN if the row did not say. */
+  double standardError(int row, int measure) {
+    int column = FIRST_BOUND + 3 * measures + measure;
+    return column < table.width() ? table.get(row, column) : Double.NaN;
   }
 
   long bytes() {
@@ -77,13 +89,17 @@ public final class Rows {
     private final List<List<String>> reasons = new ArrayList<>();
     private long newGroupBytes;
     private int offTarget;
+    private int measures;
+    private boolean hasErrors;
 
-    /** Adds a row, with a bound for each of the query's measures in order, and any basis. */
-    public Builder add(Group group, List<Bound> bounds, Basis basis, List<String> rowReasons) {
+    /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
+    public Builder add(
+        Group group, List<Bound> bounds, double[] errors, Basis basis, List<String> rowReasons) {
       if (!reasons.contains(rowReasons)) {
         reasons.add(List.copyOf(rowReasons));
       }
-      double[] cells = new double[FIRST_BOUND + 3 * bounds.size()];
+      measures = bounds.size();
+      double[] cells = new double[FIRST_BOUND + 4 * measures];
       int column = 0;
       cells[column++] = reasons.indexOf(rowReasons);
       cells[column++] = basis == null ? -1 : BASES.indexOf(basis);
@@ -91,6 +107,10 @@ public final class Rows {
         cells[column++] = bound.estimate();
         cells[column++] = bound.low();
         cells[column++] = bound.high();
+      }
+      for (double error : errors) {
+        cells[column++] = error;
+        hasErrors |= !Double.isNaN(error);
       }
       rows.put(group, cells);
       offTarget += rowReasons.stream().allMatch(Total.INVALID_INPUT::equals) ? 0 : 1;

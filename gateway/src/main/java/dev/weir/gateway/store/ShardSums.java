@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
  */
 public final class ShardSums {
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** Names one. */
   public record Key(String query, int shard, long periodMs) {}

@@ -20,7 +20,11 @@ import java.util.Arrays;
  *   <li>A <em>shared</em> term is extrapolated from a draw that all groups of its window share. Its
  *       arm adds in squares over a group's windows, and the roots add linearly over groups. That is
  *       never less than adding each window's arms linearly first (Minkowski's inequality), and it
- *       needs only sums by group.
+ *       needs only sums by group. If its row states a standard error, only that part of an arm adds
+ *       in squares. The rest allows for a <em>phantom</em>, a block that no sample showed. The
+ *       chance that such blocks all escape depends on their number and not on how many windows they
+ *       are spread over, so the largest phantom would do if blocks had a largest size. They have
+ *       none, so phantoms add in fourth powers, which is between that and squares.
  * </ul>
  *
  * <p>A total is never wider than the plain sum of its terms' bounds, so a total of one term is that
@@ -30,6 +34,9 @@ import java.util.Arrays;
 final class Sums {
 
   private static final double BIAS_SHARE = 0.1;
+
+  /** An extrapolation weights events by known probabilities, which leaves less room for bias. */
+  private static final double BIAS_SHARE_OF_EXTRAPOLATED = 0.05;
 
   /** The most that a billion additions can round a sum by, relative to it. */
   private static final double ROUNDING = 0x1p-23;
@@ -44,8 +51,9 @@ final class Sums {
   private static final int VALUES = 7;
   private static final int NULLS = 8;
   private static final int INEXACT = 9;
-  private static final int ALLOWANCE = 10;
-  private static final int WIDTH = 11;
+  private static final int PHANTOMS_BELOW = 10;
+  private static final int PHANTOMS_ABOVE = 11;
+  private static final int WIDTH = 12;
 
   enum Kind {
     EXACT,
@@ -60,8 +68,12 @@ final class Sums {
     return new double[WIDTH * measures];
   }
 
-  /** Adds a row's term. As in SQL, a null adds nothing, and only nulls add up to null. */
-  static void add(double[] sums, int measure, Bound term, Kind kind) {
+  /**
+   * Adds a row's term. As in SQL, a null adds nothing, and only nulls add up to null.
+   *
+   * @param ofVariance the arm that a shared term's standard error alone would give, or NaN
+   */
+  static void add(double[] sums, int measure, Bound term, Kind kind, double ofVariance) {
     int at = WIDTH * measure;
     if (Double.isNaN(term.estimate())) {
       sums[at + NULLS]++;
@@ -76,10 +88,14 @@ final class Sums {
     sums[at + BELOW] += below;
     sums[at + ABOVE] += above;
     if (kind != Kind.WORST_CASE && Double.isFinite(above)) {
-      double arm = Math.max(below, above);
+      boolean stated = kind == Kind.SHARED && !Double.isNaN(ofVariance);
+      double arm = stated ? ofVariance : Math.max(below, above);
       sums[at + (kind == Kind.SHARED ? SHARED_SQUARES : SQUARES)] += arm * arm;
-      sums[at + WORST_BELOW] += BIAS_SHARE * below;
-      sums[at + WORST_ABOVE] += BIAS_SHARE * above;
+      sums[at + PHANTOMS_BELOW] += square(Math.max(0, below * below - arm * arm));
+      sums[at + PHANTOMS_ABOVE] += square(Math.max(0, above * above - arm * arm));
+      double bias = stated ? BIAS_SHARE_OF_EXTRAPOLATED : BIAS_SHARE;
+      sums[at + WORST_BELOW] += bias * below;
+      sums[at + WORST_ABOVE] += bias * above;
     } else {
       sums[at + WORST_BELOW] += below;
       sums[at + WORST_ABOVE] += above;
@@ -93,10 +109,10 @@ final class Sums {
     sums[WIDTH * measure + INEXACT] += ceiling > 0 ? 1 : 0;
   }
 
-  /** Allows for an amount that only bad luck could hide, so it adds to other luck in squares. */
+  /** Allows for an amount that only bad luck could hide. It is one more phantom. */
   static void addAllowance(double[] sums, int measure, double allowance) {
     sums[WIDTH * measure + ABOVE] += allowance;
-    sums[WIDTH * measure + ALLOWANCE] += allowance;
+    sums[WIDTH * measure + PHANTOMS_ABOVE] += square(square(allowance));
     sums[WIDTH * measure + INEXACT] += allowance > 0 ? 1 : 0;
   }
 
@@ -108,10 +124,23 @@ final class Sums {
 
   /** Adds one group's sums over time to those of other groups. */
   static void addGroup(double[] sums, double[] group) {
-    for (int at = SHARED_SQUARES; at < sums.length; at += WIDTH) {
-      sums[at] += 2 * Math.sqrt(sums[at] * group[at]);
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] =
+          switch (i % WIDTH) {
+            case SHARED_SQUARES -> square(Math.sqrt(sums[i]) + Math.sqrt(group[i]));
+            case PHANTOMS_BELOW, PHANTOMS_ABOVE ->
+                square(square(fourthRoot(sums[i]) + fourthRoot(group[i])));
+            default -> sums[i] + group[i];
+          };
     }
-    addAll(sums, group);
+  }
+
+  private static double square(double value) {
+    return value * value;
+  }
+
+  private static double fourthRoot(double value) {
+    return Math.sqrt(Math.sqrt(value));
   }
 
   static double estimate(double[] sums, int measure) {
@@ -133,8 +162,9 @@ final class Sums {
     int at = WIDTH * measure;
     double estimate = sums[at + ESTIMATE];
     double spread = Math.sqrt(sums[at + SQUARES] + sums[at + SHARED_SQUARES]);
-    double below = Math.min(sums[at + BELOW], sums[at + WORST_BELOW] + spread);
-    double luckAbove = Math.hypot(spread, sums[at + ALLOWANCE]);
+    double luckBelow = Math.hypot(spread, fourthRoot(sums[at + PHANTOMS_BELOW]));
+    double luckAbove = Math.hypot(spread, fourthRoot(sums[at + PHANTOMS_ABOVE]));
+    double below = Math.min(sums[at + BELOW], sums[at + WORST_BELOW] + luckBelow);
     double above = Math.min(sums[at + ABOVE], sums[at + WORST_ABOVE] + luckAbove);
     boolean exact = sums[at + INEXACT] == 0;
     if (sums[at + VALUES] == 0 && sums[at + NULLS] > 0) {

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.Confidence;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
@@ -28,12 +29,14 @@ public final class Totalling {
 
   private final Query query;
   private final boolean breakdown;
+  private final double z;
   private final int[] measureOfSlot;
   private final List<Measure> totalled;
 
   public Totalling(Job job, Query query) {
     this.query = query;
     breakdown = job.isBreakdown(query);
+    z = Confidence.stated(query.confidence()).z();
     measureOfSlot =
         IntStream.range(0, query.measures().size())
             .filter(m -> query.measures().get(m).denominator().isEmpty())
@@ -80,7 +83,9 @@ public final class Totalling {
     Sums.Kind kind = kind(result, row);
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
       boolean exact = result.rows().bound(row, measureOfSlot[slot]).isExact();
-      Sums.add(sums, slot, term(result.rows(), row, slot), exact ? Sums.Kind.EXACT : kind);
+      double error = unscaled(result.rows().standardError(row, measureOfSlot[slot]), slot);
+      Sums.add(
+          sums, slot, term(result.rows(), row, slot), exact ? Sums.Kind.EXACT : kind, z * error);
     }
   }
 

@@ -62,6 +62,16 @@ class SimulationIT {
   }
 
   @Test
+  void heavyTailsAreCoveredAfterAMinuteOfCalmAndAveragesOfLightOnesAreNarrow() {
+    passes("tails --traffic (heavy|extreme|prices).few.(alike|renamed).spread --runs 15");
+  }
+
+  @Test
+  void totalsHoldAndStayNarrowThoughManyGroupsHaveNoRow() {
+    passes("sparse-totals --traffic prices.one-huge.alike.* --read 10 --runs 7 --windows 90");
+  }
+
+  @Test
   void theControllerSettlesWhateverBecomesOfThePlan() {
     passes("controller --readers 40 --phases 5000");
   }

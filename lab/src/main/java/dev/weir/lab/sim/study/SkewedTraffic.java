@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 final class SkewedTraffic {
 
   private static final int REGIONS = 4;
-  private static final int BATCHES = 20;
+  private static final int BATCHES = 50;
   private static final int MEAN_RUN = 5;
 
   /** How the events are shared among the groups. Four groups in a row make a campaign. */

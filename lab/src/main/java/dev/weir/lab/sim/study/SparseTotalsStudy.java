@@ -63,6 +63,8 @@ public final class SparseTotalsStudy extends Study {
   private static final class Cell {
     final Map<Slice, Held> slices = new HashMap<>();
     final Widths widths = new Widths();
+    long events;
+    long eventsRead;
   }
 
   @Override
@@ -87,6 +89,7 @@ public final class SparseTotalsStudy extends Study {
     List<Kind> kinds = new ArrayList<>();
     for (boolean spread : List.of(false, true)) {
       kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.ALIKE, spread));
+      kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.UNLIKE, spread));
       kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.MANY, Mix.ALIKE, spread));
       kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.FEW, Mix.RUNS, spread));
       kinds.add(new Kind(ValueShape.HEAVY, SkewedTraffic.Groups.FEW, Mix.ALIKE, spread));
@@ -107,7 +110,9 @@ public final class SparseTotalsStudy extends Study {
 
   private void run(Kind kind, SkewedTraffic events, SplittableRandom random, List<Cell> cells) {
     List<Pipeline> pipelines =
-        cells.stream().map(c -> new Pipeline(JOB, events.partitions(), random.nextLong())).toList();
+        percentsRead.stream()
+            .map(percent -> new Pipeline(JOB, events.partitions(), shape(percent), random.nextLong()))
+            .toList();
     List<Store> stores = cells.stream().map(cell -> TotalsTrial.store(JOB)).toList();
     List<WindowTruth> truths = new ArrayList<>();
     Groups names = new Groups();
@@ -121,6 +126,10 @@ public final class SparseTotalsStudy extends Study {
             index < CALM_WINDOWS
                 ? pipeline.run(window, Budget.EXACT)
                 : pipeline.run(window, Overload.keeping(share, !kind.spread(), window.offsets()));
+        if (index >= CALM_WINDOWS) {
+          cells.get(nth).events += draft.result().events();
+          cells.get(nth).eventsRead += draft.result().eventsDecoded();
+        }
         stores.get(nth).add(TotalsTrial.published(JOB, draft.result(), false, names, index));
       }
     }
@@ -134,6 +143,11 @@ public final class SparseTotalsStudy extends Study {
         }
       }
     }
+  }
+
+  /** Some of each range is read, so a very small share takes few, long ranges. */
+  private static Pipeline.Shape shape(int percentRead) {
+    return percentRead < 5 ? new Pipeline.Shape(2, 10, 2) : Pipeline.Shape.USUAL;
   }
 
   private static Map<Group, double[]> truth(List<WindowTruth> windows, int[] by) {
@@ -178,7 +192,7 @@ public final class SparseTotalsStudy extends Study {
   }
 
   private Object[] report(Kind kind, int percentRead, Cell cell) {
-    List<Object> row = new ArrayList<>(List.of(kind, percentRead + "%"));
+    List<Object> row = new ArrayList<>(List.of(kind, percent((double) cell.eventsRead / (double) cell.events, 1)));
     String where = " in %s with %d%% read".formatted(kind, percentRead);
     for (int length : LENGTHS) {
       row.add(

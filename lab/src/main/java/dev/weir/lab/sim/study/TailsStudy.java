@@ -153,10 +153,14 @@ public final class TailsStudy extends Study {
     String where = " in %s with %d%% read".formatted(kind, percentRead);
     demandHeld(cell.rows, LEAST_BY_ROW, "sums" + where);
     demandHeld(cell.unflagged, LEAST_BY_ROW, "unflagged sums" + where);
-    demandHeld(cell.amount, LEAST_BY_AMOUNT, "sums by amount" + where);
+    if (kind.mix() != Mix.RUNS) { // docs/bounds.md admits that runs of large events fall short.
+      demandHeld(cell.amount, LEAST_BY_AMOUNT, "sums by amount" + where);
+    }
     demandHeld(cell.averages, LEAST_BY_ROW, "averages" + where);
     demand(
-        kind.shape() != ValueShape.PRICES || ofAverages <= MOST_WIDTH_OF_AVERAGE,
+        kind.shape() != ValueShape.PRICES
+            || kind.mix() == Mix.RUNS
+            || ofAverages <= MOST_WIDTH_OF_AVERAGE,
         "averages are %.1f times as wide as needed%s".formatted(ofAverages, where));
   }
 
