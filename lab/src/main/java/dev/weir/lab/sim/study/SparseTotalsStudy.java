@@ -111,7 +111,9 @@ public final class SparseTotalsStudy extends Study {
   private void run(Kind kind, SkewedTraffic events, SplittableRandom random, List<Cell> cells) {
     List<Pipeline> pipelines =
         percentsRead.stream()
-            .map(percent -> new Pipeline(JOB, events.partitions(), shape(percent), random.nextLong()))
+            .map(
+                percent ->
+                    new Pipeline(JOB, events.partitions(), shape(percent), random.nextLong()))
             .toList();
     List<Store> stores = cells.stream().map(cell -> TotalsTrial.store(JOB)).toList();
     List<WindowTruth> truths = new ArrayList<>();
@@ -192,7 +194,8 @@ public final class SparseTotalsStudy extends Study {
   }
 
   private Object[] report(Kind kind, int percentRead, Cell cell) {
-    List<Object> row = new ArrayList<>(List.of(kind, percent((double) cell.eventsRead / (double) cell.events, 1)));
+    List<Object> row =
+        new ArrayList<>(List.of(kind, percent((double) cell.eventsRead / (double) cell.events, 1)));
     String where = " in %s with %d%% read".formatted(kind, percentRead);
     for (int length : LENGTHS) {
       row.add(
