@@ -4,6 +4,6 @@ package dev.weir.gateway.store;
 enum Certainty {
   EXACT,
   ESTIMATED,
-  /** Input is missing, so the upper bounds are worst cases, or there are none. */
+  /** Input is missing, so the upper bounds rest on an allowance or a worst case, or are open. */
   OPEN
 }
