@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.engine.read.CapacityProbe;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
@@ -217,7 +218,9 @@ public final class Node implements AutoCloseable {
         new Recounts(context, options.roles(), cpu, lanes, replicas, available::isDone)::close);
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
-    Vitals vitals = new Vitals(context, roles, cpu, lanes, replicas, membership);
+    var capacity = new CapacityProbe(context, cpu, lanes::partitions, warmUp::isQuietMoment);
+    closers.push(context.start("capacity", capacity)::abandon);
+    Vitals vitals = new Vitals(context, roles, cpu, capacity, lanes, replicas, membership);
     closers.push(context.start("vitals", vitals)::close);
     closers.push(() -> seeCloseOut(context.clock(), plans));
   }

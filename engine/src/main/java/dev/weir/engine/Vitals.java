@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.engine.read.CapacityProbe;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.group.Membership;
 import dev.weir.engine.kafka.Json;
@@ -45,6 +46,7 @@ final class Vitals implements Worker.Task {
       Context context,
       List<String> roles,
       CpuLimit cpu,
+      CapacityProbe capacity,
       Lanes lanes,
       MergerReplicas replicas,
       Membership membership) {
@@ -68,7 +70,7 @@ final class Vitals implements Worker.Task {
     counter("weir.rebalances", "Assignments received", v -> (double) membership.assignments());
     gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
     gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());
-    gauge("weir.capacity.exact", "Events a second that could be decoded", v -> exactCapacity());
+    gauge("weir.capacity.exact", "Events a second that could be decoded", v -> capacity.eventsPerSecond());
     gauge("weir.capacity.scan", "Events a second that could be scanned", v -> scanCapacity());
     gauge("weir.block.keep", "Share of recent events that were read", v -> openedShare);
     gauge("weir.sampling", "1 while any lane is shedding", v -> skips() || samples() ? 1 : 0);
