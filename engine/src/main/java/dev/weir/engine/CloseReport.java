@@ -9,7 +9,7 @@ import java.util.Optional;
  * When one node did its part in closing a window. It goes to the status topic once the deadline has
  * passed, and again if there is more to say. Times are milliseconds after the window's end.
  *
- * @param savedMs when Kafka had acknowledged its last partial; null if it has not, or it read none
+ * @param savedMs when Kafka had acknowledged its last partial after the end; null if there is none
  */
 public record CloseReport(
     String node, long windowEnd, List<Read> reads, Long savedMs, List<Commit> commits) {

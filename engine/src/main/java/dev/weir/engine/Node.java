@@ -1,6 +1,5 @@
 package dev.weir.engine;
 
-import dev.weir.engine.read.CapacityProbe;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
@@ -8,6 +7,7 @@ import dev.weir.engine.group.Membership;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.read.CapacityProbe;
 import dev.weir.engine.read.Lanes;
 import dev.weir.engine.recount.Recounts;
 import dev.weir.engine.rescue.ProgressSender;

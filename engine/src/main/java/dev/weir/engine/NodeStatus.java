@@ -14,8 +14,10 @@ import java.util.stream.Stream;
  * @param node a name that is unique to the process
  * @param shards the shards that it merges, as publisher or as standby
  * @param publishing those of them that it publishes
- * @param exactCapacity the events a second that it could decode in full
- * @param scanCapacity the events a second that it could take without skipping blocks
+ * @param exactCapacity the events a second that it could decode in full; 0 until measured
+ * @param exactThroughput the events for each second of work, when it last decoded them all. This
+ *     rises with the load, so it is only for comparing nodes with each other
+ * @param scanThroughput the same when it last decoded a sample
  * @param openedShare the share of events in blocks that it opened (stage 1)
  * @param decodedShare the share of events that it decoded (stages 1 and 2 together)
  * @param rowsKeptShare the share of rows that its last merge kept for breakdowns (stage 3)
@@ -33,7 +35,8 @@ public record NodeStatus(
     double cpusUsed,
     double eventsPerSecond,
     double exactCapacity,
-    double scanCapacity,
+    double exactThroughput,
+    double scanThroughput,
     double openedShare,
     double decodedShare,
     double rowsKeptShare,
@@ -49,7 +52,8 @@ public record NodeStatus(
     return node != null
         && Stream.of(roles, partitions, shards, publishing)
             .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull))
-        && DoubleStream.of(cpus, cpusUsed, eventsPerSecond, exactCapacity, scanCapacity)
+        && DoubleStream.of(
+                cpus, cpusUsed, eventsPerSecond, exactCapacity, exactThroughput, scanThroughput)
             .allMatch(figure -> figure >= 0 && Double.isFinite(figure));
   }
 }

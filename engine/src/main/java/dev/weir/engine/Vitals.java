@@ -1,10 +1,10 @@
 package dev.weir.engine;
 
-import dev.weir.engine.read.CapacityProbe;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.group.Membership;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.read.CapacityProbe;
 import dev.weir.engine.read.Lanes;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -29,6 +29,7 @@ final class Vitals implements Worker.Task {
   private final Context context;
   private final List<String> roles;
   private final CpuLimit cpu;
+  private final CapacityProbe capacity;
   private final Lanes lanes;
   private final MergerReplicas replicas;
   private final Membership membership;
@@ -53,6 +54,7 @@ final class Vitals implements Worker.Task {
     this.context = context;
     this.roles = roles;
     this.cpu = cpu;
+    this.capacity = capacity;
     this.lanes = lanes;
     this.replicas = replicas;
     this.membership = membership;
@@ -70,8 +72,10 @@ final class Vitals implements Worker.Task {
     counter("weir.rebalances", "Assignments received", v -> (double) membership.assignments());
     gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
     gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());
-    gauge("weir.capacity.exact", "Events a second that could be decoded", v -> capacity.eventsPerSecond());
-    gauge("weir.capacity.scan", "Events a second that could be scanned", v -> scanCapacity());
+    gauge(
+        "weir.capacity.exact",
+        "Events a second that could be decoded",
+        v -> capacity.eventsPerSecond());
     gauge("weir.block.keep", "Share of recent events that were read", v -> openedShare);
     gauge("weir.sampling", "1 while any lane is shedding", v -> skips() || samples() ? 1 : 0);
     gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
@@ -137,8 +141,9 @@ final class Vitals implements Worker.Task {
         cpu.cpus(),
         cpu.used(),
         sum(Reader.Stats::eventsPerSecond),
-        exactCapacity(),
-        scanCapacity(),
+        capacity.eventsPerSecond(),
+        throughput(Reader.Stats::exactNs),
+        throughput(Reader.Stats::scanNs),
         openedShare,
         newEvents == 0 ? 1 : Math.min(1, newDecoded / newEvents),
         replicas.rowsKeptShare(),
@@ -153,15 +158,7 @@ final class Vitals implements Worker.Task {
         .orElse(0);
   }
 
-  private double exactCapacity() {
-    return capacity(Reader.Stats::exactNs);
-  }
-
-  private double scanCapacity() {
-    return capacity(Reader.Stats::scanNs);
-  }
-
-  private double capacity(ToDoubleFunction<Reader.Stats> costNs) {
+  private double throughput(ToDoubleFunction<Reader.Stats> costNs) {
     return sum(lane -> 1e9 / costNs.applyAsDouble(lane));
   }
 

@@ -127,6 +127,7 @@ final class Scene implements AutoCloseable {
         cpusUsed,
         eventsPerSecond,
         6e5,
+        6e5,
         1.8e6,
         readShare,
         readShare,

@@ -67,7 +67,8 @@ class JsonFuzzTest {
   void reportsOfNodes() {
     List<Integer> some = List.of(1);
     NodeStatus report =
-        new NodeStatus("n", 1, List.of("reader"), some, some, some, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+        new NodeStatus(
+            "n", 1, List.of("reader"), some, some, some, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 

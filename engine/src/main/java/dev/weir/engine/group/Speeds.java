@@ -66,7 +66,7 @@ final class Speeds {
     if (reports == null || ++reports.heard <= REPORTS_WHILE_COLD) {
       return;
     }
-    if (status.partitions().isEmpty() || status.exactCapacity() <= 0) {
+    if (status.partitions().isEmpty() || status.exactThroughput() <= 0) {
       reports.recent.clear();
     } else if (reports.recent.add(status) && reports.recent.size() > REPORTS_COMPARED) {
       reports.recent.remove();
@@ -95,19 +95,19 @@ final class Speeds {
   }
 
   /**
-   * A sampling node's exact capacity dates from when that stopped being enough, which is fair to
+   * A sampling node's exact throughput dates from when that stopped being enough, which is fair to
    * hold against it while most nodes are still exact. Once most sample, their scans are compared.
    */
   private Map<String, Double> measure() {
     List<Reports> warm =
         byNode.values().stream().filter(each -> each.recent.size() == REPORTS_COMPARED).toList();
     List<Reports> sampling = warm.stream().filter(Reports::isSampling).toList();
-    if (mean(warm, status -> status.eventsPerSecond() / status.exactCapacity()) < BUSY_ENOUGH) {
+    if (mean(warm, status -> status.eventsPerSecond() / status.exactThroughput()) < BUSY_ENOUGH) {
       return Map.of();
     }
     return 2 * sampling.size() > warm.size()
-        ? compare(sampling, NodeStatus::scanCapacity, 1)
-        : compare(warm, NodeStatus::exactCapacity, DAMPING);
+        ? compare(sampling, NodeStatus::scanThroughput, 1)
+        : compare(warm, NodeStatus::exactThroughput, DAMPING);
   }
 
   /** Spreads these nodes around the geometric mean that they have now. */

@@ -1,11 +1,10 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.control.Plans;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.job.Layout;
-import dev.weir.core.sample.Budget;
-import dev.weir.core.control.Plans;
 import dev.weir.core.sample.Scanner;
 import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
@@ -114,12 +113,15 @@ public final class CapacityProbe implements Worker.Task {
     brokers.poll(0);
     List<Batch> sample = new ArrayList<>();
     long fetchNs = 0;
-    for (int i = 0; i < Math.min(MOST_PARTITIONS, held.size()) && events(sample) < EVENTS / 2; i++) {
+    for (int i = 0;
+        i < Math.min(MOST_PARTITIONS, held.size()) && events(sample) < EVENTS / 2;
+        i++) {
       fetchNs += fetchLatest(held.get(Math.floorMod(turn++, held.size())), sample);
     }
     if (events(sample) >= FEWEST_EVENTS) {
       double decodeNs = (double) timeDecoding(sample);
-      LOG.debug("{} events took {} ns to fetch and {} to decode", events(sample), fetchNs, decodeNs);
+      LOG.debug(
+          "{} events took {} ns to fetch and {} to decode", events(sample), fetchNs, decodeNs);
       measuredNs.add(((double) fetchNs + decodeNs) / events(sample));
       if (measuredNs.size() > MEASUREMENTS) {
         measuredNs.remove();
@@ -141,7 +143,8 @@ public final class CapacityProbe implements Worker.Task {
     if (end.isEmpty()) {
       return 0;
     }
-    var want = new Want(partition, leader.epoch(), Math.max(0, end.get() - EVENTS), Optional.empty());
+    var want =
+        new Want(partition, leader.epoch(), Math.max(0, end.get() - EVENTS), Optional.empty());
     long beforeNs = cpuNs();
     Optional<Fetched<Batch>> fetched =
         ask(partition, handler -> fetcher.fetch(leader.node(), List.of(want), handler));
@@ -167,12 +170,12 @@ public final class CapacityProbe implements Worker.Task {
   private long timeDecoding(List<Batch> sample) {
     Layout layout = context.layout();
     var setup = new Scanner.Setup(layout, Decoders.of(layout.job()), 0, 1, (p, offset, why) -> {});
-    Scanner scanner = new Scanner(setup, 0);
-    scanner.begin(0, 0, MOST_STRATA, new Plans(layout, 1));
+    Scanner scanner = new Scanner(setup);
+    scanner.begin(0, MOST_STRATA, new Plans(layout, 1));
     long leastNs = Long.MAX_VALUE;
     for (int pass = 0; pass < PASSES; pass++) {
       long beforeNs = cpuNs();
-      sample.forEach(batch -> scanner.offer(batch, Budget.EXACT));
+      sample.forEach(batch -> scanner.read(0, batch, true));
       leastNs = Math.min(leastNs, cpuNs() - beforeNs);
     }
     return leastNs;

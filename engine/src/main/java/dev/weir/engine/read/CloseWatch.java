@@ -7,14 +7,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
- * Times how long after a window's end a lane has read each of its partitions to that end, and saved
- * the partials. Between closes a look costs one comparison. For the lane's thread.
+ * Times how long after a window's end a lane has read each of its partitions to that end. Between
+ * closes a look costs one comparison. For the lane's thread.
  */
 final class CloseWatch {
 
@@ -23,15 +22,14 @@ final class CloseWatch {
    *
    * @param windows for each partition that the lane holds, the start of the window it is reading
    * @param leaders the id of the broker that leads a partition
-   * @param whenSaved runs an action once Kafka has acknowledged all that has been sent
+   * @param liveWindow the oldest window that the lane has not given up, at a time
    */
   record Source(
       Supplier<Map<Integer, Long>> windows,
       IntUnaryOperator leaders,
-      Consumer<Runnable> whenSaved) {}
+      LongUnaryOperator liveWindow) {}
 
   private final Job job;
-  private final LongSupplier clock;
   private final CloseTimes times;
   private final Source lane;
 
@@ -40,12 +38,11 @@ final class CloseWatch {
 
   private long nextEndMs;
 
-  CloseWatch(Job job, LongSupplier clock, CloseTimes times, Source lane) {
+  CloseWatch(Job job, long nowMs, CloseTimes times, Source lane) {
     this.job = job;
-    this.clock = clock;
     this.times = times;
     this.lane = lane;
-    nextEndMs = job.windowOf(clock.getAsLong()) + job.windowMs();
+    nextEndMs = job.windowOf(nowMs) + job.windowMs();
   }
 
   void look(long nowMs) {
@@ -63,6 +60,8 @@ final class CloseWatch {
       }
       unfinished.headMap(earliestMs).clear();
     }
+    // Cursors jump past a window that is given up, so its partitions stay unfinished.
+    unfinished.headMap(lane.liveWindow().applyAsLong(nowMs), true).clear();
     unfinished.entrySet().removeIf(each -> finish(each.getKey(), each.getValue(), windows, nowMs));
   }
 
@@ -84,9 +83,6 @@ final class CloseWatch {
         times.read(endMs, partition, lane.leaders().applyAsInt(partition), nowMs - endMs);
         partitions.remove();
       }
-    }
-    if (left.isEmpty()) {
-      lane.whenSaved().accept(() -> times.saved(endMs, clock.getAsLong() - endMs));
     }
     return left.isEmpty();
   }

@@ -89,7 +89,16 @@ final class KafkaOutbox implements Reader.Outbox {
       Parcel parcel = savingPartials.remove();
       bytes -= parcel.bytes;
       onSaved.accept(parcel.checkpoints);
+      timeSave(parcel.output.trail().header().windowMs());
       parcel.then.forEach(Runnable::run);
+    }
+  }
+
+  private void timeSave(long windowMs) {
+    long endMs = windowMs + context.layout().job().windowMs();
+    long savedMs = context.clock().nowMs() - endMs;
+    if (savedMs >= 0) {
+      context.closeTimes().saved(endMs, savedMs);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.weir.core.control.Plans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Cursor;
 import dev.weir.core.read.Reader;
@@ -25,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,8 +88,9 @@ final class Lane implements Worker.Task {
     InputLog log = new KafkaInputLog(brokers, clock, context.input());
     feed = new InputFeed(reader, log, Lane::warnOfLoss);
     stats = reader.stats();
-    var source = new CloseWatch.Source(this::windows, this::leaderOf, outbox::whenSaved);
-    closes = new CloseWatch(job, clock::nowMs, context.closeTimes(), source);
+    LongUnaryOperator liveWindow = context.exact() ? nowMs -> 0 : new Schedule(job)::liveWindow;
+    var source = new CloseWatch.Source(this::windows, this::leaderOf, liveWindow);
+    closes = new CloseWatch(job, clock.nowMs(), context.closeTimes(), source);
   }
 
   private Map<Integer, Long> windows() {
@@ -139,6 +142,7 @@ final class Lane implements Worker.Task {
     attend();
     long nowMs = clock.nowMs();
     long nextMs = ask(nowMs);
+    closes.look(nowMs);
     outbox.pump();
     if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
       brokers.exchange(0);

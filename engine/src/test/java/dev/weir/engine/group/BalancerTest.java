@@ -152,6 +152,7 @@ class BalancerTest {
         1,
         0,
         rate,
+        1e6,
         exact,
         exact * (sampling ? 2 : 1.3),
         1,

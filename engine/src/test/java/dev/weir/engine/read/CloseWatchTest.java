@@ -6,7 +6,6 @@ import dev.weir.engine.CloseReport;
 import dev.weir.engine.CloseReport.Read;
 import dev.weir.engine.CloseTimes;
 import dev.weir.query.JobFile;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +15,15 @@ import org.junit.jupiter.api.Test;
 class CloseWatchTest {
 
   private final Map<Integer, Long> windows = new HashMap<>(Map.of(0, 0L, 1, 0L, 2, 0L));
-  private final List<Runnable> awaitingSave = new ArrayList<>();
   private final CloseTimes times = new CloseTimes();
   private long nowMs = 5000;
+  private long liveWindowMs;
   private final CloseWatch watch =
       new CloseWatch(
           JobFile.parse(JobFile.defaultText()),
-          () -> nowMs,
+          nowMs,
           times,
-          new CloseWatch.Source(() -> windows, partition -> partition % 2, awaitingSave::add));
+          new CloseWatch.Source(() -> windows, partition -> partition % 2, atMs -> liveWindowMs));
 
   @Test
   void aSlowBrokersPartitionIsReportedUnfinishedAndAgainOnceItIsRead() {
@@ -37,8 +36,7 @@ class CloseWatchTest {
     assertThat(times.takeReports("a", 10_000)).isEmpty();
 
     reach(13_000, 1);
-    nowMs = 13_040;
-    awaitingSave.forEach(Runnable::run);
+    times.saved(10_000, 3040);
 
     assertThat(times.takeReports("a", 10_000))
         .containsExactly(report(3040L, new Read(0, 2, 0, 2, 50L), new Read(1, 1, 0, 1, 3000L)));
@@ -53,6 +51,15 @@ class CloseWatchTest {
     assertThat(times.takeReports("a", 10_000).get(0).reads())
         .extracting(Read::broker)
         .containsExactly(0);
+  }
+
+  @Test
+  void aPartitionWhoseWindowWasGivenUpStaysUnfinished() {
+    reach(10_020, 0, 2);
+    liveWindowMs = 10_000;
+    reach(11_550, 1);
+
+    assertThat(times.takeReports("a", 10_000).get(0).reads()).contains(new Read(1, 1, 1, 1, null));
   }
 
   @Test

@@ -73,7 +73,6 @@ public final class Cluster {
       int nodes,
       double eventsPerSecond,
       double exactCapacity,
-      double scanCapacity,
       double openedShare,
       double decodedShare,
       double rowsKeptShare) {}
@@ -229,7 +228,6 @@ public final class Cluster {
         live.size(),
         sum(live, NodeStatus::eventsPerSecond),
         sum(live, NodeStatus::exactCapacity),
-        sum(live, NodeStatus::scanCapacity),
         share(live, NodeStatus::openedShare, NodeStatus::eventsPerSecond),
         share(live, NodeStatus::decodedShare, NodeStatus::eventsPerSecond),
         share(live, NodeStatus::rowsKeptShare, node -> node.publishing().size()));

@@ -70,9 +70,9 @@ export function closeTimeline(close, deadlineMs) {
 
 function readerRows(report, byBroker) {
   const readMs = lastRead(report).done_ms;
-  const saving = report.saved_ms === null || report.saved_ms < readMs ? ['stuck', readMs, null] : ['save', readMs, report.saved_ms];
+  const saving = report.saved_ms === null ? ['stuck', readMs, null] : ['save', Math.min(readMs, report.saved_ms), report.saved_ms];
   const own = readMs === null
-    ? { bars: [['stuck', 0, null]], note: 'still reading' }
+    ? { bars: [['stuck', 0, null]], note: report.saved_ms === null ? 'saved nothing after the end' : `saved what it had after ${took(report.saved_ms)}` }
     : { bars: [['read', 0, readMs], saving], note: saving[2] === null ? 'still saving' : `saved after ${took(report.saved_ms)}` };
   return [{ name: report.node, ...own }, ...(byBroker ? report.reads : []).map(read => ({
     name: `from ${brokerName(read.broker)}`,
@@ -98,7 +98,7 @@ function whoWasLast({ unheard }, [reader], [commit]) {
   if (reader) {
     const read = lastRead(reader);
     const what = `partition ${read.last_partition} from ${brokerName(read.broker)}`;
-    sentences.push(read.unfinished ? `${reader.node} has not finished reading ${what}.`
+    sentences.push(read.unfinished ? `${reader.node} did not finish reading ${what} in time.`
       : `The last ${unheard.length ? 'of the other readers' : 'reader'} was ${reader.node}, which finished ${what} after ${took(read.done_ms)}.`);
   }
   sentences.push(commit ? `The result was complete after ${took(commit.done_ms)}, with shard ${commit.shard}.` : 'No merger has reported a commit.');

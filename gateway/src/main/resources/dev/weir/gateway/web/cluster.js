@@ -125,8 +125,7 @@ function draw(charts, { timeline, windows, deadline_ms: deadlineMs }) {
   const ends = windows.map(window => window.window_end);
   charts.input.draw(times, [
     line('Input', 0, timeline, sample => sample.events_per_second),
-    line('Capacity to decode all', 2, timeline, sample => sample.exact_capacity, true),
-    line('Capacity to count all', 1, timeline, sample => sample.scan_capacity, true),
+    line('Capacity to decode all', 2, timeline, sample => sample.exact_capacity || null, true),
   ]);
   charts.shed.draw(times, [
     line('1. Blocks skipped', 1, timeline, sample => 1 - sample.opened_share),
