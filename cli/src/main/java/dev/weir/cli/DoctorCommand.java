@@ -55,8 +55,7 @@ final class DoctorCommand implements Callable<Integer> {
       return 1;
     }
     Optional<Charter> charter = Charter.read(kafka, topics);
-    String jobText = charter.map(Charter::jobFile).orElseGet(JobFile::defaultText);
-    String input = topic == null ? JobFile.parse(jobText).topic() : topic;
+    String input = topic == null && charter.isPresent() ? charter.get().job().topic() : likelyInput;
     List<TopicSpec> own = TopicSpec.all(topics, charter.map(Charter::shards).orElse(1));
     List<String> names = new ArrayList<>(List.of(input, Topics.TRANSACTION_LOG));
     own.forEach(spec -> names.add(spec.name()));

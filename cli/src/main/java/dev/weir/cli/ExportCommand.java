@@ -10,7 +10,6 @@ import dev.weir.engine.Worker;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.query.JobFile;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -58,7 +57,7 @@ final class ExportCommand implements Runnable {
     KafkaSettings kafka = kafkaOptions.connect();
     Charter charter = jobOptions.charter(kafka);
     Topics topics = jobOptions.topics();
-    Job job = JobFile.parse(charter.jobFile());
+    Job job = charter.job();
     Query query = JobOptions.query(job, queryName);
     if (into == null) {
       into = topics.namespace() + ".rows." + query.name();

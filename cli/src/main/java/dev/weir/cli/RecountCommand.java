@@ -11,7 +11,6 @@ import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.recount.RangeRecount;
 import dev.weir.gateway.http.CsvFormat;
-import dev.weir.query.JobFile;
 import java.io.BufferedWriter;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
@@ -58,7 +57,7 @@ final class RecountCommand implements Callable<Integer> {
     long askedToMs = Times.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
     Charter charter = jobOptions.charter(settings);
-    Job job = JobFile.parse(charter.jobFile());
+    Job job = charter.job();
     Query query = query(job);
     long fromMs = job.windowOf(askedFromMs + job.windowMs() - 1);
     long toMs = job.windowOf(askedToMs + job.windowMs() - 1);

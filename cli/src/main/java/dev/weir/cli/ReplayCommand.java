@@ -6,7 +6,6 @@ import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Replies;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.replay.Replay;
-import dev.weir.query.JobFile;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +50,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
     KafkaSettings settings = kafka.connect();
     Charter charter = job.charter(settings);
     Topics topics = job.topics();
-    if (topics.all().contains(into) || into.equals(JobFile.parse(charter.jobFile()).topic())) {
+    if (topics.all().contains(into) || into.equals(charter.job().topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     long fromMs = from == null ? 0 : Times.parseMs("--from", from);

@@ -6,7 +6,6 @@ import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.gateway.health.KafkaProbe;
 import dev.weir.gateway.health.KafkaState;
-import dev.weir.query.JobFile;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -44,6 +43,6 @@ final class StatusCommand implements Callable<Integer> {
       return ClusterStatus.ofOutage(jobOptions.topics().namespace(), state);
     }
     Charter charter = jobOptions.charter(kafka);
-    return ClusterStatus.read(kafka, JobFile.parse(charter.jobFile()), charter);
+    return ClusterStatus.read(kafka, charter.job(), charter);
   }
 }

@@ -9,7 +9,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.query.JobFile;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -55,7 +54,7 @@ final class TailCommand implements Runnable {
   @Override
   public void run() {
     KafkaSettings kafka = kafkaOptions.connect();
-    Job job = JobFile.parse(jobOptions.awaitCharter(kafka).jobFile());
+    Job job = jobOptions.awaitCharter(kafka).job();
     Query query = choose(job);
     rows |= !where.isEmpty();
     if (!json && !rows) {

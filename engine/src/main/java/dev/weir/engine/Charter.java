@@ -1,10 +1,13 @@
 package dev.weir.engine;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.Json;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +22,39 @@ import org.apache.kafka.common.TopicPartition;
  * @param jobFile the text of the job file
  * @param firstWindowMs the start of the first window that is owed a result
  * @param inputId Kafka's id for the input topic that the job began on; null if that is not known
+ * @param format the {@link #FORMAT} of the Weir that began the job; 0 if that had none
  */
 public record Charter(
     @JsonProperty("job_file") String jobFile,
     @JsonProperty("first_window") long firstWindowMs,
     long seed,
     int shards,
-    @JsonProperty("input_id") String inputId) {
+    @JsonProperty("input_id") String inputId,
+    int format) {
+
+  /**
+   * The newest kind of job that this build can take part in. Raise it with any change that an older
+   * node would misread, in the charter or in the records that nodes exchange. Every later charter
+   * must keep this field, whatever else it changes.
+   */
+  public static final int FORMAT = 1;
+
+  public Charter(String jobFile, long firstWindowMs, long seed, int shards, String inputId) {
+    this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT);
+  }
+
+  /** The job, unless its file uses something that this build does not have. */
+  public Job job() {
+    try {
+      return JobFile.parse(jobFile);
+    } catch (SetupException unknown) {
+      throw new SetupException(
+          "This version of Weir cannot read the file that the job was begun with. Use the version"
+              + " that began it, or give this one its own namespace. "
+              + unknown.getMessage(),
+          unknown);
+    }
+  }
 
   /** Empty for anything else that somebody has written to the job topic. */
   public static Optional<Charter> parse(byte[] json) {
@@ -43,7 +72,22 @@ public record Charter(
     return inputId == null || inputId.equals(topicId);
   }
 
-  /** The charter in force, or empty if no node has ever run in this namespace. */
+  /** A later format may not even parse, and must not be passed over as junk. */
+  private static void requireKnownFormat(byte[] json, Topics topics) {
+    int format = Json.parse(json, JsonNode.class).map(any -> any.path("format").asInt()).orElse(0);
+    if (format > FORMAT) {
+      throw new SetupException(
+          ("The job '%s' was begun by a later version of Weir: it has format %d, and this version"
+                  + " reads up to %d. Upgrade this one, or give it its own namespace.")
+              .formatted(topics.namespace(), format, FORMAT));
+    }
+  }
+
+  /**
+   * The charter in force, or empty if no node has ever run in this namespace.
+   *
+   * @throws SetupException if it is of a later format
+   */
   public static Optional<Charter> read(KafkaSettings kafka, Topics topics) {
     try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
       if (consumer.partitionsFor(topics.job()).isEmpty()) {
@@ -54,6 +98,7 @@ public record Charter(
       long end = consumer.endOffsets(List.of(partition)).get(partition);
       while (consumer.position(partition) < end) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
+          requireKnownFormat(record.value(), topics);
           Optional<Charter> charter = parse(record.value());
           if (charter.isPresent()) {
             return charter;

@@ -7,7 +7,6 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.TopicSpec;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.query.JobFile;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** What a node does before it can work: checks the input, makes the topics, agrees the charter. */
@@ -51,6 +51,7 @@ final class Founding {
   private final OwnTopics ownTopics;
   private final int partitions;
   private boolean waitedForInput;
+  private Optional<Charter> existing = Optional.empty();
 
   /** Returns once Kafka answers, and the input topic exists and is fit to read. */
   Founding(KafkaSettings kafka, Admin admin, Job job, Retrier retrier) {
@@ -106,6 +107,16 @@ final class Founding {
     } catch (KafkaException refused) {
       return STOCK_SESSION_TIMEOUT_MS;
     }
+  }
+
+  /** Stops a node that may not join the job in its namespace, before it has changed anything. */
+  void requireJoinable(String jobFile) {
+    try {
+      existing = persist(() -> Charter.read(kafka, topics));
+    } catch (AuthorizationException e) {
+      return; // Making the topics will meet the same refusal, and explain it.
+    }
+    existing.ifPresent(charter -> requireSameJob(charter, jobFile));
   }
 
   /** The topics that are needed to agree a charter. */
@@ -167,7 +178,7 @@ final class Founding {
 
   /** The charter in force, which is this node's proposal if there was none. */
   Charter agree(Producer<byte[], byte[]> producer, Node.Options options, LogClock clock) {
-    Optional<Charter> charter = persist(() -> Charter.read(kafka, topics));
+    Optional<Charter> charter = existing.or(() -> persist(() -> Charter.read(kafka, topics)));
     if (charter.isEmpty() && hasRunBefore()) {
       charter = persist(() -> Charter.read(kafka, topics)); // Another node may just have begun.
       if (charter.isEmpty()) {
@@ -190,14 +201,17 @@ final class Founding {
     while (charter.isEmpty()) {
       charter = persist(() -> Charter.read(kafka, topics));
     }
-    String agreed = charter.get().jobFile();
-    if (!agreed.equals(options.jobFile()) && !JobFile.parse(agreed).equals(job)) {
+    requireSameJob(charter.get(), options.jobFile());
+    return charter.get();
+  }
+
+  private void requireSameJob(Charter charter, String jobFile) {
+    if (!charter.jobFile().equals(jobFile) && !charter.job().equals(job)) {
       throw new SetupException(
           ("A different job already runs as '%s'. Pass its file with --job (the first record of"
                   + " topic %s has it), or give this job its own `namespace:`.")
               .formatted(job.namespace(), topics.job()));
     }
-    return charter.get();
   }
 
   private int defaultShards() {

@@ -103,6 +103,7 @@ public final class Node implements AutoCloseable {
     Admin admin = kafka.admin();
     closers.push(() -> admin.close(Duration.ZERO));
     Founding founding = new Founding(kafka, admin, job, retrier);
+    founding.requireJoinable(options.jobFile());
     founding.createFirstTopics();
     clock = new LogClock(kafka, admin, topics, job.topic(), job.windowMs());
     closers.push(new Worker("clock", clock, failure)::close);

@@ -1,14 +1,19 @@
 package dev.weir.lab.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Ports;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.Json;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +66,38 @@ class MistakesIT {
           site.startNode(),
           "--topic " + clock + " --create",
           "--config message.timestamp.type=LogAppendTime");
+    }
+  }
+
+  @Test
+  void aJobOfALaterFormatIsLeftAsItWasFound() throws Exception {
+    assertStaysOut("{\"format\": 99, \"definition\": {}}", "later version", "format 99");
+  }
+
+  @Test
+  void aJobWhoseFileHasALaterSettingIsLeftAsItWasFound() throws Exception {
+    var charter = new Charter(JobFile.defaultText() + "\ntelepathy: on\n", 0, 1, 1, null);
+
+    assertStaysOut(new String(Json.write(charter), UTF_8), "cannot read the file", "telepathy");
+  }
+
+  private void assertStaysOut(String charter, String... words) throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      String topic = site.topics().job();
+      admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+      producer.send(new ProducerRecord<>(topic, charter)).get();
+
+      assertExplained(site.startNode(), words);
+      assertExplained(
+          site.start("recount", "--namespace", site.topics().namespace(), "--from=2027-01-01T00:00:00Z", "--to=2027-01-01T00:01:00Z"),
+          words);
+      assertThat(admin.listTopics().names().get())
+          .filteredOn(site.topics().all()::contains)
+          .containsExactly(topic);
+      assertThat(producer.send(new ProducerRecord<>(topic, "next")).get().offset()).isOne();
     }
   }
 
