@@ -92,7 +92,12 @@ class MistakesIT {
 
       assertExplained(site.startNode(), words);
       assertExplained(
-          site.start("recount", "--namespace", site.topics().namespace(), "--from=2027-01-01T00:00:00Z", "--to=2027-01-01T00:01:00Z"),
+          site.start(
+              "recount",
+              "--namespace",
+              site.topics().namespace(),
+              "--from=2027-01-01T00:00:00Z",
+              "--to=2027-01-01T00:01:00Z"),
           words);
       assertThat(admin.listTopics().names().get())
           .filteredOn(site.topics().all()::contains)
