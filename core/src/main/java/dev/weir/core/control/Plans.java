@@ -82,6 +82,11 @@ public final class Plans implements Allocation {
   }
 
   @Override
+  public boolean hasPlan(int shard) {
+    return byShard.containsKey(shard);
+  }
+
+  @Override
   public boolean areKeysHashed() {
     return keysAreHashed;
   }

@@ -43,7 +43,7 @@ final class FetchScheduler {
   /** A leader that was deposed without knowing it goes on answering, with nothing new. */
   private static final long SUSPECT_SILENCE_MS = 400;
 
-  private static final int EVENTS_AT_A_TIME = 3000;
+  private static final int EVENTS_AT_A_TIME = 200;
 
   /**
    * A response is limited only in bytes, so if its events compress well it can take a small node

@@ -58,7 +58,7 @@ public final class InputFeed {
   /**
    * Hands all that has arrived to the reader.
    *
-   * @param meanwhile run every few thousand events, so that the host can tick the reader
+   * @param meanwhile run every few hundred events, so that the host can tick the reader
    */
   public void scan(Runnable meanwhile) {
     schedulers.forEach(scheduler -> scheduler.scan(meanwhile));

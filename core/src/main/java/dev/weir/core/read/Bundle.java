@@ -295,17 +295,21 @@ public final class Bundle {
    * recount that the window had reached so far.
    */
   private boolean isCheckpointDue(long nowMs) {
-    boolean isClosing =
-        ready.stream().anyMatch(cursor -> cursor.windowEndMs() <= nowMs + Reader.TICK_MS);
     boolean isPeriodOver = nowMs / periodMs != tickedMs / periodMs;
     boolean isOld =
         Math.abs(nowMs - sentMs) >= Math.max(periodMs, LONGEST_PERIOD_MS) - Reader.TICK_MS;
     long windowMs = ready.stream().mapToLong(Cursor::windowMs).min().orElse(0);
-    boolean isAboutToSend = isClosing && nowMs < schedule.sendByMs(windowMs);
-    return (isPeriodOver && !isAboutToSend && (isOld || partials.isAnyWorthSending()))
+    boolean isAboutToSend = isClosing(nowMs) && nowMs < schedule.sendByMs(windowMs);
+    // Reservoirs are sized anew only in a new partial.
+    boolean resizes = !decodesAll() && scanners.sizedWithoutPlan;
+    return (isPeriodOver && !isAboutToSend && (isOld || resizes || partials.isAnyWorthSending()))
         || (nowMs - sentMs > schedule.roundMs() && partials.isAnyFull())
         || ready.stream()
             .anyMatch(c -> c.hasUnreportedOffsets() && isSilent(c, nowMs - Reader.TICK_MS));
+  }
+
+  private boolean isClosing(long nowMs) {
+    return ready.stream().anyMatch(cursor -> cursor.windowEndMs() <= nowMs + Reader.TICK_MS);
   }
 
   /** A reader that never sheds may wait for an open transaction, and mergers must wait with it. */

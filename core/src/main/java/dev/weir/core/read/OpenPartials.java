@@ -78,7 +78,7 @@ final class OpenPartials {
   private void count(Cursor cursor, Block block, boolean decodesAll, long decoded) {
     scanners.read += block.events();
     scanners.decoded += decoded;
-    scanners.throughput.count(block.events(), decodesAll);
+    scanners.throughput.count(block.events(), decoded, decodesAll);
     cursor.pace.read(block.nextOffset() - block.baseOffset());
   }
 
@@ -174,6 +174,7 @@ final class OpenPartials {
             new Partial.Header(ids.getAsLong(), source, windowMs, List.copyOf(window.spans));
         outputs.add(scanner(windowMs).finish(header));
         window.spans.clear();
+        scanners.strata = Math.max(window.scanner.strata(), scanners.strata / 2);
         if (stays) { // Its reservoirs carry on into the next partial.
           scanners.begin(window.scanner, windowMs);
         }

@@ -59,15 +59,14 @@ final class Pace {
   /** The weight that a cursor's earlier turns keep at each new one. */
   private static final double MEMORY = 0.75;
 
-  /** A reader that is less busy than this tries again to decode everything, once a window. */
-  private static final double SPARE_BELOW = 0.75;
+  /** A reader decodes everything again once that would take less than this share of its time. */
+  private static final double EXACT_FITS_BELOW = 0.85;
 
   private final Schedule schedule;
   private final Throughput throughput;
   private final LongUnaryOperator fixedDueMs;
 
   private boolean decodesAll = true;
-  private long triedWindowMs;
   private long skippedMs = Long.MIN_VALUE / 2;
   private double roundMs;
 
@@ -122,12 +121,12 @@ final class Pace {
       soonestMs = Math.min(soonestMs, leftMs);
     }
     roundMs = Math.min(longestRoundMs, Math.max(schedule.roundMs() / 4.0, soonestMs / 4));
-    double speed = throughput.eventsPerMs(decodesAll);
+    double speed = lastingSpeed(ready.get(0));
     for (int i = 0; i < needs.length; i++) {
       ready.get(i).pace.share = Math.max(needs[i] / needed, LEAST_SHARE / needs.length);
     }
     if (keysAreHashed && needed > speed) {
-      favourLight(ready, needs, speed / needed, nowMs);
+      favourLight(ready, needs, speed, speed / needed, nowMs);
     }
   }
 
@@ -136,8 +135,8 @@ final class Pace {
    * lightest in full. Those that have begun to skip count as heavier, so that two of about the same
    * rate do not swap places and both end up sampled.
    */
-  private void favourLight(List<Cursor> ready, double[] needs, double meanKeep, long nowMs) {
-    double speed = throughput.eventsPerMs(decodesAll);
+  private void favourLight(
+      List<Cursor> ready, double[] needs, double speed, double meanKeep, long nowMs) {
     double spare = speed / 2;
     ToDoubleFunction<Integer> weight = i -> needs[i] * (isSkipping(ready.get(i), nowMs) ? 1.2 : 1);
     for (int i :
@@ -155,18 +154,14 @@ final class Pace {
   void chooseDecoding(List<Cursor> ready, long nowMs) {
     double needed = 0;
     boolean isBehind = false;
-    long windowMs = Long.MAX_VALUE;
+    double arriving = 0;
     for (Cursor cursor : ready) {
       needed += cursor.leftOfWindow() / leftMs(cursor, nowMs);
-      isBehind |= cursor.backlog() > 0 && lagMs(cursor, nowMs) > slackMs(cursor, nowMs) / 2;
-      windowMs = Math.min(windowMs, cursor.windowMs());
+      arriving += cursor.eventsPerSecond() / 1e3;
+      isBehind |= cursor.backlog() > 0 && lagMs(cursor, nowMs) > slackMs() / 2;
     }
-    if (decodesAll) {
-      decodesAll = !(isBehind && needed > throughput.eventsPerMs(true));
-      triedWindowMs = windowMs;
-    } else if (windowMs > triedWindowMs && throughput.busyShare() < SPARE_BELOW && !isBehind) {
-      decodesAll = true;
-    }
+    double load = Math.max(needed, arriving) / throughput.eventsPerMs(true);
+    decodesAll = decodesAll ? !isBehind || load <= 1 : load < EXACT_FITS_BELOW;
   }
 
   /** How many offsets a cursor gets in one round. */
@@ -180,7 +175,7 @@ final class Pace {
 
   /** Whether a cursor is so far behind that it may have to skip. */
   boolean isBehind(Cursor cursor, long nowMs) {
-    return isSkipping(cursor, nowMs) || lagMs(cursor, nowMs) > slackMs(cursor, nowMs);
+    return isSkipping(cursor, nowMs) || lagMs(cursor, nowMs) > slackMs();
   }
 
   /**
@@ -193,23 +188,51 @@ final class Pace {
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
-    History history = cursor.pace;
-    double prior = quota(cursor) * (1 - MEMORY);
-    double speed = speedOf(cursor) * (history.read + prior) / (history.expected + prior);
-    double leftMs = leftMs(cursor, nowMs);
-    double keep = Math.max(quota / 2, speed * leftMs) / (1 + cursor.leftOfWindow());
+    double keep = keep(cursor, quota, nowMs);
+    // A small shortfall may yet be made good, so it must show as a longer lag than a large one.
+    double doubt =
+        fixedDueMs != null || isSkipping(cursor, nowMs)
+            ? 0
+            : 1 - 2 * lagMs(cursor, nowMs) / (double) schedule.deadlineMs();
+    boolean skips = keep < WORTH_SKIPPING * (1 - Math.max(0, doubt) / 4);
     long passable = cursor.passable();
-    if (keep >= WORTH_SKIPPING || passable == 0) {
+    if (!skips || passable == 0) {
       // One block is enough to learn where the log ends, and to let the cursor skip.
       boolean isStale = nowMs - cursor.arrivals.heardMs() > 3 * schedule.roundMs();
-      long length = isStale || keep < WORTH_SKIPPING ? 1 : 1 + (long) quota;
+      long length = isStale || skips ? 1 : 1 + (long) quota;
       return new Turn(length, length);
     }
-    // An arc wraps around with a probability of keep, and then takes two turns.
-    double range = quota * (1 + keep) / keep;
+    double range = quota / keep;
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
     double length = Math.max(keep * (double) chosen, cursor.arrivals.blockOffsets());
     return new Turn(chosen, Math.min(chosen, 1 + (long) length));
+  }
+
+  /**
+   * The share of its window's rest that a cursor can read in time. That counts on getting faster as
+   * reservoirs fill. But one that is skipping anyway also keeps its backlog short.
+   */
+  private double keep(Cursor cursor, double quota, long nowMs) {
+    History history = cursor.pace;
+    double prior = quota(cursor) * (1 - MEMORY);
+    double share = history.share * (history.read + prior) / (history.expected + prior);
+    double speed = share * throughput.eventsPerMs(decodesAll);
+    double leftMs = leftMs(cursor, nowMs);
+    double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
+    double inTime = speed * soonMs + share * lastingSpeed(cursor) * (leftMs - soonMs);
+    double keep = Math.max(quota / 2, inTime) / (1 + cursor.leftOfWindow());
+    if (fixedDueMs != null || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
+      return keep;
+    }
+    // After a pause it catches up over a while, at no less than half of what it can sustain.
+    double backlog =
+        Math.min((double) cursor.backlog(), 2 * soonMs * cursor.eventsPerSecond() / 1e3);
+    return Math.min(keep, 0.8 * speed * soonMs / (1 + backlog));
+  }
+
+  private double lastingSpeed(Cursor cursor) {
+    double readMs = (double) Math.max(schedule.roundMs(), cursor.readToMs() - cursor.windowMs());
+    return throughput.lastingEventsPerMs(decodesAll, readMs / (double) schedule.windowMs());
   }
 
   /** Notes that a cursor is about to fetch, and learns from how its last fetch went. */
@@ -243,12 +266,9 @@ final class Pace {
         + (double) (nowMs - cursor.arrivals.heardMs());
   }
 
-  /** A lag that may be a hiccup. More is allowed early in a window, with time to catch up. */
-  private double slackMs(Cursor cursor, long nowMs) {
-    long toCloseMs = cursor.windowEndMs() - nowMs;
-    return fixedDueMs != null
-        ? 0
-        : schedule.deadlineMs() / 4.0 + (toCloseMs > 0 ? toCloseMs / 10.0 : toCloseMs);
+  /** A lag that may be only a hiccup. */
+  private double slackMs() {
+    return fixedDueMs != null ? 0 : schedule.readerLagMs() / 2.0;
   }
 
   /**
@@ -262,8 +282,9 @@ final class Pace {
       dueMs = (double) fixedDueMs.applyAsLong(cursor.windowMs());
     } else {
       double latestMs = (double) schedule.readerLagMs();
-      double wantedMs = isSkipping(nowMs) ? lagMs(cursor, nowMs) / 2 : latestMs;
-      dueMs = (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(latestMs / 2, wantedMs));
+      double wantedMs = isSkipping(cursor, nowMs) ? lagMs(cursor, nowMs) / 2 : latestMs;
+      dueMs =
+          (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(0.4 * latestMs, wantedMs));
     }
     return Math.max(schedule.roundMs() / 4.0, dueMs - (double) nowMs);
   }

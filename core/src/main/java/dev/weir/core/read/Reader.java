@@ -291,6 +291,8 @@ public final class Reader {
       scanners.throughput.tick((double) (nowMs - tickedMs), busyShare);
     }
     tickedMs = nowMs;
+    double spare = scanners.throughput.spareDecodesPerMs(eventsPerSecond() / 1e3);
+    scanners.spareDecodes = spare * (double) schedule.windowMs();
     keepUp(nowMs);
     rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowMs(), nowMs));
     bundles().forEach(bundle -> bundle.tick(nowMs));
@@ -340,10 +342,14 @@ public final class Reader {
         live.isSkipping(tickedMs),
         !late.cursors().isEmpty(),
         throughput.busyShare(),
-        live.cursors().stream().mapToDouble(Cursor::eventsPerSecond).sum(),
+        eventsPerSecond(),
         live.cursors().stream().mapToLong(Cursor::backlog).sum(),
         1e6 / throughput.eventsPerMs(true),
         1e6 / throughput.eventsPerMs(false));
+  }
+
+  private double eventsPerSecond() {
+    return live.cursors().stream().mapToDouble(Cursor::eventsPerSecond).sum();
   }
 
   private Cursor cursor(int partition, Checkpoint at) {

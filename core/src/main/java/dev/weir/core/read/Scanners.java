@@ -1,7 +1,9 @@
 package dev.weir.core.read;
 
 import dev.weir.core.control.Plans;
+import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Allocation;
+import dev.weir.core.sample.Reservoir;
 import dev.weir.core.sample.Scanner;
 import dev.weir.core.sample.Stage;
 import java.util.ArrayDeque;
@@ -12,6 +14,15 @@ final class Scanners {
   /** Two windows are open at a close. A scanner that is used again still has its strata's names. */
   private static final int MOST_SPARE = 2;
 
+  /** A reservoir decodes about so many times its capacity in a window. */
+  private static final double DECODES_PER_CAPACITY = 4;
+
+  /** A planned reservoir can give up most of its margin, and still meet the target. */
+  private static final double LEAST_OF_A_PLAN = Plans.AIM / 0.96;
+
+  /** With no plan at all, a reservoir is sized as if no other reader had any of its stratum. */
+  private static final double LEAST_OF_A_GUESS = 0.1;
+
   final Throughput throughput = new Throughput();
 
   private final Scanner.Setup setup;
@@ -19,6 +30,14 @@ final class Scanners {
 
   Allocation allocation;
   int room = 1 << 16;
+
+  /** How many decodes a window has time for, and about how many strata share them. */
+  double spareDecodes = Double.POSITIVE_INFINITY;
+
+  int strata;
+
+  /** Whether the latest partial has reservoirs that may be far too large. */
+  boolean sizedWithoutPlan;
 
   // Running totals of events.
   long read;
@@ -34,12 +53,26 @@ final class Scanners {
   Scanner borrow(long windowMs) {
     Scanner scanner = spare.isEmpty() ? new Scanner(setup) : spare.pop();
     begin(scanner, windowMs);
+    throughput.expectRefill();
     return scanner;
   }
 
   void begin(Scanner scanner, long windowMs) {
-    // Through the field, so that a plan which arrives during the partial is used at once.
-    scanner.begin(windowMs, room, (r, s, h, c, k) -> allocation.size(r, s, h, c, k));
+    sizedWithoutPlan = false;
+    scanner.begin(windowMs, room, this::size);
+  }
+
+  /** Follows the latest plan, as far as there is time for its decodes. */
+  private void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
+    allocation.size(reservoir, stratum, shard, channel, keyed);
+    sizedWithoutPlan |= !allocation.hasPlan(shard);
+    double planned = reservoir.capacity();
+    double affordable = spareDecodes / (DECODES_PER_CAPACITY * Math.max(1, strata));
+    double capacity =
+        Math.max(
+            (allocation.hasPlan(shard) ? LEAST_OF_A_PLAN : LEAST_OF_A_GUESS) * planned,
+            Math.min(planned, affordable));
+    reservoir.resize((float) capacity, reservoir.meanSize());
   }
 
   void giveBack(Scanner scanner) {

@@ -12,6 +12,11 @@ public interface Allocation {
    */
   void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed);
 
+  /** Whether a shard's capacities rest on an earlier window, and are not only a guess. */
+  default boolean hasPlan(int shard) {
+    return true;
+  }
+
   /** Whether each stratum's events are known to be all in one partition, or very nearly. */
   default boolean areKeysHashed() {
     return false;

@@ -156,6 +156,7 @@ public final class Cluster {
 
   void saveTrail(Scanner.Output output) {
     invariants.saved(output.trail());
+    witness.sampled(output.trail());
   }
 
   void savePartial(int shard, Partial partial, byte[] bytes) {

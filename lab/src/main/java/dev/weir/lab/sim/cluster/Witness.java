@@ -4,6 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Trail;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.lab.sim.model.EventBlock;
 import dev.weir.lab.sim.model.Jobs;
@@ -15,8 +16,11 @@ import dev.weir.lab.verify.audit.ResultParser;
 import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.Span;
 import dev.weir.lab.verify.truth.WindowTruth;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
@@ -40,6 +44,7 @@ public final class Witness {
   private final Map<Long, Shuffle> shuffles = new HashMap<>();
   private final Map<Integer, Long> latestOfShard = new HashMap<>();
   private final Map<Mark, Long> marks = new EnumMap<>(Mark.class);
+  private final Map<Integer, List<Trail.EndOfRange>> ranges = new HashMap<>();
   private long transactions;
   private int largestPlanBytes;
 
@@ -56,6 +61,19 @@ public final class Witness {
 
   void sent(Partial partial, int bytes) {
     shuffles.merge(partial.windowMs(), new Shuffle(1, partial.strata(), bytes), Shuffle::plus);
+  }
+
+  void sampled(Trail trail) {
+    for (Trail.Step step : trail.steps()) {
+      if (step instanceof Trail.EndOfRange range) {
+        ranges.computeIfAbsent(range.partition(), p -> new ArrayList<>()).add(range);
+      }
+    }
+  }
+
+  /** For each partition that had any, the ranges of which only an arc was read. */
+  public Collection<List<Trail.EndOfRange>> sampledRanges() {
+    return ranges.values();
   }
 
   void planned(int bytes) {

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.study;
 
+import dev.weir.core.sample.Trail;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Series;
@@ -25,8 +26,11 @@ import org.apache.commons.math3.stat.StatUtils;
  *
  * <p>A threshold climbs through each window by design, so the keep probability that should settle
  * is that of offsets. It is taken over the second after each sample.
+ *
+ * @param unsteadiness how many times the variance of the least steady reader's sampled ranges
+ *     exceeds that of a sample with the same size and a level keep probability
  */
-record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
+record Response(Bursts bursts, List<List<Reading>> samples, double unsteadiness, Report report) {
 
   private static final long SAMPLE_MS = 100;
 
@@ -45,7 +49,13 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
       atEachSample.accept(cluster);
     }
     return new Response(
-        blueprint.producers().traffic().bursts(), samples, cluster.witness().report(windows));
+        blueprint.producers().traffic().bursts(),
+        samples,
+        cluster.witness().sampledRanges().stream()
+            .mapToDouble(Response::unsteadiness)
+            .max()
+            .orElse(1),
+        cluster.witness().report(windows));
   }
 
   Report.Summary summary() {
@@ -79,19 +89,17 @@ record Response(Bursts bursts, List<List<Reading>> samples, Report report) {
     return readersInBurst().mapToDouble(Response::settlingS).max().orElseThrow();
   }
 
-  /**
-   * How many times the variance of the least steady reader's sample exceeds that of one with the
-   * same size and a level keep probability, from the moment at which it first shed a range.
-   */
-  double unsteadiness() {
-    return readersInBurst()
-        .map(all -> blockKeeps(all.stream().dropWhile(r -> !r.stats().skips()).toList()))
-        .filter(keeps -> keeps.length > 0)
-        .mapToDouble(
-            keeps ->
-                StatUtils.mean(keeps) * Arrays.stream(keeps).map(k -> 1 / k).sum() / keeps.length)
-        .max()
-        .orElse(1);
+  private static double unsteadiness(List<Trail.EndOfRange> ranges) {
+    double offsets = 0;
+    double read = 0;
+    double weighted = 0;
+    for (Trail.EndOfRange range : ranges) {
+      double length = (double) (range.read() + range.skipped());
+      offsets += length;
+      read += (double) range.read();
+      weighted += length * length / (double) range.read();
+    }
+    return read * weighted / (offsets * offsets);
   }
 
   /** For each of a reader's samples but those of the last second. */
