@@ -104,7 +104,8 @@ enum Incident {
     if (this == NODE_STOPPED) {
       served.cluster.add(new NodeNote("node-1", NodeNote.Kind.STOPPED, ""), nowMs);
     } else if (this == BAD_FIELD) {
-      served.cluster.add(new DeadLetter(2, 77, "cost_micros is ill-formed or out of range"), nowMs);
+      served.cluster.add(
+          new DeadLetter(2, 77, "cost_micros must be an integer from 0 to 1000000"), nowMs);
     }
   }
 

@@ -9,12 +9,14 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
 
 /**
  * Adds a job's computed fields to each event that another decoder has decoded. A peek computes
  * nothing, so a shed event never pays for an expression. One thread owns an instance.
  */
-final class ComputingDecoder implements Decoder {
+final class ComputingDecoder implements Decoder, ValueReader {
 
   private final Decoder members;
   private final List<Field> fields;
@@ -26,6 +28,9 @@ final class ComputingDecoder implements Decoder {
   private final Object[] values;
   private final String[] failures;
   private final byte[][] texts;
+
+  /** The field that made the last event invalid, or -1 if it was not a computed one. */
+  private int failed = -1;
 
   ComputingDecoder(Job job, Decoder members) {
     this.members = members;
@@ -62,6 +67,7 @@ final class ComputingDecoder implements Decoder {
 
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
+    failed = -1;
     String problem = members.decode(buffer, start, length, into);
     if (problem != null) {
       return problem;
@@ -75,7 +81,8 @@ final class ComputingDecoder implements Decoder {
     }
     for (int field = first; field < values.length; field++) {
       if (failures[field] != null && computations[field].needed().test(into)) {
-        return explain(field);
+        failed = field;
+        return Reasons.uncomputable(fields.get(field));
       }
     }
     return null;
@@ -118,7 +125,17 @@ final class ComputingDecoder implements Decoder {
     }
   }
 
-  private String explain(int field) {
-    return fields.get(field).name() + " fails: " + failures[field];
+  /** For a computed field, its inputs and what went wrong. */
+  @Override
+  public String illegalValue() {
+    if (failed < 0) {
+      return members.illegalValue();
+    }
+    StringJoiner found = new StringJoiner(", ");
+    for (int input : computations[failed].formula().inputs()) {
+      Field read = fields.get(input);
+      found.add(read.name() + " = " + read.literal(Objects.toString(values[input], null)));
+    }
+    return Reasons.value(found.toString()) + " (" + Reasons.value(failures[failed]) + ")";
   }
 }

@@ -25,8 +25,8 @@ public final class Decoders {
     if (job.members().size() == job.fields().size()) {
       return members;
     }
-    Decoder computing = new ComputingDecoder(job, members);
-    return peekComputes(job) ? new FullDecoder(job, computing::decode) : computing;
+    ComputingDecoder computing = new ComputingDecoder(job, members);
+    return peekComputes(job) ? new FullDecoder(job, computing) : computing;
   }
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */

@@ -57,4 +57,9 @@ final class FullDecoder implements Decoder {
   public String decode(byte[] buffer, int start, int length, Event into) {
     return values.decode(buffer, start, length, into);
   }
+
+  @Override
+  public String illegalValue() {
+    return values.illegalValue();
+  }
 }

@@ -5,6 +5,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
+import dev.weir.query.json.IllegalValue;
 import dev.weir.query.json.KeyReader;
 import dev.weir.query.json.NameSearch;
 import dev.weir.query.json.Validator;
@@ -22,6 +23,7 @@ public final class JsonDecoder implements Decoder {
 
   private final List<Field> fields;
   private final FieldReader[] readers;
+  private final IllegalValue illegal = new IllegalValue();
   private final int[] strata;
   private final int[] summed;
   private final boolean peeksSizes;
@@ -104,6 +106,7 @@ public final class JsonDecoder implements Decoder {
     int end = start + length;
     String problem = validator.check(buffer, start, end);
     if (problem != null) {
+      illegal.set(buffer, Validator.ABSENT, end);
       return problem;
     }
     for (int field = 0; field < readers.length; field++) {
@@ -111,11 +114,17 @@ public final class JsonDecoder implements Decoder {
       if (at == Validator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
         // The validator has passed the value, so only null begins with an n.
         if (!fields.get(field).optional() || (at != Validator.ABSENT && buffer[at] != 'n')) {
+          illegal.set(buffer, at, end);
           return at == Validator.ABSENT ? readers[field].missing() : readers[field].illegal();
         }
         into.setNull(field);
       }
     }
     return null;
+  }
+
+  @Override
+  public String illegalValue() {
+    return illegal.text();
   }
 }

@@ -7,4 +7,7 @@ public interface ValueReader {
 
   /** As {@link dev.weir.core.job.Decoder#decode}. */
   String decode(byte[] buffer, int start, int length, Event into);
+
+  /** As {@link dev.weir.core.job.Decoder#illegalValue}. */
+  String illegalValue();
 }

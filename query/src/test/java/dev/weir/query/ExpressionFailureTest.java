@@ -63,7 +63,7 @@ class ExpressionFailureTest {
   @Test
   void aValueFailsIfAnyOfItsUsesNeedsIt() {
     assertThat(decode(job("COUNT(1 / zero) FILTER (WHERE zero > 0), COUNT(1/zero)", "TRUE", "")))
-        .contains("by zero");
+        .isEqualTo("1 / zero cannot be computed: zero = 0 (/ by zero)");
   }
 
   @Test
@@ -99,6 +99,8 @@ class ExpressionFailureTest {
   private static String decode(Job job) {
     byte[] value = EVENT.getBytes(UTF_8);
     byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
-    return Decoders.of(job).decode(padded, 0, value.length, new Event(job.fields().size()));
+    Decoder decoder = Decoders.of(job);
+    String reason = decoder.decode(padded, 0, value.length, new Event(job.fields().size()));
+    return reason == null ? null : reason + ": " + decoder.illegalValue();
   }
 }

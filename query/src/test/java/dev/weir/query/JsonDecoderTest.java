@@ -58,10 +58,11 @@ class JsonDecoderTest {
       textBlock =
           """
           'a':{'cost_micros':1}           | cost_micros is missing
-          'cost_micros':1000001           | cost_micros is ill-formed or out of range
-          'cost_micros':1.0               | cost_micros is ill-formed or out of range
-          'cost_micros':1,'type':'view'   | type is ill-formed or out of range
-          'cost_micros':1,'region':''     | region is ill-formed or out of range
+          'cost_micros':1000001           | cost_micros must be an integer from 0 to 1000000. Found: 1000001
+          'cost_micros':1.0               | cost_micros must be an integer from 0 to 1000000. Found: 1.0
+          'cost_micros':1,'type':'view'   | type must be one of impression, click. Found: "view"
+          'cost_micros':1,'region':''     | region must be text that is not empty. Found: ""
+          'cost_micros':[1]               | cost_micros must be an integer from 0 to 1000000. Found: [...]
           'cost_micros':01                | malformed JSON
           'cost_micros':1,                | malformed JSON
           'cost_micros':1,'a':[1}         | malformed JSON
@@ -69,7 +70,7 @@ class JsonDecoderTest {
           'cost_micros':1}{               | more after the JSON object
           """)
   void anInvalidEventIsGivenItsReason(String members, String reason) {
-    assertThat(decode(event(members))).isEqualTo(reason);
+    assertThat(explained(decode(event(members)), decoder)).isEqualTo(reason);
   }
 
   @ParameterizedTest
@@ -80,19 +81,29 @@ class JsonDecoderTest {
           """
           'a':1                 |
           'cost_micros':null    |
-          'cost_micros':19.99   | cost_micros is ill-formed or out of range
-          'cost_micros':-5      | cost_micros is ill-formed or out of range
-          'cost_micros':1000001 | cost_micros is ill-formed or out of range
-          'cost_micros':'5'     | cost_micros is ill-formed or out of range
+          'cost_micros':19.99   | cost_micros must be an integer from 0 to 1000000. Found: 19.99
+          'cost_micros':-5      | cost_micros must be an integer from 0 to 1000000. Found: -5
+          'cost_micros':1000001 | cost_micros must be an integer from 0 to 1000000. Found: 1000001
+          'cost_micros':'5'     | cost_micros must be an integer from 0 to 1000000. Found: "5"
           """)
   void anOptionalFieldMayBeAbsentOrNullButNotIllegal(String members, String reason) {
     String optional = JobFile.defaultText().replace("min: 0", "optional: true, min: 0");
     Slice slice = event(members);
+    JsonDecoder lenient = new JsonDecoder(JobFile.parse(optional));
 
-    assertThat(
-            new JsonDecoder(JobFile.parse(optional))
-                .decode(slice.buffer(), 0, slice.length(), event))
+    assertThat(explained(lenient.decode(slice.buffer(), 0, slice.length(), event), lenient))
         .isEqualTo(reason);
+  }
+
+  private static String explained(String reason, JsonDecoder by) {
+    return by.illegalValue() == null ? reason : reason + ". Found: " + by.illegalValue();
+  }
+
+  @Test
+  void onlyTheStartOfALongValueIsQuoted() {
+    decode(event("'cost_micros':'" + "名".repeat(5000) + "'"));
+
+    assertThat(decoder.illegalValue()).isEqualTo("\"" + "名".repeat(79) + "...");
   }
 
   @Test

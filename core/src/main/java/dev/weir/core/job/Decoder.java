@@ -6,7 +6,7 @@ package dev.weir.core.job;
  * <p>No method throws on any input, and each is a pure function of the bytes that it is given,
  * because replay must see what the reader saw. Buffers have at least {@link #PADDING} readable
  * bytes of arbitrary content after the slice, so code may load whole words. A JSON job without
- * expressions allocates nothing for a valid event.
+ * expressions allocates nothing to read an event.
  */
 public interface Decoder {
 
@@ -40,4 +40,12 @@ public interface Decoder {
    * @return null if the event is valid; otherwise why not, and the fields are unspecified
    */
   String decode(byte[] buffer, int start, int length, Event into);
+
+  /**
+   * The start of the value that made the last decode fail, or null if no one value did. Ask before
+   * the buffer changes. It is apart from the reason because few invalid events get a dead letter.
+   */
+  default String illegalValue() {
+    return null;
+  }
 }

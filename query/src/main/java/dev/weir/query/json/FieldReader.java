@@ -3,6 +3,7 @@ package dev.weir.query.json;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
+import dev.weir.query.Reasons;
 
 /**
  * Sets one field of an {@link Event} from raw bytes, if they hold a legal value for it. Nothing is
@@ -16,7 +17,7 @@ public final class FieldReader {
 
   // Made in advance, so that a flood of invalid events allocates nothing either.
   private final String missing;
-  private final String illegal;
+  private final String rule;
 
   /** Holds text that is not plain ASCII. It grows to the longest such text and is then reused. */
   private byte[] unescaped = new byte[64];
@@ -25,8 +26,8 @@ public final class FieldReader {
     this.index = index;
     this.field = field;
     this.values = field.values().stream().map(Literal::new).toArray(Literal[]::new);
-    missing = field.name() + " is missing";
-    illegal = field.name() + " is ill-formed or out of range";
+    missing = Reasons.missing(field);
+    rule = Reasons.rule(field);
   }
 
   /** Why an event without this field is invalid. */
@@ -36,7 +37,7 @@ public final class FieldReader {
 
   /** Why an event is invalid if this field cannot be read. */
   public String illegal() {
-    return illegal;
+    return rule;
   }
 
   /** Reads the JSON value that begins at a position, in an event that stops at {@code end}. */

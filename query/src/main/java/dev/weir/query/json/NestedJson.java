@@ -55,6 +55,7 @@ public final class NestedJson implements ValueReader {
 
   private final List<Field> fields;
   private final FieldReader[] readers;
+  private final IllegalValue illegal = new IllegalValue();
   private final int[] valueStarts;
   private final Level top;
 
@@ -75,6 +76,7 @@ public final class NestedJson implements ValueReader {
     int end = start + length;
     String problem = top.validator.check(buffer, start, end);
     if (problem != null) {
+      illegal.set(buffer, Validator.ABSENT, end);
       return problem;
     }
     Arrays.fill(valueStarts, Validator.ABSENT);
@@ -83,11 +85,17 @@ public final class NestedJson implements ValueReader {
       int at = valueStarts[field];
       if (at == Validator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
         if (!fields.get(field).optional() || (at != Validator.ABSENT && buffer[at] != 'n')) {
+          illegal.set(buffer, at, end);
           return at == Validator.ABSENT ? readers[field].missing() : readers[field].illegal();
         }
         into.setNull(field);
       }
     }
     return null;
+  }
+
+  @Override
+  public String illegalValue() {
+    return illegal.text();
   }
 }
