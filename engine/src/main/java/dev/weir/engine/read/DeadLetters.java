@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.Scanner;
 import dev.weir.engine.Context;
 import dev.weir.engine.kafka.Json;
@@ -11,15 +12,18 @@ final class DeadLetters implements Scanner.Rejects {
 
   private static final int PER_SECOND = 20;
 
-  private record Letter(String topic, int partition, long offset, String reason) {}
+  private record Letter(String topic, int partition, long offset, String reason, String value) {}
 
   private final Context context;
+  private final Decoder decoder;
   private final Counter invalid;
   private long second;
   private int sent;
 
-  DeadLetters(Context context) {
+  /** The decoder is the one that finds the lane's invalid events. */
+  DeadLetters(Context context, Decoder decoder) {
     this.context = context;
+    this.decoder = decoder;
     invalid =
         Counter.builder("weir.events.invalid")
             .description("Invalid events among those decoded")
@@ -35,7 +39,9 @@ final class DeadLetters implements Scanner.Rejects {
     second = now;
     if (sent < PER_SECOND) {
       sent++;
-      Letter letter = new Letter(context.layout().job().topic(), partition, offset, reason);
+      Letter letter =
+          new Letter(
+              context.layout().job().topic(), partition, offset, reason, decoder.illegalValue());
       context
           .bulkProducer()
           .send(new ProducerRecord<>(context.topics().deadLetters(), Json.write(letter)));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.control.Plans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.read.Checkpoint;
@@ -75,13 +76,14 @@ final class Lane implements Worker.Task {
     meter = new BusyMeter(shared.cpu());
     brokers = new Brokers(context.kafka(), job.topic());
     outbox = new KafkaOutbox(context, shared.onSaved(), brokers::wakeUp, shared.outboxBytes());
+    Decoder decoder = Decoders.of(job);
     Scanner.Setup scanning =
         new Scanner.Setup(
             context.layout(),
-            Decoders.of(job),
+            decoder,
             context.charter().seed(),
             context.charter().shards(),
-            new DeadLetters(context));
+            new DeadLetters(context, decoder));
     SplittableRandom ids = new SplittableRandom(new SecureRandom().nextLong());
     reader = new Reader(new Reader.Setup(scanning, context.exact(), outbox, ids::nextLong));
     reader.room(shared.room());

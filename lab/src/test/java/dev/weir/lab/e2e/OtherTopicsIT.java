@@ -1,15 +1,20 @@
 package dev.weir.lab.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.Child;
+import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.WindowSummary;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -77,6 +82,42 @@ class OtherTopicsIT {
               .orElseThrow();
       assertThat(site.run("recount", "--from", fromMs - 10_000, "--to", toMs).lines()).hasSize(4);
     }
+  }
+
+  @Test
+  void aDeadLetterNamesTheFieldTheRuleAndTheValue() throws Exception {
+    try (Site site = new Site(folder, "2s", ORDERS);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      String order =
+          "{\"shop\":{\"country\":\"c1\"},\"paid\":true,\"at\":0,\"rate\":%s,\"price\":%s}";
+      producer.send(new ProducerRecord<>(site.input(), order.formatted("1", "12.505"))).get();
+      producer.send(new ProducerRecord<>(site.input(), order.formatted("1e9", "1e9"))).get();
+      site.startNode("--start=earliest");
+      site.awaitWindows(all -> all.stream().anyMatch(w -> w.reasons().contains("invalid_input")));
+
+      await().atMost(Site.PATIENCE).until(() -> deadLetters(site).size() >= 2);
+      assertThat(deadLetters(site))
+          .anyMatch(letter -> letter.contains("scale 2, at least 0.00\",\"value\":\"12.505\""))
+          .anyMatch(
+              letter ->
+                  letter.matches(".*price . rate cannot be computed.*rate = 1000000000.00.*"));
+    }
+  }
+
+  private static List<String> deadLetters(Site site) {
+    List<String> letters = new ArrayList<>();
+    try (Feed<String> feed =
+        new Feed<>(
+            site.kafka(),
+            site.topics().deadLetters(),
+            0,
+            (value, timeMs) -> Optional.of(new String(value, UTF_8)))) {
+      while (!feed.isCaughtUp()) {
+        letters.addAll(feed.poll());
+      }
+    }
+    return letters;
   }
 
   @Test
