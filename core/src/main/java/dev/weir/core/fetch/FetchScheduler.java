@@ -11,6 +11,7 @@ import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.read.Bundle;
 import dev.weir.core.read.Bundle.Fetch;
 import dev.weir.core.read.Cursor;
+import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Block;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,7 @@ import java.util.WeakHashMap;
  * full responses, and leaves the connection free for other questions. When there is more to read,
  * the next fetch goes out before the last is scanned, so that broker and reader work at the same
  * time. No fetch asks for more than its connection has lately carried in about a round, so a slow
- * broker never holds a cursor for long.
+ * broker never holds a cursor for long. A congested connection rests while a window is closing.
  */
 final class FetchScheduler {
 
@@ -57,30 +58,7 @@ final class FetchScheduler {
 
   private record Arrival(Cursor cursor, Fetch fetch, Fetched<?> fetched) {}
 
-  /** The exchange on one connection. */
-  private static final class Line {
-    boolean busy;
-    boolean moreWaits;
-    long askedMs;
-    long trustedMs;
-    int turn;
-
-    // The speed of its last two responses. One slow response may only be this node's own pause.
-    double bytesPerMs = Double.POSITIVE_INFINITY;
-    double earlierBytesPerMs = Double.POSITIVE_INFINITY;
-
-    /** A quick response shows only that the connection can carry at least so much. */
-    void measure(double bytes, double tookMs, double roundMs) {
-      earlierBytesPerMs = bytesPerMs;
-      double seen = bytes / Math.max(1, tookMs);
-      bytesPerMs = tookMs > roundMs ? seen : Math.max(bytesPerMs, seen);
-    }
-
-    double mostBytes(double roundMs) {
-      return 1.5 * roundMs * Math.max(bytesPerMs, earlierBytesPerMs);
-    }
-  }
-
+  private final Reader reader;
   private final Bundle bundle;
   private final InputLog log;
   private final IdleProofs proofs;
@@ -96,14 +74,11 @@ final class FetchScheduler {
   private long endsAskedMs;
 
   FetchScheduler(
-      Bundle bundle,
-      InputLog log,
-      IdleProofs proofs,
-      FetchSizes sizes,
-      InputFeed.LossListener losses) {
+      Reader reader, Bundle bundle, InputLog log, FetchSizes sizes, InputFeed.LossListener losses) {
+    this.reader = reader;
     this.bundle = bundle;
     this.log = log;
-    this.proofs = proofs;
+    proofs = new IdleProofs(reader, bundle, log);
     this.sizes = sizes;
     this.losses = losses;
     windowEnds = new WindowEnds(log, outOfRange::add);
@@ -126,6 +101,12 @@ final class FetchScheduler {
           log.doubt(entry.getKey().broker());
         }
         continue;
+      }
+      if (line.isCongested(nowMs)) {
+        entry.getValue().removeIf(led -> reader.isOtherWindowClosing(led.cursor(), nowMs));
+        if (entry.getValue().isEmpty()) {
+          continue;
+        }
       }
       long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + pauseMs;
       for (Led led : entry.getValue()) {
@@ -292,7 +273,7 @@ final class FetchScheduler {
     line.moreWaits &= progressed;
     if (progressed) {
       line.trustedMs = line.askedMs;
-      line.measure(bytes, (double) (log.nowMs() - line.askedMs), bundle.roundMs());
+      line.measure(bytes, bundle.roundMs(), log.nowMs());
     } else if (line.askedMs - line.trustedMs > SUSPECT_SILENCE_MS) {
       line.trustedMs = line.askedMs;
       log.doubt(connection.broker());

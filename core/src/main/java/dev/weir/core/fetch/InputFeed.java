@@ -30,7 +30,7 @@ public final class InputFeed {
     FetchSizes sizes = new FetchSizes();
     schedulers =
         reader.bundles().stream()
-            .map(b -> new FetchScheduler(b, log, new IdleProofs(reader, b, log), sizes, losses))
+            .map(b -> new FetchScheduler(reader, b, log, sizes, losses))
             .toList();
   }
 

@@ -244,6 +244,18 @@ public final class Reader {
     }
   }
 
+  /**
+   * Whether a window that a cursor has no part in is waiting to be published. Its partials and
+   * results go through the same brokers as the input, so a cursor on a congested one should wait.
+   */
+  public boolean isOtherWindowClosing(Cursor cursor, long nowMs) {
+    long closedMs = schedule.windowOf(nowMs);
+    return !setup.keepsOrder()
+        && cursor.windowEndMs() != closedMs
+        && settledBeforeMs < closedMs
+        && nowMs - closedMs < Math.min(schedule.deadlineMs(), schedule.windowMs() / 5);
+  }
+
   /** Whether it is time to {@link #readPast} whatever holds up a cursor that can see no more. */
   public boolean mayReadPast(Cursor cursor, long nowMs) {
     return !setup.keepsOrder()
