@@ -28,9 +28,6 @@ import picocli.CommandLine.Option;
     description = "Compute past windows exactly from the log, and print their totals as CSV.")
 final class RecountCommand implements Callable<Integer> {
 
-  /** It waits for a window that is open now, but not for the future. */
-  private static final long MOST_CLOCK_ERROR_MS = 5000;
-
   @Mixin private KafkaOptions kafka = new KafkaOptions();
   @Mixin private JobOptions jobOptions = new JobOptions();
 
@@ -63,9 +60,6 @@ final class RecountCommand implements Callable<Integer> {
     long toMs = job.windowOf(askedToMs + job.windowMs() - 1);
     if (toMs <= fromMs) {
       throw new SetupException("No window starts between --from and --to. Give a longer range.");
-    }
-    if (toMs - job.windowMs() > System.currentTimeMillis() + MOST_CLOCK_ERROR_MS) {
-      throw new SetupException("--to " + to + " is in the future. Give a time that has passed.");
     }
     ExactTotals totals = new RangeRecount(settings, charter, job, query, fromMs, toMs).run();
     String range = Instant.ofEpochMilli(fromMs) + "," + Instant.ofEpochMilli(toMs);

@@ -17,7 +17,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * What every node of a job must agree on. Each new node proposes one, and the first in the job
- * topic holds for ever.
+ * topic holds for ever. If that is from a version which did not record the input's id, the first
+ * copy of it that has one takes its place.
  *
  * @param jobFile the text of the job file
  * @param firstWindowMs the start of the first window that is owed a result
@@ -72,6 +73,10 @@ public record Charter(
     return inputId == null || inputId.equals(topicId);
   }
 
+  Charter withInputId(String topicId) {
+    return new Charter(jobFile, firstWindowMs, seed, shards, topicId, format);
+  }
+
   /** A later format may not even parse, and must not be passed over as junk. */
   private static void requireKnownFormat(byte[] json, Topics topics) {
     int format = Json.parse(json, JsonNode.class).map(any -> any.path("format").asInt()).orElse(0);
@@ -96,16 +101,22 @@ public record Charter(
       TopicPartition partition = new TopicPartition(topics.job(), 0);
       consumer.assign(List.of(partition));
       long end = consumer.endOffsets(List.of(partition)).get(partition);
+      Charter first = null;
       while (consumer.position(partition) < end) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
-          requireKnownFormat(record.value(), topics);
-          Optional<Charter> charter = parse(record.value());
-          if (charter.isPresent()) {
-            return charter;
+          if (first == null) {
+            requireKnownFormat(record.value(), topics);
+          }
+          Charter found = parse(record.value()).orElse(null);
+          first = first == null ? found : first;
+          if (found != null
+              && found.inputId != null
+              && found.equals(first.withInputId(found.inputId))) {
+            return Optional.of(found);
           }
         }
       }
-      return Optional.empty();
+      return Optional.ofNullable(first);
     }
   }
 }

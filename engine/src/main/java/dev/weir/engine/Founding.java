@@ -193,16 +193,15 @@ final class Founding {
     if (charter.isEmpty()) {
       int shards = job.shards() > 0 ? job.shards() : defaultShards();
       long startMs = startMs(options.startMs(), clock.nowMs());
-      String inputId = persist(() -> describe(job.topic())).topicId().toString();
       Charter proposal =
-          new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards, inputId);
+          new Charter(options.jobFile(), job.windowOf(startMs), options.seed(), shards, inputId());
       await(producer.send(proposal.toRecord(job)));
     }
     while (charter.isEmpty()) {
       charter = persist(() -> Charter.read(kafka, topics));
     }
     requireSameJob(charter.get(), options.jobFile());
-    return charter.get();
+    return withInputId(charter.get(), producer);
   }
 
   private void requireSameJob(Charter charter, String jobFile) {
@@ -212,6 +211,22 @@ final class Founding {
                   + " topic %s has it), or give this job its own `namespace:`.")
               .formatted(job.namespace(), topics.job()));
     }
+  }
+
+  /** A job from before ids were recorded takes the topic that it finds to be its input. */
+  private Charter withInputId(Charter agreed, Producer<byte[], byte[]> producer) {
+    Charter charter = agreed;
+    if (charter.inputId() == null) {
+      await(producer.send(agreed.withInputId(inputId()).toRecord(job)));
+    }
+    while (charter.inputId() == null) {
+      charter = persist(() -> Charter.read(kafka, topics)).orElse(agreed);
+    }
+    return charter;
+  }
+
+  private String inputId() {
+    return persist(() -> describe(job.topic())).topicId().toString();
   }
 
   private int defaultShards() {

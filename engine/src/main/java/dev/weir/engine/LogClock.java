@@ -24,6 +24,7 @@ public final class LogClock implements Worker.Task {
 
   private static final long RETRY_MS = 20;
 
+  private static final long FIRST_READING_PATIENCE_MS = 3000;
   private static final long QUICK_SURVEY_MS = 250;
   private static final long LONGEST_GAP_MS = 20_000;
   private static final long SILENCE_MS = 2000;
@@ -64,8 +65,13 @@ public final class LogClock implements Worker.Task {
     return recoveredMs;
   }
 
-  boolean hasBeenRead() {
-    return dials.values().stream().anyMatch(dial -> dial.passedMs > 0);
+  /** Waits a little for a broker's stamp, before which the time is only this machine's guess. */
+  public void awaitFirstReading() {
+    long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
+    while (dials.values().stream().noneMatch(dial -> dial.passedMs > 0)
+        && monotonicMs() < giveUpMs) {
+      Worker.rest(10);
+    }
   }
 
   @Override

@@ -36,7 +36,6 @@ public final class Node implements AutoCloseable {
   /** For {@link Options#startMs}: the oldest event that the log holds. */
   public static final long EARLIEST = Long.MIN_VALUE;
 
-  private static final long CLOCK_PATIENCE_MS = 3000;
   private static final int MOST_CONTROL_REQUESTS = 5;
 
   /** The longest that a stopping node waits for a result once its window has ended. */
@@ -109,9 +108,7 @@ public final class Node implements AutoCloseable {
     closers.push(new Worker("clock", clock, failure)::close);
     Producer<byte[], byte[]> producer = producer(kafka, MOST_CONTROL_REQUESTS);
     closers.push(() -> producer.close(Duration.ofMillis(200)));
-    for (long waitedMs = 0; !clock.hasBeenRead() && waitedMs < CLOCK_PATIENCE_MS; waitedMs += 10) {
-      Worker.rest(10);
-    }
+    clock.awaitFirstReading();
     charter = founding.agree(producer, options, clock);
     founding.createShardedTopics(charter);
     CloseTimes closeTimes = new CloseTimes();

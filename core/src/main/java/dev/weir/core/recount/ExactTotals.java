@@ -1,15 +1,15 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
-import dev.weir.core.job.Job;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.Block;
 import java.math.BigDecimal;
-import java.util.ArrayList;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,96 +17,154 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * One query's totals by group over any amount of input. Each partial is added by itself, in
- * decimal, so no total is too large to be exact. One thread at a time.
+ * One query's totals by group over any amount of input. It adds events one by one in whole numbers,
+ * and not through partials, so no name is too long and no sum too large. One thread owns an
+ * instance.
  */
 public final class ExactTotals {
 
-  /** No partial of an {@link ExactScan} has as many strata or rows. */
-  private static final int ROOM = 1 << 24;
+  // What comes before each value in a group's key.
+  private static final int NULL = -1;
+  private static final int NUMBER = -2;
 
-  private final Query query;
-  private final List<Aggregate> aggregates;
   private final Layout layout;
+  private final Query query;
+  private final Decoder decoder;
+  private final int[] stratumFields;
+  private final int[] groupFields;
+  private final List<Aggregate> aggregates;
+  private final Map<ByteBuffer, Group> groups = new HashMap<>();
 
-  /** For each aggregate its sum, or null if it has had no values. */
-  private final Map<List<String>, BigDecimal[]> groups = new HashMap<>();
+  // The event in hand. They are reused, so that a known group allocates nothing.
+  private final Event event;
+  private final Event keyFields;
+  private ByteBuffer groupKey = ByteBuffer.allocate(64);
 
   private long events;
   private long invalid;
 
-  public ExactTotals(Job job, Query query) {
+  public ExactTotals(Layout layout, Query query, Decoder decoder) {
+    this.layout = layout;
     this.query = query;
+    this.decoder = decoder;
+    stratumFields = layout.job().strata().stream().mapToInt(Integer::intValue).toArray();
+    groupFields = query.groupBy().stream().mapToInt(Integer::intValue).toArray();
     aggregates =
         query.measures().stream()
             .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+            .flatMap(each -> Stream.concat(Stream.of(each), layout.valuesIn(each).stream()))
             .distinct()
             .toList();
-    List<Measure> unscaled =
-        aggregates.stream().map(each -> Measure.of("" + aggregates.indexOf(each), each)).toList();
-    layout =
-        ExactJob.layout(
-            job,
-            List.of(
-                new Query(
-                    query.name(),
-                    query.groupBy(),
-                    query.where(),
-                    unscaled,
-                    query.target(),
-                    query.confidence(),
-                    query.deadlineMs())));
+    event = new Event(layout.job().fields().size());
+    keyFields = new Event(layout.job().fields().size());
   }
 
-  /** What to scan with, for one shard. */
-  public Layout layout() {
-    return layout;
-  }
-
-  /** Adds a partial, unless it is {@linkplain Obstacle#TOO_LARGE too large} to be exact. */
-  public boolean add(Partial partial) {
-    Result result = ExactJob.result(layout, partial.windowMs(), 0, List.of(partial), ROOM);
-    if (!ExactJob.isExact(result.answers().get(0))) {
-      return false;
+  public void add(Block block) {
+    if (block.events() > 0) {
+      for (Block.Events at = block.open(); at.next(); ) {
+        addEvent(at);
+      }
     }
-    events += result.events();
-    invalid += result.eventsInvalid();
-    for (Result.Row row : result.answers().get(0).rows()) {
-      BigDecimal[] sums =
-          groups.computeIfAbsent(
-              new ArrayList<>(row.group()), group -> new BigDecimal[aggregates.size()]);
-      for (int i = 0; i < sums.length; i++) {
-        Bound bound = row.measures().get(i);
-        if (!bound.equals(Bound.UNDEFINED)) {
-          BigDecimal value = BigDecimal.valueOf((long) bound.estimate());
-          sums[i] = sums[i] == null ? value : sums[i].add(value);
+  }
+
+  private void addEvent(Block.Events at) {
+    events++;
+    boolean valid = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event) == null;
+    if (!valid) {
+      invalid++;
+      event.clear();
+    }
+    boolean keyed = decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields);
+    if (keyed) {
+      takeKeyFields();
+    }
+    if ((keyed || valid) && query.where().test(event)) {
+      Group group = groupOfEvent();
+      for (int i = 0; i < aggregates.size(); i++) {
+        Aggregate aggregate = aggregates.get(i);
+        if (aggregate.filter().test(event)) {
+          group.add(i, aggregate.field() == Aggregate.COUNT ? 1 : event.number(aggregate.field()));
         }
       }
     }
-    return true;
+  }
+
+  /** A well-formed key is the authority for its fields. */
+  private void takeKeyFields() {
+    for (int field : stratumFields) {
+      if (keyFields.isNumber(field)) {
+        event.setNumber(field, keyFields.number(field));
+      } else {
+        event.setText(
+            field,
+            keyFields.textBuffer(field),
+            keyFields.textStart(field),
+            keyFields.textLength(field));
+      }
+    }
+  }
+
+  private Group groupOfEvent() {
+    spellGroupKey();
+    Group group = groups.get(groupKey);
+    if (group == null) {
+      group = new Group(query.groupBy().stream().map(event::text).toList(), aggregates.size());
+      groups.put(ByteBuffer.wrap(Arrays.copyOf(groupKey.array(), groupKey.limit())), group);
+    }
+    return group;
+  }
+
+  private void spellGroupKey() {
+    int mostBytes = 0;
+    for (int field : groupFields) {
+      mostBytes += Integer.BYTES + Math.max(Long.BYTES, event.textLength(field));
+    }
+    groupKey =
+        mostBytes > groupKey.capacity() ? ByteBuffer.allocate(2 * mostBytes) : groupKey.clear();
+    for (int field : groupFields) {
+      if (!event.has(field)) {
+        groupKey.putInt(NULL);
+      } else if (event.isNumber(field)) {
+        groupKey.putInt(NUMBER).putLong(event.number(field));
+      } else {
+        int length = event.textLength(field);
+        groupKey.putInt(length).put(event.textBuffer(field), event.textStart(field), length);
+      }
+    }
+    groupKey.flip();
+  }
+
+  /** Adds the totals of other input, and takes over their state. */
+  public ExactTotals absorb(ExactTotals other) {
+    events += other.events;
+    invalid += other.invalid;
+    other.groups.forEach((key, group) -> groups.merge(key, group, Group::absorb));
+    return this;
   }
 
   /** For each group, the query's measures: to 34 digits if they do not end sooner, or null. */
   public Map<List<String>, List<BigDecimal>> rows() {
     Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
-    groups.forEach(
-        (group, sums) -> {
-          BigDecimal[] values = new BigDecimal[query.measures().size()];
-          Arrays.setAll(values, i -> value(query.measures().get(i), sums));
-          rows.put(group, Arrays.asList(values));
-        });
+    for (Group group : groups.values()) {
+      rows.put(group.values, query.measures().stream().map(each -> value(each, group)).toList());
+    }
     return rows;
   }
 
-  private BigDecimal value(Measure measure, BigDecimal[] sums) {
-    BigDecimal top = sums[aggregates.indexOf(measure.numerator())];
-    BigDecimal bottom =
-        measure.denominator().isEmpty()
-            ? BigDecimal.ONE
-            : sums[aggregates.indexOf(measure.denominator().get())];
-    return top == null || bottom == null || bottom.signum() == 0
-        ? null
-        : measure.factor().apply(top, bottom);
+  private BigDecimal value(Measure measure, Group group) {
+    boolean hasValues =
+        layout
+            .valuesIn(measure.numerator())
+            .map(count -> sum(count, group).signum() > 0)
+            .orElse(true);
+    BigDecimal bottom = measure.denominator().map(each -> sum(each, group)).orElse(BigDecimal.ONE);
+    return hasValues && bottom.signum() != 0
+        ? measure.factor().apply(sum(measure.numerator(), group), bottom)
+        : null;
+  }
+
+  private BigDecimal sum(Aggregate aggregate, Group group) {
+    return new BigDecimal(group.sum(aggregates.indexOf(aggregate)));
   }
 
   public long events() {
@@ -115,5 +173,37 @@ public final class ExactTotals {
 
   public long invalid() {
     return invalid;
+  }
+
+  /** A group's sums. Each is kept in a long, and carried over when that would overflow. */
+  private static final class Group {
+    private final List<String> values;
+    private final long[] recent;
+    private final BigInteger[] carried;
+
+    Group(List<String> values, int sums) {
+      this.values = values;
+      recent = new long[sums];
+      carried = new BigInteger[sums];
+      Arrays.fill(carried, BigInteger.ZERO);
+    }
+
+    void add(int index, long amount) {
+      try {
+        recent[index] = Math.addExact(recent[index], amount);
+      } catch (ArithmeticException overflow) {
+        carried[index] = sum(index);
+        recent[index] = amount;
+      }
+    }
+
+    BigInteger sum(int index) {
+      return carried[index].add(BigInteger.valueOf(recent[index]));
+    }
+
+    Group absorb(Group other) {
+      Arrays.setAll(carried, index -> carried[index].add(other.sum(index)));
+      return this;
+    }
   }
 }

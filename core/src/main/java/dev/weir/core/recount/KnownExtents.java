@@ -2,55 +2,146 @@ package dev.weir.core.recount;
 
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Extent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * What the results of a run of windows say about its input. The log alone cannot show that it has
- * lost its tail, but it can be held to the offsets that readers saw at the time.
+ * What the results of a run of windows, and of the window before it, say about its input. The log
+ * alone cannot show that it has lost its tail, but a {@link CheckedRead} can hold it to the offsets
+ * that readers saw at the time.
  */
 public final class KnownExtents {
 
-  private final long firstWindowMs;
-  private final long lastWindowMs;
-  private final NavigableMap<Integer, Extent> byPartition = new TreeMap<>();
-  private OptionalLong lossyWindowMs = OptionalLong.empty();
+  /** The topic that has the input's name now, and whether the job began on it. */
+  public record Input(String id, boolean isOriginal, int partitions) {}
 
-  public KnownExtents(long firstWindowMs, long lastWindowMs) {
-    this.firstWindowMs = firstWindowMs;
-    this.lastWindowMs = lastWindowMs;
+  private final long fromMs;
+  private final long toMs;
+  private final long windowMs;
+  private final Input input;
+  private final NavigableMap<Long, Window> windows = new TreeMap<>();
+
+  /** For the windows that start in [fromMs, toMs), each of which is {@code windowMs} long. */
+  public KnownExtents(long fromMs, long toMs, long windowMs, Input input) {
+    this.fromMs = fromMs;
+    this.toMs = toMs;
+    this.windowMs = windowMs;
+    this.input = input;
   }
 
-  /** Takes a merger's decision, and says whether it is about one of these windows. */
+  /** Takes one shard's decision, and says whether it is about a window that matters. */
   public boolean add(Decision decision) {
-    long windowMs = decision.windowMs();
-    if (windowMs < firstWindowMs || windowMs > lastWindowMs) {
+    long startMs = decision.windowMs();
+    if (startMs < fromMs - windowMs || startMs >= toMs) {
       return false;
     }
-    for (Decision.Used used : decision.used()) {
-      Extent own = used.extent();
-      long from = windowMs == firstWindowMs ? own.from() : Extent.UNKNOWN_START;
-      Extent ofRun = new Extent(from, own.to(), own.closed() && windowMs == lastWindowMs);
-      byPartition.merge(used.partition(), ofRun, Extent::with);
-      if (used.lossy()) {
-        lossyWindowMs = OptionalLong.of(windowMs);
-      }
+    // Without an id, a decision's offsets may be those of a topic that has since been replaced.
+    if (!decision.used().isEmpty() && (input.isOriginal() || !decision.inputId().isEmpty())) {
+      Window window = windows.computeIfAbsent(startMs, start -> new Window());
+      window.isReplaced |= !decision.inputId().isEmpty() && !decision.inputId().equals(input.id());
+      decision.used().forEach(window::add);
+      window.isReplaced |= window.partitions() > input.partitions();
     }
     return true;
   }
 
-  public Extent of(int partition) {
-    return byPartition.getOrDefault(partition, Extent.UNKNOWN);
+  public Input input() {
+    return input;
   }
 
-  /** How many partitions the input had; 0 if no decision was found. */
-  public int partitions() {
-    return byPartition.isEmpty() ? 0 : byPartition.lastKey() + 1;
+  /** Whether a decision says which offsets a window's result covered. */
+  public boolean has(long startMs) {
+    return windows.containsKey(startMs);
   }
 
-  /** A window in which a reader found that input was gone for good. */
-  public OptionalLong lossyWindowMs() {
-    return lossyWindowMs;
+  /** A window's offsets in a partition. It begins where the one before it was closed. */
+  public Extent of(long startMs, int partition) {
+    Window window = windows.get(startMs);
+    Extent own =
+        window == null || partition >= window.partitions()
+            ? Extent.UNKNOWN
+            : window.extent(partition);
+    Extent before = before(startMs, partition);
+    return new Extent(
+        before.closed() ? before.to() : own.from(), Math.max(before.to(), own.to()), own.closed());
+  }
+
+  /** What the previous window's result can be relied on for. */
+  private Extent before(long startMs, int partition) {
+    Window previous = windows.get(startMs - windowMs);
+    if (previous == null || previous.isReplaced) {
+      return Extent.UNKNOWN;
+    }
+    if (partition >= previous.partitions()) {
+      return Extent.BEFORE_FIRST_OFFSET;
+    }
+    return previous.isLossy(partition) ? Extent.UNKNOWN : previous.extent(partition);
+  }
+
+  /**
+   * The windows whose results show that input is gone for good, oldest first. A result is also
+   * marked lossy if it follows stragglers. Those are safe in the log, so that is no such loss.
+   */
+  public List<Long> lostWindows() {
+    List<Long> lost = new ArrayList<>();
+    windows
+        .tailMap(fromMs, true)
+        .forEach(
+            (startMs, window) -> {
+              boolean isLost = window.isReplaced;
+              for (int partition = 0; partition < window.partitions(); partition++) {
+                Extent before = before(startMs, partition);
+                boolean followsStragglers =
+                    before.closed() && window.extent(partition).from() > before.to();
+                isLost |= window.isLossy(partition) && !followsStragglers;
+              }
+              if (isLost) {
+                lost.add(startMs);
+              }
+            });
+    return lost;
+  }
+
+  /** What all shards say of one window. It is packed, since a day can have millions of extents. */
+  private static final class Window {
+    private static final int CLOSED = 1;
+    private static final int LOSSY = 2;
+
+    private long[] froms = {};
+    private long[] tos = {};
+    private byte[] flags = {};
+
+    /** Whether its offsets are those of another topic. */
+    private boolean isReplaced;
+
+    void add(Decision.Used used) {
+      int partition = used.partition();
+      if (partition >= partitions()) {
+        int had = partitions();
+        froms = Arrays.copyOf(froms, partition + 1);
+        Arrays.fill(froms, had, froms.length, Extent.UNKNOWN_START);
+        tos = Arrays.copyOf(tos, partition + 1);
+        flags = Arrays.copyOf(flags, partition + 1);
+      }
+      Extent both = extent(partition).with(used.extent());
+      froms[partition] = both.from();
+      tos[partition] = both.to();
+      flags[partition] |= (byte) ((both.closed() ? CLOSED : 0) | (used.lossy() ? LOSSY : 0));
+    }
+
+    int partitions() {
+      return flags.length;
+    }
+
+    Extent extent(int partition) {
+      return new Extent(froms[partition], tos[partition], (flags[partition] & CLOSED) != 0);
+    }
+
+    boolean isLossy(int partition) {
+      return (flags[partition] & LOSSY) != 0;
+    }
   }
 }

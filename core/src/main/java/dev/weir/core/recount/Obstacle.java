@@ -6,8 +6,8 @@ import java.util.Locale;
 public enum Obstacle {
   INPUT_DELETED("retention has deleted some of its input"),
   INPUT_LOST(
-      "the log has lost some of its input, or holds events that no broker stamped; the topic may"
-          + " have been truncated, compacted or created again"),
+      "the log has lost some of its input, or holds events that no broker stamped in time; the"
+          + " topic may have been truncated, compacted or created again"),
   TOO_LARGE("it has more groups, longer names or larger sums than can be kept exactly"),
   NO_DECISION("the record of which offsets its result covered is gone from the decisions topic");
 

@@ -46,6 +46,7 @@ public final class RecountBacklog {
   private record Incomplete(BitSet shards, Need need) {}
 
   private final Job job;
+  private final String recountsId;
   private final long[] resultOffsets;
   private final NavigableMap<Long, Incomplete> incomplete = new TreeMap<>();
   private final Map<Need, NavigableSet<Long>> waiting = new EnumMap<>(Need.class);
@@ -53,8 +54,10 @@ public final class RecountBacklog {
   /** Its resume offset is in shard 0's partition of the recounts topic. */
   private Ledger settled;
 
-  public RecountBacklog(Job job, int shards, long firstWindowMs) {
+  /** An empty backlog, for the recounts topic that Kafka knows by this id. */
+  public RecountBacklog(Job job, int shards, long firstWindowMs, String recountsId) {
     this.job = job;
+    this.recountsId = recountsId;
     resultOffsets = new long[shards];
     settled = Ledger.startingAt(firstWindowMs);
     Stream.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED).forEach(n -> waiting.put(n, new TreeSet<>()));
@@ -147,13 +150,21 @@ public final class RecountBacklog {
     incomplete.forEach(
         (windowMs, seen) ->
             out.number(windowMs).bytes(seen.shards().toByteArray()).text(seen.need().name()));
-    return out.seal();
+    return out.text(recountsId).seal();
   }
 
-  /** Empty if the bytes are anything else. */
-  public static Optional<RecountBacklog> parse(Job job, int shards, byte[] bytes) {
+  /**
+   * Empty if the bytes are anything else, or are about a recounts topic that has been deleted. What
+   * they call settled would then have to be recounted again.
+   */
+  public static Optional<RecountBacklog> parse(
+      Job job, int shards, String recountsId, byte[] bytes) {
     return In.parse(
-        bytes, in -> in.number() == VERSION ? new RecountBacklog(job, shards, 0).read(in) : null);
+        bytes,
+        in ->
+            in.number() == VERSION
+                ? new RecountBacklog(job, shards, 0, recountsId).read(in)
+                : null);
   }
 
   private RecountBacklog read(In in) {
@@ -172,6 +183,7 @@ public final class RecountBacklog {
       incomplete.put(
           in.number(), new Incomplete(BitSet.valueOf(in.bytes()), Need.valueOf(in.text())));
     }
-    return this;
+    boolean hasId = in.remaining() > Integer.BYTES; // More than the checksum is left.
+    return !hasId || recountsId.equals(in.text()) ? this : null;
   }
 }

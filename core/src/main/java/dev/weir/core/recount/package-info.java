@@ -1,6 +1,9 @@
 /**
- * Recounts: past windows computed again exactly from the log. {@link
- * dev.weir.core.recount.RecountBacklog} says which, {@link dev.weir.core.recount.ExactScan} reads
- * one partition, and {@link dev.weir.core.recount.ExactJob} adds the partitions up.
+ * Recounts and bills: past windows computed again exactly from the log. {@link
+ * dev.weir.core.recount.RecountBacklog} says which windows need it. A {@link
+ * dev.weir.core.recount.CheckedRead} reads one partition and judges whether it is whole, against
+ * the {@link dev.weir.core.recount.KnownExtents}. It feeds an {@link
+ * dev.weir.core.recount.ExactScan} for a recount, or {@link dev.weir.core.recount.ExactTotals} for
+ * a bill.
  */
 package dev.weir.core.recount;

@@ -22,6 +22,7 @@ class ExactScanTest {
   private static final long BEFORE = window(1) - 1;
   private static final long INSIDE = window(1);
   private static final long AFTER = window(2);
+  private static final Block EARLIER = block(5, 10, BEFORE);
 
   private final List<Partial> partials = new ArrayList<>();
 
@@ -29,7 +30,7 @@ class ExactScanTest {
   void aBlockOnEitherSideProvesBothEnds() {
     ExactScan scan = located(10, 0, true);
     take(scan, block(5, 10, BEFORE), block(10, 20, INSIDE), marker(20, INSIDE));
-    assertThat(scan.isDone()).isFalse();
+    assertThat(scan.read().isDone()).isFalse();
     take(scan, block(21, 30, AFTER - 1), block(30, 40, AFTER));
 
     assertExact(scan, Toy.sum(10, 20) + Toy.sum(21, 30));
@@ -39,8 +40,8 @@ class ExactScanTest {
   void anIdlePartitionClosesOnlyOnProof() {
     ExactScan scan = located(0, 0, true);
     take(scan, block(0, 10, INSIDE));
-    assertThat(scan.isDone()).isFalse();
-    scan.provenEnd();
+    assertThat(scan.read().isDone()).isFalse();
+    scan.read().provenEnd();
 
     assertExact(scan, Toy.sum(0, 10));
   }
@@ -48,7 +49,19 @@ class ExactScanTest {
   @Test
   void whatLiveReadersProvedNeedsNoBlockOutsideTheWindow() {
     ExactScan scan = scan(new Extent(10, 20, true));
+    scan.read().located(10, 10, true);
     take(scan, block(10, 20, INSIDE));
+    assertThat(scan.read().isAtKnownEnd()).isTrue();
+    scan.read().provenEnd();
+
+    assertExact(scan, Toy.sum(10, 20));
+  }
+
+  @Test
+  void whatLiveReadersProvedIsNotSpoiltByUnsoundBlocksOutsideTheWindow() {
+    ExactScan scan = known(10, 20, true);
+    take(scan, new Unsound(block(5, 10, BEFORE)), block(10, 20, INSIDE));
+    take(scan, new Unsound(block(20, 30, AFTER)));
 
     assertExact(scan, Toy.sum(10, 20));
   }
@@ -56,9 +69,28 @@ class ExactScanTest {
   @Test
   void aWindowThatIsKnownToBeEmptyNeedsNoReadingEvenIfAllElseHasExpired() {
     ExactScan scan = scan(new Extent(10, 10, true));
+    scan.read().located(50, 50, true);
 
-    assertThat(scan.isDone()).isTrue();
+    assertThat(scan.read().isDone()).isTrue();
+    assertThat(scan.obstacle()).isEmpty();
     assertThat(Cover.of(partials).isFinished(1)).isTrue();
+  }
+
+  @Test
+  void stragglersAreCountedInTheirOwnWindow() {
+    ExactScan scan = known(10, 20, true);
+    take(scan, block(5, 10, BEFORE), block(10, 20, INSIDE), block(20, 25, INSIDE));
+    take(scan, block(25, 30, AFTER));
+
+    assertExact(scan, Toy.sum(10, 25));
+  }
+
+  @Test
+  void theWindowAfterStragglersStaysOpen() {
+    ExactScan scan = scan(new Extent(10, 10, false));
+    scan.read().located(15, 0, true);
+
+    assertLost(scan, block(10, 15, BEFORE), block(15, 20, INSIDE), block(20, 21, AFTER));
   }
 
   @Test
@@ -74,24 +106,26 @@ class ExactScanTest {
 
   @Test
   void aLogThatIsShorterThanReadersSawItHasLostInput() {
-    assertLost(scan(new Extent(10, 30, true)), block(10, 20, INSIDE), block(20, 40, AFTER));
-    assertLost(scan(new Extent(10, 30, false)), block(10, 20, INSIDE), block(20, 40, AFTER));
-    ExactScan idle = scan(new Extent(10, 30, true));
-    take(idle, block(10, 20, INSIDE));
-    idle.provenEnd();
+    assertLost(known(10, 30, true), EARLIER, block(10, 20, INSIDE), block(20, 40, AFTER));
+    assertLost(known(10, 30, false), EARLIER, block(10, 20, INSIDE), block(20, 40, AFTER));
+    ExactScan idle = known(10, 30, true);
+    take(idle, EARLIER, block(10, 20, INSIDE));
+    idle.read().provenEnd();
     assertLost(idle);
   }
 
   @Test
-  void blocksThatDoNotFitTheKnownEndsAreFromAnotherLog() {
-    assertLost(scan(new Extent(10, 30, true)), block(5, 30, INSIDE));
-    assertLost(scan(new Extent(10, 30, true)), block(10, 35, INSIDE));
+  void aWindowThatBeginsBeforeItsKnownStartIsInAnotherLog() {
+    assertLost(known(10, 30, true), block(5, 30, INSIDE));
+    ExactScan early = scan(new Extent(10, 30, true));
+    early.read().located(5, 0, true);
+    assertLost(early, block(0, 5, BEFORE), block(5, 30, INSIDE));
   }
 
   @Test
   void aGapIsLostInputAtEitherEndOrWithin() {
     assertLost(located(12, 0, true), block(12, 20, INSIDE));
-    assertLost(scan(new Extent(10, 30, true)), block(10, 15, INSIDE), block(20, 30, INSIDE));
+    assertLost(known(10, 30, true), EARLIER, block(10, 15, INSIDE), block(20, 30, INSIDE));
     assertLost(located(0, 0, true), block(0, 15, INSIDE), block(20, 30, AFTER));
   }
 
@@ -143,20 +177,27 @@ class ExactScanTest {
   }
 
   private ExactScan scan(Extent known) {
-    var range = new ExactScan.Range(0, window(1), window(2), known);
-    return new ExactScan(Toy.scanning(Toy.LAYOUT), range, 7, partials::addAll);
+    var task = new WorkList.Task(1, window(1), 0, known);
+    return new ExactScan(Toy.scanning(Toy.LAYOUT), task, 7, partials::addAll);
+  }
+
+  /** One whose search found the start that live readers did. */
+  private ExactScan known(long from, long to, boolean closed) {
+    ExactScan scan = scan(new Extent(from, to, closed));
+    scan.read().located(from, 0, true);
+    return scan;
   }
 
   private ExactScan located(long offset, long logStart, boolean originalTopic) {
     ExactScan scan = scan(Extent.UNKNOWN);
-    scan.located(offset, logStart, originalTopic);
+    scan.read().located(offset, logStart, originalTopic);
     return scan;
   }
 
   private static void take(ExactScan scan, Block... blocks) {
     for (Block block : blocks) {
-      assertThat(scan.isDone()).isFalse();
-      scan.take(block);
+      assertThat(scan.read().isDone()).isFalse();
+      scan.read().take(block);
     }
   }
 
@@ -166,7 +207,7 @@ class ExactScanTest {
   }
 
   private void assertExact(ExactScan scan, double sum) {
-    assertThat(scan.isDone()).isTrue();
+    assertThat(scan.read().isDone()).isTrue();
     assertThat(scan.obstacle()).isEmpty();
     assertThat(Cover.of(partials).isFinished(1)).isTrue();
     Result.Answer answer = ExactJob.result(Toy.LAYOUT, window(1), 0, partials, 10).answers().get(0);

@@ -12,7 +12,7 @@ class RecountBacklogTest {
 
   private static final Job JOB = Toy.LAYOUT.job();
 
-  private RecountBacklog backlog = new RecountBacklog(JOB, 2, window(0));
+  private RecountBacklog backlog = new RecountBacklog(JOB, 2, window(0), "recounts");
 
   @Test
   void openWindowsGoFirstThenDegradedThenSampledAndTheOldestAmongEquals() {
@@ -50,12 +50,20 @@ class RecountBacklogTest {
     assertThat(backlog.recountsOffset()).isEqualTo(40);
   }
 
+  @Test
+  void aBacklogSaysNothingOfARecountsTopicThatWasCreatedSince() {
+    saw(0, Need.OPEN, Need.OPEN);
+    backlog.settle(window(0), 40);
+
+    assertThat(RecountBacklog.parse(JOB, 2, "another", backlog.toBytes())).isEmpty();
+  }
+
   private void saw(int window, Need inShard0, Need inShard1) {
     backlog.saw(window(window), 0, inShard0, 1);
     backlog.saw(window(window), 1, inShard1, 1);
   }
 
   private void restart() {
-    backlog = RecountBacklog.parse(JOB, 2, backlog.toBytes()).orElseThrow();
+    backlog = RecountBacklog.parse(JOB, 2, "recounts", backlog.toBytes()).orElseThrow();
   }
 }

@@ -115,12 +115,12 @@ class RecordFuzzTest {
     Checkpoint at = Checkpoint.startOf(window(0));
     RescuePlan rescue = new RescuePlan(window(1), Map.of(0, new RescuePlan.Task("node", at)));
     Job job = Toy.LAYOUT.job();
-    RecountBacklog backlog = new RecountBacklog(job, 1, window(0));
+    RecountBacklog backlog = new RecountBacklog(job, 1, window(0), "id");
     backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
     Request request = new Request(1, window(1), Map.of(0, Extent.UNKNOWN));
     Report report = new Report(1, 0, 2, Optional.of(Obstacle.INPUT_LOST));
     return List.of(
-        new Kind("backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(job, 1, bytes)),
+        new Kind("backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(job, 1, "id", bytes)),
         new Kind("requests", Request.toBytes(List.of(request)), Request::parse),
         new Kind("report", report.toBytes(), Report::parse),
         new Kind("partial", read.partials().get(0).toBytes(), Partial::parse),

@@ -22,6 +22,12 @@ public record TopicSpec(
   /** With the value 1, each replica has a record on disk before it is acknowledged. */
   public static final String FLUSH = "flush.messages";
 
+  /** Brokers stamp every topic, since they refuse a producer's stamp that is an hour ahead. */
+  public TopicSpec {
+    required = new TreeMap<>(required);
+    required.put("message.timestamp.type", "LogAppendTime");
+  }
+
   /** The topics that are needed to agree a charter. */
   public static List<TopicSpec> unsharded(Topics topics) {
     return List.of(
@@ -58,7 +64,7 @@ public record TopicSpec(
     return new TopicSpec(
         name,
         partitions,
-        Map.of("cleanup.policy", "delete", "message.timestamp.type", "LogAppendTime"),
+        Map.of("cleanup.policy", "delete"),
         Map.of(
             "retention.ms", Long.toString(retention.toMillis()),
             "retention.bytes", "-1",

@@ -42,6 +42,7 @@ final class Coordinator implements Worker.Task {
   private static final long LONGEST_BURST_MS = 180_000;
 
   private static final long SAVE_MS = 60_000;
+  private static final long CHECK_MS = 10_000;
 
   /** After a takeover or a failure, live windows have the node and the brokers to themselves. */
   private static final long BACKOFF_MS = 3000;
@@ -66,6 +67,7 @@ final class Coordinator implements Worker.Task {
   private long calmMs;
   private long requestedMs;
   private long savedMs;
+  private long checkedMs;
 
   Coordinator(Context context, Layout layout, Pacer pacer, BooleanSupplier publishesShardZero) {
     this.context = context;
@@ -147,6 +149,14 @@ final class Coordinator implements Worker.Task {
       log.save();
       savedMs = nowMs();
     }
+    if (nowMs() - checkedMs > CHECK_MS) {
+      checkedMs = nowMs();
+      if (log.isOutdated(reader)) {
+        LOG.warn(
+            "Topic {} was deleted, so its recounts are made again", context.topics().recounts());
+        finish();
+      }
+    }
   }
 
   private void request(List<Long> next) {
@@ -162,7 +172,7 @@ final class Coordinator implements Worker.Task {
 
   private void publish(long windowMs, WindowRecount window) {
     if (!log.publish(windowMs, window::records)) {
-      LOG.info("Some partials of a recount have gone, so it begins again");
+      LOG.info("What a recount was made from has gone, so it begins again");
     } else if (window.obstacle().isPresent()) {
       unrecountable.increment();
       LOG.warn(

@@ -6,7 +6,7 @@ import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
-import dev.weir.core.recount.ExactScan;
+import dev.weir.core.recount.CheckedRead;
 import dev.weir.core.recount.Obstacle;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.kafka.KafkaSettings;
@@ -26,8 +26,8 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Feeds an {@link ExactScan} from the input topic, in steps of a millisecond or two of CPU, so that
- * its caller can stop at any moment. One thread owns an instance.
+ * Feeds a {@link CheckedRead} from the input topic, in steps of a millisecond or two of CPU, so
+ * that its caller can stop at any moment. One thread owns an instance.
  */
 final class InputReader implements AutoCloseable {
 
@@ -43,12 +43,12 @@ final class InputReader implements AutoCloseable {
   private final long patienceMs;
   private final ArrayDeque<Batch> fetched = new ArrayDeque<>();
 
-  private ExactScan scan;
+  private CheckedRead read;
   private String topicId;
   private int lastEpoch;
   private long stuckNs;
 
-  /** It gives up on a scan when it has tried for {@code patienceMs} without getting anywhere. */
+  /** It gives up on a read when it has tried for {@code patienceMs} without getting anywhere. */
   InputReader(
       KafkaSettings kafka,
       String topic,
@@ -64,8 +64,8 @@ final class InputReader implements AutoCloseable {
     locator = new Locator(brokers, fetcher);
   }
 
-  void begin(ExactScan next) {
-    scan = next;
+  void begin(CheckedRead next) {
+    read = next;
     topicId = null;
     lastEpoch = Batch.UNKNOWN_EPOCH;
     stuckNs = 0;
@@ -73,7 +73,7 @@ final class InputReader implements AutoCloseable {
   }
 
   /**
-   * Takes the scan a little further.
+   * Takes the read a little further.
    *
    * @throws TimeoutException if this attempt has failed, though another may not
    */
@@ -84,7 +84,7 @@ final class InputReader implements AutoCloseable {
     }
     brokers.recycle();
     long beganNs = System.nanoTime();
-    if (brokers.leaderOf(scan.range().partition()).filter(this::advance).isPresent()) {
+    if (brokers.leaderOf(read.range().partition()).filter(this::advance).isPresent()) {
       stuckNs = 0;
       return;
     }
@@ -93,16 +93,16 @@ final class InputReader implements AutoCloseable {
     if (stuckNs / 1_000_000 > patienceMs) {
       throw new TimeoutException(
           "Partition %d of %s cannot be read on from offset %d. Is a broker down, or a transaction open?"
-              .formatted(scan.range().partition(), brokers.topic(), scan.position()));
+              .formatted(read.range().partition(), brokers.topic(), read.position()));
     }
   }
 
   private void deliver() {
-    for (long until = scan.position() + EVENTS_AT_A_TIME;
-        scan.position() < until && !scan.isDone() && !fetched.isEmpty(); ) {
+    for (long until = read.position() + EVENTS_AT_A_TIME;
+        read.position() < until && !read.isDone() && !fetched.isEmpty(); ) {
       Batch batch = fetched.remove();
       lastEpoch = batch.leaderEpoch();
-      scan.take(batch);
+      read.take(batch);
     }
   }
 
@@ -112,45 +112,50 @@ final class InputReader implements AutoCloseable {
       throw new TimeoutException("Topic " + brokers.topic() + " has just been created again");
     }
     topicId = leader.topicId();
-    if (scan.isLocated()) {
+    if (read.isLocated()) {
       return fetch(leader);
     }
     Optional<Place> place = locate(leader);
-    place.ifPresent(at -> scan.located(at.offset(), at.logStart(), isOriginalTopic.test(topicId)));
+    place.ifPresent(at -> read.located(at.offset(), at.logStart(), isOriginalTopic.test(topicId)));
     return place.isPresent();
   }
 
   private boolean fetch(Brokers.Leader leader) {
     // These come first, so that the fetch shows that they were of the log that is being read.
     boolean timeHasPassed =
-        leader.inSync().stream().allMatch(n -> clock.passedMs(n.id()) >= scan.range().toMs());
+        leader.inSync().stream().allMatch(n -> clock.passedMs(n.id()) >= read.range().toMs());
     boolean atEnd = stuckNs > 0 && timeHasPassed && logEndsAtPosition(leader);
-    var want = new Want(scan.range().partition(), leader.epoch(), scan.position(), lastEpoch);
+    var want = new Want(read.range().partition(), leader.epoch(), read.position(), lastEpoch);
     Optional<Fetched<Batch>> answer =
         ask(handler -> fetcher.fetch(leader.node(), List.of(want), handler));
     switch (answer.map(Fetched<Batch>::outcome).orElse(Outcome.RETRY)) {
       case READ -> {
         fetched.addAll(answer.get().batches());
         if (fetched.isEmpty() && answer.get().endsInCorruption()) {
-          scan.fail(Obstacle.INPUT_LOST);
-        } else if (fetched.isEmpty() && atEnd) {
-          scan.provenEnd();
+          read.cannotGoOn(Obstacle.INPUT_LOST);
+        } else if (fetched.isEmpty() && (atEnd || read.isAtKnownEnd())) {
+          read.provenEnd();
         }
       }
-      case OUT_OF_RANGE ->
-          locate(leader)
-              .map(place -> scan.position() < place.logStart())
-              .ifPresent(old -> scan.fail(old ? Obstacle.INPUT_DELETED : Obstacle.INPUT_LOST));
-      case DIVERGED -> scan.fail(Obstacle.INPUT_LOST);
+      case OUT_OF_RANGE -> locate(leader).ifPresent(this::endOutOfRange);
+      case DIVERGED -> read.fail(Obstacle.INPUT_LOST);
       case RETRY -> {}
     }
-    return scan.isDone() || !fetched.isEmpty();
+    return read.isDone() || !fetched.isEmpty();
+  }
+
+  private void endOutOfRange(Place place) {
+    if (read.position() < place.logStart()) {
+      read.cannotGoOn(Obstacle.INPUT_DELETED);
+    } else {
+      read.fail(Obstacle.INPUT_LOST);
+    }
   }
 
   /** As for a live reader's idle partition, the other replicas must agree on who leads. */
   private boolean logEndsAtPosition(Brokers.Leader leader) {
     for (Node replica : leader.inSync()) {
-      long expected = replica.id() == leader.node().id() ? scan.position() : InputLog.FOLLOWER;
+      long expected = replica.id() == leader.node().id() ? read.position() : InputLog.FOLLOWER;
       Optional<Long> end = ask(handler -> offsets.logEnds(replica, question(leader), handler));
       if (!end.equals(Optional.of(expected))) {
         brokers.refresh();
@@ -165,18 +170,18 @@ final class InputReader implements AutoCloseable {
   }
 
   private List<Question> question(Brokers.Leader leader) {
-    ExactScan.Range range = scan.range();
+    CheckedRead.Range range = read.range();
     return List.of(new Question(range.partition(), leader.epoch(), range.fromMs()));
   }
 
-  /** Waits for the answer about the scan's partition; empty if the request failed. */
+  /** Waits for the answer about the read's partition; empty if the request failed. */
   private <T> Optional<T> ask(Consumer<Consumer<Map<Integer, T>>> request) {
     List<Map<Integer, T>> answers = new ArrayList<>();
     request.accept(answers::add);
     while (answers.isEmpty()) {
       brokers.exchange(RETRY_MS);
     }
-    return Optional.ofNullable(answers.get(0).get(scan.range().partition()));
+    return Optional.ofNullable(answers.get(0).get(read.range().partition()));
   }
 
   @Override

@@ -1,14 +1,14 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.core.recount.ExactScan;
+import dev.weir.core.recount.CheckedRead;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.KnownExtents;
 import dev.weir.core.recount.Obstacle;
-import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.Block;
 import dev.weir.engine.Charter;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.Worker;
@@ -17,16 +17,34 @@ import dev.weir.engine.kafka.Topics;
 import dev.weir.query.Decoders;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 
-/** Adds up one query over a run of whole windows, in this process and on all its cores. */
+/**
+ * Makes a bill: adds up one query over a run of whole windows, in this process and on all its
+ * cores. The input is judged as it is for a node's recount.
+ *
+ * <p>A window may have a result and no decision, since the decisions topic is not flushed and can
+ * lose its tail together with the input. The log must then hold as many offsets for that window as
+ * the result had events.
+ */
 public final class RangeRecount {
 
   private static final long PATIENCE_MS = 60_000;
+
+  /** It waits for a window that is open now, but not for the future. */
+  private static final long MOST_CLOCK_ERROR_MS = 5000;
+
+  /** How long running nodes are given to publish the last window, and with it any loss. */
+  private static final long PUBLISHING_MS = 2000;
 
   /** Each has a connection and a few buffers of some megabytes. */
   private static final int MOST_THREADS = 16;
@@ -34,10 +52,13 @@ public final class RangeRecount {
   private final KafkaSettings kafka;
   private final Charter charter;
   private final Job job;
+  private final Query query;
   private final long fromMs;
   private final long toMs;
-  private final ExactTotals totals;
   private final AtomicInteger nextPartition = new AtomicInteger();
+
+  /** For each window that has a result and no decision, the events that are yet to be found. */
+  private final Map<Long, Long> unfound = new ConcurrentHashMap<>();
 
   /** For the windows that start in [fromMs, toMs). Both times are starts of windows. */
   public RangeRecount(
@@ -45,82 +66,122 @@ public final class RangeRecount {
     this.kafka = kafka;
     this.charter = charter;
     this.job = job;
+    this.query = query;
     this.fromMs = fromMs;
     this.toMs = toMs;
-    totals = new ExactTotals(job, query);
   }
 
   /**
    * Reads the log, and waits if the last window is still open.
    *
-   * @throws SetupException unless the totals are complete and exact
+   * @throws SetupException if it cannot be sure that the totals are complete
    */
   public ExactTotals run() {
     try (Admin admin = kafka.admin();
         TopicReader reader = new TopicReader(kafka, admin)) {
-      int partitions = reader.partitions(job.topic());
       LogClock clock =
           new LogClock(kafka, admin, new Topics(job.namespace()), job.topic(), job.windowMs());
       Worker ticking = new Worker("clock", clock, new CompletableFuture<>());
       try {
-        while (clock.nowMs() < toMs) {
-          Worker.rest(toMs - clock.nowMs());
-        }
-        KnownExtents known = reader.extents(job, charter, fromMs, toMs);
-        checkNothingWasLost(known, partitions);
-        IntStream.range(0, Math.min(MOST_THREADS, partitions))
-            .parallel()
-            .forEach(thread -> readPartitions(partitions, known, clock));
+        awaitEnd(clock);
+        return addUp(reader, clock);
       } finally {
         ticking.abandon();
       }
     } catch (KafkaException e) {
       throw new SetupException("Cannot read the log: " + e.getMessage(), e);
     }
+  }
+
+  private void awaitEnd(LogClock clock) {
+    clock.awaitFirstReading();
+    if (toMs - job.windowMs() > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
+      throw new SetupException(
+          "--to is in the future: the brokers' time is %s. Give a time that has passed."
+              .formatted(Instant.ofEpochMilli(clock.nowMs())));
+    }
+    while (clock.nowMs() < toMs + PUBLISHING_MS) {
+      Worker.rest(toMs + PUBLISHING_MS - clock.nowMs());
+    }
+  }
+
+  private ExactTotals addUp(TopicReader reader, LogClock clock) {
+    KnownExtents known = reader.extents(job, charter, fromMs, toMs);
+    refuse(known.lostWindows(), Obstacle.INPUT_LOST);
+    noteResultsWithoutDecisions(reader, known);
+    ExactTotals totals =
+        IntStream.range(0, Math.min(MOST_THREADS, known.input().partitions()))
+            .parallel()
+            .mapToObj(thread -> readPartitions(known, clock))
+            .reduce(ExactTotals::absorb)
+            .orElseThrow();
+    unfound.values().removeIf(events -> events <= 0);
+    refuse(unfound.keySet().stream().sorted().toList(), Obstacle.INPUT_LOST);
+    if (!reader.input(job, charter).id().equals(known.input().id())) {
+      refuse(List.of(fromMs, toMs - job.windowMs()), Obstacle.INPUT_LOST);
+    }
     return totals;
   }
 
-  private void checkNothingWasLost(KnownExtents known, int partitions) {
-    if (known.lossyWindowMs().isPresent()) {
-      Instant window = Instant.ofEpochMilli(known.lossyWindowMs().getAsLong());
-      throw refusal("The window at " + window, Obstacle.INPUT_LOST);
+  private void noteResultsWithoutDecisions(TopicReader reader, KnownExtents known) {
+    NavigableSet<Long> undecided = new TreeSet<>();
+    for (long w = Math.max(fromMs, charter.firstWindowMs()); w < toMs; w += job.windowMs()) {
+      if (!known.has(w)) {
+        undecided.add(w);
+      }
     }
-    if (partitions < known.partitions()) {
-      throw refusal("Partition " + partitions, Obstacle.INPUT_LOST);
-    }
+    NavigableMap<Long, WindowRecord> results = reader.results(job, undecided);
+    // The result cannot say whether what it did not count was lost.
+    refuse(
+        results.values().stream()
+            .filter(result -> !result.isCounted())
+            .map(WindowRecord::windowMs)
+            .toList(),
+        Obstacle.NO_DECISION);
+    results.forEach((windowMs, result) -> unfound.put(windowMs, result.events()));
   }
 
-  private void readPartitions(int partitions, KnownExtents known, LogClock clock) {
-    var scanning =
-        new Scanner.Setup(
-            totals.layout(), Decoders.of(totals.layout().job()), 0, 1, (p, offset, why) -> {});
+  /** Reads partitions until none is left. */
+  private ExactTotals readPartitions(KnownExtents known, LogClock clock) {
+    ExactTotals totals = new ExactTotals(new Layout(job), query, Decoders.of(job));
+    int partitions = known.input().partitions();
     try (var input = new InputReader(kafka, job.topic(), clock, charter::isInput, PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
           p < partitions;
           p = nextPartition.getAndIncrement()) {
-        var range = new ExactScan.Range(p, fromMs, toMs, known.of(p));
-        ExactScan scan = new ExactScan(scanning, range, 0, this::add);
-        input.begin(scan);
-        while (!scan.isDone()) {
+        int partition = p;
+        var range =
+            new CheckedRead.Range(p, fromMs, toMs, job.windowMs(), w -> known.of(w, partition));
+        CheckedRead read =
+            new CheckedRead(range, (windowMs, block) -> add(totals, windowMs, block));
+        input.begin(read);
+        while (!read.isDone()) {
           input.step();
         }
-        if (scan.obstacle().isPresent()) {
+        if (read.obstacle().isPresent()) {
           nextPartition.set(partitions); // The other threads need not begin any more.
-          throw refusal("Partition " + p, scan.obstacle().get());
+          refuse(List.of(Math.min(read.windowMs(), toMs - job.windowMs())), read.obstacle().get());
         }
       }
     }
+    return totals;
   }
 
-  private synchronized void add(List<Partial> partials) {
-    if (!totals.add(partials.get(0))) {
-      throw refusal("Partition " + partials.get(0).spans().get(0).partition(), Obstacle.TOO_LARGE);
+  private void add(ExactTotals totals, long windowMs, Block block) {
+    totals.add(block);
+    unfound.computeIfPresent(windowMs, (w, left) -> left - block.nextOffset() + block.baseOffset());
+  }
+
+  /** Does nothing if there are no such windows. They come oldest first. */
+  private void refuse(List<Long> windowsMs, Obstacle why) {
+    if (!windowsMs.isEmpty()) {
+      throw new SetupException(
+          ("The time from %s to %s cannot be recounted: %s. Leave it out with --from and --to."
+                  + " Later windows may be affected too.")
+              .formatted(
+                  Instant.ofEpochMilli(windowsMs.get(0)),
+                  Instant.ofEpochMilli(windowsMs.get(windowsMs.size() - 1) + job.windowMs()),
+                  why.explanation()));
     }
-  }
-
-  private static SetupException refusal(String what, Obstacle why) {
-    return new SetupException(
-        "%s cannot be recounted: %s. Leave that time out with --from and --to."
-            .formatted(what, why.explanation()));
   }
 }

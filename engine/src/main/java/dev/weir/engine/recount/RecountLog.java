@@ -67,6 +67,7 @@ final class RecountLog implements AutoCloseable {
   private final Need[] needs;
 
   private RecountBacklog backlog;
+  private String recountsId;
 
   RecountLog(Context context) {
     this.context = context;
@@ -106,14 +107,15 @@ final class RecountLog implements AutoCloseable {
     Future<RecordMetadata> sent = send(CLAIM, key(context.node()));
     producer.commitTransaction();
     long claim = Replies.await(sent).offset();
-    backlog = new RecountBacklog(job, shards, context.charter().firstWindowMs());
+    recountsId = recountsId(reader);
+    backlog = new RecountBacklog(job, shards, context.charter().firstWindowMs(), recountsId);
     reader.read(
         ledger,
         0,
         claim + 1,
         record -> {
           if (Arrays.equals(record.key(), key(BACKLOG))) {
-            backlog = RecountBacklog.parse(job, shards, record.value()).orElse(backlog);
+            backlog = RecountBacklog.parse(job, shards, recountsId, record.value()).orElse(backlog);
           }
           return true;
         });
@@ -124,6 +126,15 @@ final class RecountLog implements AutoCloseable {
     follower.seek(ledger, claim);
     results.forEach(each -> follower.seek(each, backlog.resultOffset(each.partition())));
     return backlog;
+  }
+
+  /** Whether the recounts topic has been created again, so that the backlog is of no more use. */
+  boolean isOutdated(TopicReader reader) {
+    return !recountsId(reader).equals(recountsId);
+  }
+
+  private String recountsId(TopicReader reader) {
+    return reader.describe(topics.recounts()).topicId().toString();
   }
 
   /** Finds nothing new unless the ledger has been deleted or has lost its tail. */

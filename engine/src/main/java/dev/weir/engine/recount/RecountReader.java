@@ -90,7 +90,7 @@ final class RecountReader implements Worker.Task {
     try {
       if (scan == null) {
         begin();
-      } else if (!scan.isDone()) {
+      } else if (!scan.read().isDone()) {
         input.step();
       } else {
         report();
@@ -117,11 +117,9 @@ final class RecountReader implements Worker.Task {
               context.charter()::isInput,
               PATIENCE_MS);
     }
-    long endMs = task.windowMs() + job.windowMs();
-    var range = new ExactScan.Range(task.partition(), task.windowMs(), endMs, task.known());
     spanId = random.nextLong();
-    scan = new ExactScan(scanning, range, spanId, this::send);
-    input.begin(scan);
+    scan = new ExactScan(scanning, task, spanId, this::send);
+    input.begin(scan.read());
   }
 
   private void send(List<Partial> partials) {

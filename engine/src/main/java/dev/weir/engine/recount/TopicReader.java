@@ -12,10 +12,14 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -76,35 +80,62 @@ final class TopicReader implements AutoCloseable {
 
   /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */
   KnownExtents extents(Job job, Charter charter, long fromMs, long toMs) {
-    KnownExtents known = new KnownExtents(fromMs, toMs - job.windowMs());
-    long windows = (toMs - Math.max(fromMs, charter.firstWindowMs())) / job.windowMs();
-    OffsetSpec since = OffsetSpec.forTimestamp(Math.max(0, fromMs + job.windowMs() - SKEW_MS));
+    KnownExtents known = new KnownExtents(fromMs, toMs, job.windowMs(), input(job, charter));
+    long firstMs = Math.max(fromMs - job.windowMs(), charter.firstWindowMs());
+    long windows = (toMs - firstMs) / job.windowMs();
     for (int shard = 0; shard < charter.shards() && windows > 0; shard++) {
-      var partition = new TopicPartition(new Topics(job.namespace()).decisions(), shard);
-      long from = offset(partition, since);
       Set<Long> found = new HashSet<>();
-      if (from >= 0) {
-        read(
-            partition,
-            from,
-            end(partition),
-            record -> {
-              if (Arrays.equals(record.key(), Topics.resultKey())) {
-                Decision.parse(record.value())
-                    .filter(known::add)
-                    .ifPresent(decision -> found.add(decision.windowMs()));
-              }
-              return found.size() < windows;
-            });
-      }
+      readSince(
+          new TopicPartition(new Topics(job.namespace()).decisions(), shard),
+          firstMs + job.windowMs(),
+          record -> {
+            if (Arrays.equals(record.key(), Topics.resultKey())) {
+              Decision.parse(record.value())
+                  .filter(known::add)
+                  .ifPresent(decision -> found.add(decision.windowMs()));
+            }
+            return found.size() < windows;
+          });
     }
     return known;
   }
 
-  int partitions(String topic) {
-    return Replies.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
-        .partitions()
-        .size();
+  /** Shard 0's results, for those of some windows that have one. */
+  NavigableMap<Long, WindowRecord> results(Job job, NavigableSet<Long> windowsMs) {
+    NavigableMap<Long, WindowRecord> found = new TreeMap<>();
+    if (!windowsMs.isEmpty()) {
+      readSince(
+          new TopicPartition(new Topics(job.namespace()).results(), 0),
+          windowsMs.first() + job.windowMs(),
+          record -> {
+            WindowRecord.of(record, job)
+                .filter(result -> windowsMs.contains(result.windowMs()))
+                .ifPresent(result -> found.put(result.windowMs(), result));
+            return found.size() < windowsMs.size();
+          });
+    }
+    return found;
+  }
+
+  /** Reads what a merger may have written about the window that ends at a time, and later ones. */
+  private void readSince(
+      TopicPartition partition,
+      long windowEndMs,
+      Predicate<ConsumerRecord<byte[], byte[]>> wantsMore) {
+    long from = offset(partition, OffsetSpec.forTimestamp(Math.max(0, windowEndMs - SKEW_MS)));
+    if (from >= 0) {
+      read(partition, from, end(partition), wantsMore);
+    }
+  }
+
+  KnownExtents.Input input(Job job, Charter charter) {
+    TopicDescription topic = describe(job.topic());
+    String id = topic.topicId().toString();
+    return new KnownExtents.Input(id, charter.isInput(id), topic.partitions().size());
+  }
+
+  TopicDescription describe(String topic) {
+    return Replies.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
   }
 
   @Override

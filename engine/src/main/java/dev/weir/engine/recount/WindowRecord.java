@@ -12,11 +12,18 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * What recounts need to know of a {@code window} record of the results or recounts topic.
  *
+ * @param isCounted false if it misses input and does not know how much
  * @param isLast whether it ends its shard's result, being of the last query
  * @param allListed whether it is certain that groups without a row have nothing
  */
 record WindowRecord(
-    long windowMs, boolean isLast, boolean missingInput, boolean degraded, boolean allListed) {
+    long windowMs,
+    long events,
+    boolean isCounted,
+    boolean isLast,
+    boolean missingInput,
+    boolean degraded,
+    boolean allListed) {
 
   /** A result is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 60_000;
@@ -35,6 +42,8 @@ record WindowRecord(
   private static WindowRecord of(JsonNode json, Job job) {
     return new WindowRecord(
         json.path("window_start").asLong(),
+        json.path("events").asLong(),
+        json.path("events_missing").isNumber(),
         json.path("query").asText().equals(job.queries().get(job.queries().size() - 1).name()),
         json.path("events_missing").asLong(1) > 0,
         json.path("degraded").asBoolean(),

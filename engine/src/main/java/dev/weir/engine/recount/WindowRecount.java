@@ -32,6 +32,7 @@ final class WindowRecount {
   private final Layout layout;
   private final TopicReader reader;
   private final long windowMs;
+  private final String inputId;
   private final long requestId = ThreadLocalRandom.current().nextLong();
   private final Map<Integer, Extent> wanted = new TreeMap<>();
 
@@ -58,13 +59,14 @@ final class WindowRecount {
     Job job = layout.job();
     KnownExtents known =
         reader.extents(job, context.charter(), windowMs, windowMs + job.windowMs());
-    int partitions = reader.partitions(job.topic());
-    if (known.partitions() == 0) {
+    inputId = known.input().id();
+    if (!known.has(windowMs)) {
       obstacle = Optional.of(Obstacle.NO_DECISION);
-    } else if (known.lossyWindowMs().isPresent() || partitions < known.partitions()) {
+    } else if (!known.lostWindows().isEmpty()) {
       obstacle = Optional.of(Obstacle.INPUT_LOST);
     } else {
-      IntStream.range(0, partitions).forEach(p -> wanted.put(p, known.of(p)));
+      IntStream.range(0, known.input().partitions())
+          .forEach(p -> wanted.put(p, known.of(windowMs, p)));
     }
   }
 
@@ -96,10 +98,15 @@ final class WindowRecount {
     return anyTooLarge ? Optional.of(Obstacle.TOO_LARGE) : obstacle;
   }
 
-  /** A shard's records; empty if some of its partials have gone, so that it must begin again. */
+  /**
+   * A shard's records; empty if its partials or the input have gone, so that it must begin again.
+   */
   Optional<List<byte[]>> records(int shard) {
     if (obstacle.isPresent()) {
       return Optional.of(unrecountable(shard, obstacle.get()));
+    }
+    if (shard == 0 && !reader.input(layout.job(), context.charter()).id().equals(inputId)) {
+      return Optional.empty();
     }
     Map<Long, Partial> byId = new LinkedHashMap<>();
     if (!load(shard, byId)) {

@@ -76,6 +76,10 @@ final class Site implements AutoCloseable {
     return name + "_events";
   }
 
+  String jobText() {
+    return jobText;
+  }
+
   Topics topics() {
     return new Topics(name);
   }

@@ -1,0 +1,141 @@
+package dev.weir.core.recount;
+
+import static dev.weir.core.Toy.block;
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.Extent;
+import dev.weir.core.merge.PastRates;
+import dev.weir.core.sample.Block;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Windows 1 to 3 are billed, from decisions and a log. Each event's value is its offset. */
+class BillTest {
+
+  private static final String TOPIC = "topic";
+
+  private final ExactTotals totals =
+      new ExactTotals(
+          Toy.LAYOUT, Toy.LAYOUT.job().queries().get(0), Toy.scanning(Toy.LAYOUT).decoder());
+  private KnownExtents known = knownIn(TOPIC, true);
+
+  @Test
+  void aLogThatHasGrownBackPastItsOldEndIsStillShortInTheWindowThatWasCut() {
+    published(1, closed(0, 10));
+    published(2, closed(10, 20));
+
+    CheckedRead read =
+        read(block(0, 10, window(1)), block(10, 15, window(2)), block(15, 90, window(3)));
+
+    assertThat(read.obstacle()).contains(Obstacle.INPUT_LOST);
+    assertThat(read.windowMs()).isEqualTo(window(2));
+  }
+
+  @Test
+  void aRangeThatStartsAfterACutDoesNotSkipWhatWasWrittenSince() {
+    published(0, closed(0, 20));
+
+    assertThat(read(block(0, 5, window(0)), block(5, 90, window(2))).obstacle())
+        .contains(Obstacle.INPUT_LOST);
+  }
+
+  @Test
+  void stragglersAreBilledThoughTheyFlaggedTheNextResult() {
+    published(1, closed(0, 10));
+    known.add(decision(2, TOPIC, true, closed(14, 20)));
+    published(3, closed(20, 20));
+
+    CheckedRead read =
+        read(
+            block(0, 10, window(1)),
+            block(10, 14, window(1)),
+            block(14, 20, window(2)),
+            block(20, 23, window(3)));
+
+    assertThat(known.lostWindows()).isEmpty();
+    assertThat(read.obstacle()).isEmpty();
+    assertThat(totals.rows().get(List.of()).get(0).doubleValue()).isEqualTo(Toy.sum(0, 23));
+  }
+
+  @Test
+  void anyOtherLossyResultIsALossButSaysNothingOfTheNextWindow() {
+    published(0, closed(0, 10));
+    known.add(decision(1, TOPIC, true, closed(0, 0)));
+    known.add(decision(2, TOPIC, true, closed(7, 9)));
+    published(3, closed(12, 20));
+
+    assertThat(known.lostWindows()).containsExactly(window(1), window(2));
+    assertThat(known.of(window(3), 0)).isEqualTo(closed(12, 20));
+  }
+
+  @Test
+  void aPartitionThatWasAddedBeginsAtItsFirstOffsetThoughNoReaderReportedIt() {
+    published(1, closed(0, 10));
+    published(2, closed(10, 20), Extent.UNKNOWN);
+
+    assertThat(known.of(window(2), 1).from()).isZero();
+  }
+
+  @Test
+  void windowsOfATopicThatWasReplacedAreLostHoweverTheNewOneLooks() {
+    known = knownIn("another", false);
+    published(0, closed(0, 10));
+    known.add(decision(1, "another", false, closed(0, 5)));
+    published(2, closed(0, 0));
+    known.add(decision(3, "", false, closed(0, 0)));
+
+    assertThat(known.lostWindows()).containsExactly(window(2));
+    assertThat(known.of(window(1), 0)).isEqualTo(closed(0, 5));
+    assertThat(known.has(window(3))).as("a decision that names no topic").isFalse();
+  }
+
+  private static KnownExtents knownIn(String topicId, boolean isOriginal) {
+    return new KnownExtents(
+        window(1), window(4), Toy.WINDOW_MS, new KnownExtents.Input(topicId, isOriginal, 2));
+  }
+
+  private static Extent closed(long from, long to) {
+    return new Extent(from, to, true);
+  }
+
+  private void published(int window, Extent... extents) {
+    known.add(decision(window, TOPIC, false, extents));
+  }
+
+  private static Decision decision(int window, String topicId, boolean lossy, Extent... extents) {
+    List<Decision.Used> used =
+        IntStream.range(0, extents.length)
+            .mapToObj(p -> new Decision.Used(p, lossy, extents[p], false))
+            .toList();
+    return new Decision(
+        window(window),
+        0,
+        Decision.METHOD,
+        topicId,
+        used,
+        List.of(),
+        1,
+        Doubts.none(Toy.LAYOUT),
+        PastRates.NONE,
+        List.of());
+  }
+
+  /** Reads a log that ends with these blocks. */
+  private CheckedRead read(Block... blocks) {
+    var range = new CheckedRead.Range(0, window(1), window(4), Toy.WINDOW_MS, w -> known.of(w, 0));
+    CheckedRead read = new CheckedRead(range, (windowMs, block) -> totals.add(block));
+    read.located(0, 0, true);
+    for (int i = 0; i < blocks.length && !read.isDone(); i++) {
+      read.take(blocks[i]);
+    }
+    if (!read.isDone()) {
+      read.provenEnd();
+    }
+    return read;
+  }
+}

@@ -1,0 +1,272 @@
+package dev.weir.lab.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.Child;
+import dev.weir.cli.local.Home;
+import dev.weir.cli.watch.Result;
+import dev.weir.engine.kafka.Replies;
+import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.engine.kafka.Topics;
+import dev.weir.lab.faults.rig.FakeClock;
+import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.PowerSupply;
+import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.faults.rig.Subscription;
+import dev.weir.lab.faults.rig.TopicAdmin;
+import dev.weir.lab.faults.rig.Wait;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Brokers lose events or stamp them too early. The truth is what the producer was told. */
+class LostInputIT {
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final long WINDOW_MS = 4000;
+  private static final String INPUT = "impressions";
+  private static final TopicPartition FIRST = new TopicPartition(INPUT, 0);
+  private static final Topics TOPICS = new Topics("weir");
+  private static final byte[] EVENT =
+      "{\"type\":\"impression\",\"campaign_id\":\"c\",\"region\":\"eu\",\"cost_micros\":1}"
+          .getBytes(UTF_8);
+
+  // The window records, by the start of their window.
+  private final NavigableMap<Long, JsonNode> results = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, JsonNode> recounts = new ConcurrentSkipListMap<>();
+  private final List<Subscription> subscriptions = new ArrayList<>();
+
+  @TempDir private Path folder;
+  private Rig rig;
+  private Host node;
+  private long acknowledged;
+  private int bills;
+
+  @AfterEach
+  void close() {
+    subscriptions.forEach(Subscription::close);
+    if (rig != null) {
+      rig.close();
+    }
+  }
+
+  @Test
+  void aWindowIsNotRecountedIfItsLeaderReturnsWithoutEventsThatWereRead() throws IOException {
+    start(List.of(0, 1, 2), false, 0);
+    try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+      admin.set(INPUT, Map.of("min.insync.replicas", "1"));
+      admin.reassign(Map.of(FIRST, List.of(2)));
+    }
+    Host leader = rig.brokers().get(2);
+    awaitExactWindowAfter(System.currentTimeMillis());
+    send(0, 400);
+    awaitExactWindowAfter(System.currentTimeMillis());
+    Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS);
+    long windowMs = windowOf(send(0, 100));
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> rig.httpGet(node, "/metrics", "").matches("(?s).*\nweir_events_total\\S* 500.*"));
+    leader.kill();
+    await().atMost(PATIENCE).until(() -> results.containsKey(windowMs + WINDOW_MS));
+    leader.cutLog(FIRST, 400);
+    leader.start();
+    send(0, 400);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> recounts.containsKey(windowMs) || isExact(results.get(windowMs)));
+    if (!isExact(
+        results.get(windowMs))) { // Only on a machine so slow that the window closed first.
+      assertThat(recounts.get(windowMs).path("unrecountable").asText()).isEqualTo("input_lost");
+    }
+    assertRefused();
+  }
+
+  @Test
+  void aBillIsRefusedIfPublishedInputWasLostWhileNoNodeRan() throws IOException {
+    start(List.of(0, 1, 2), false, 0);
+    send(0, 400);
+    awaitExactWindowAfter(send(0, 400));
+    node.stop();
+    assertThat(billed()).isEqualTo(800);
+
+    rig.brokers().forEach(Host::kill);
+    rig.brokers().forEach(broker -> broker.cutLog(FIRST, 400));
+    rig.startBrokers();
+    send(0, 600);
+    assertRefused();
+
+    try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+      admin.set(Topics.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
+      assertThat(new PowerSupply(rig, admin).cut(0).get(TOPICS.decisions())).isPositive();
+    }
+    send(0, 2000);
+    assertRefused();
+  }
+
+  @Test
+  void eventsStampedInPublishedWindowsAreFlaggedAndBilled() throws IOException {
+    assumeThat(FakeClock.isPossible()).as("libfaketime is installed").isTrue();
+    start(List.of(0, 1), true, 0);
+    rig.brokers().get(2).clock().shift(-2.5 * WINDOW_MS / 1e3);
+    send(0, 400);
+    awaitExactWindowAfter(Math.max(System.currentTimeMillis(), results.firstKey() + 3 * WINDOW_MS));
+
+    try (Admin admin = rig.kafka().admin()) {
+      var onSlowBroker = NewPartitions.increaseTo(2, List.of(List.of(2, 0)));
+      Replies.await(admin.createPartitions(Map.of(INPUT, onSlowBroker)).all());
+    }
+    long stampedMs = windowOf(send(1, 300));
+    assertThat(isExact(results.get(stampedMs))).as("their window was already final").isTrue();
+    rig.brokers().get(2).clock().shift(0);
+    long lastMs = awaitExactWindowAfter(System.currentTimeMillis());
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                results.headMap(lastMs).entrySet().stream()
+                    .allMatch(r -> isExact(r.getValue()) || recounts.containsKey(r.getKey())));
+
+    assertThat(recounts.values()).as("a total stays open").anyMatch(r -> r.has("unrecountable"));
+    assertThat(billed()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aNodeWhoseOwnClockIsHoursAheadPublishes() throws IOException {
+    assumeThat(FakeClock.isPossible()).as("libfaketime is installed").isTrue();
+    start(List.of(0, 1, 2), true, 7200);
+    long windowMs = windowOf(send(0, 1));
+
+    awaitExactWindowAfter(windowMs);
+    assertThat(results.get(windowMs).path("events").asLong()).isEqualTo(1);
+    assertThat(node.readClockMs()).isGreaterThan(System.currentTimeMillis() + 7_000_000);
+  }
+
+  /** Starts Kafka, an input of one partition on some brokers, and a node that answers exactly. */
+  private void start(List<Integer> replicas, boolean fakeClocks, int nodeAheadSeconds)
+      throws IOException {
+    Path job =
+        Files.writeString(
+            folder.resolve("job.yaml"), JobFile.defaultText().replace("'10' SECOND", "'4' SECOND"));
+    rig =
+        new Rig(
+            new Rig.Spec(folder, job, 1, 2, false, 0, false, false, false, fakeClocks, Map.of()));
+    rig.startBrokers();
+    try (Admin admin = rig.kafka().admin()) {
+      NewTopic input = new NewTopic(INPUT, Map.of(0, replicas));
+      Replies.await(
+          admin
+              .createTopics(
+                  List.of(input.configs(Map.of("message.timestamp.type", "LogAppendTime"))))
+              .all());
+    }
+    node = rig.nodes().get(0);
+    if (nodeAheadSeconds > 0) {
+      node.clock().shift(nodeAheadSeconds);
+    }
+    node.start();
+    try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+      TopicAdmin.require(
+          "the job's topics",
+          () -> admin.exists(TOPICS.recounts()) && admin.exists(TOPICS.results()));
+    }
+    follow(TOPICS.results(), results);
+    follow(TOPICS.recounts(), recounts);
+    // A new node waits for its readers for ten seconds, however late that makes it.
+    awaitExactWindowAfter(System.currentTimeMillis() + WINDOW_MS);
+  }
+
+  private void follow(String topic, Map<Long, JsonNode> into) {
+    subscriptions.add(
+        new Subscription(
+            rig.kafka(),
+            topic,
+            1,
+            record ->
+                Result.parse(record.value(), record.timestamp())
+                    .filter(each -> !each.isRow())
+                    .ifPresent(window -> into.put(window.windowStart(), window.json()))));
+  }
+
+  /** Gives the stamp of the last event. */
+  private long send(int partition, int events) {
+    try (var producer =
+        rig.kafka()
+            .producer(Map.of("linger.ms", 50, "batch.size", 1 << 20, "metadata.max.age.ms", 100))) {
+      List<Future<RecordMetadata>> sent = new ArrayList<>();
+      for (int i = 0; i < events; i++) {
+        sent.add(producer.send(new ProducerRecord<>(INPUT, partition, null, EVENT)));
+      }
+      acknowledged += events;
+      return sent.stream().mapToLong(each -> Replies.await(each).timestamp()).max().orElseThrow();
+    }
+  }
+
+  private long awaitExactWindowAfter(long timeMs) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> results.tailMap(timeMs).values().stream().anyMatch(LostInputIT::isExact));
+    return results.lastKey();
+  }
+
+  private static boolean isExact(JsonNode window) {
+    return !window.path("degraded").asBoolean();
+  }
+
+  private static long windowOf(long timeMs) {
+    return timeMs - timeMs % WINDOW_MS;
+  }
+
+  private Child bill() {
+    List<String> command =
+        Home.weir(
+            "recount",
+            "--bootstrap",
+            rig.kafka().bootstrap(),
+            "--from",
+            results.firstKey(),
+            "--to",
+            System.currentTimeMillis());
+    return Child.start(command, folder.resolve("bill-" + ++bills + ".log"));
+  }
+
+  private long billed() {
+    try (Child bill = bill()) {
+      assertThat(bill.awaitExit(PATIENCE)).as(bill::output).isZero();
+      return bill.output()
+          .lines()
+          .filter(line -> line.contains("\"c\",\"eu\""))
+          .mapToLong(line -> Long.parseLong(line.split(",", -1)[5]))
+          .sum();
+    }
+  }
+
+  private void assertRefused() {
+    try (Child bill = bill()) {
+      assertThat(bill.awaitExit(PATIENCE)).as(bill::output).isEqualTo(1);
+      assertThat(bill.output()).contains("cannot be recounted").doesNotContain("from,to");
+    }
+  }
+}
