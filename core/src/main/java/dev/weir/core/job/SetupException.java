@@ -4,7 +4,7 @@ package dev.weir.core.job;
  * Something that the user must put right. The message says what is wrong and how to fix it, and is
  * shown without a stack trace.
  */
-public final class SetupException extends RuntimeException {
+public class SetupException extends RuntimeException {
 
   private static final long serialVersionUID = 1L;
 

@@ -38,6 +38,22 @@ import org.apache.kafka.common.KafkaException;
  */
 public final class RangeRecount {
 
+  /** Says which time cannot be billed, and why. */
+  public static final class Refusal extends SetupException {
+    private static final long serialVersionUID = 1;
+
+    private final Obstacle obstacle;
+
+    private Refusal(Obstacle obstacle, String message) {
+      super(message);
+      this.obstacle = obstacle;
+    }
+
+    public Obstacle obstacle() {
+      return obstacle;
+    }
+  }
+
   private static final long PATIENCE_MS = 60_000;
 
   /** It waits for a window that is open now, but not for the future. */
@@ -74,7 +90,7 @@ public final class RangeRecount {
   /**
    * Reads the log, and waits if the last window is still open.
    *
-   * @throws SetupException if it cannot be sure that the totals are complete
+   * @throws Refusal if it cannot be sure that the totals are complete
    */
   public ExactTotals run() {
     try (Admin admin = kafka.admin();
@@ -175,7 +191,8 @@ public final class RangeRecount {
   /** Does nothing if there are no such windows. They come oldest first. */
   private void refuse(List<Long> windowsMs, Obstacle why) {
     if (!windowsMs.isEmpty()) {
-      throw new SetupException(
+      throw new Refusal(
+          why,
           ("The time from %s to %s cannot be recounted: %s. Leave it out with --from and --to."
                   + " Later windows may be affected too.")
               .formatted(

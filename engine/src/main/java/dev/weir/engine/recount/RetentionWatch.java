@@ -75,7 +75,9 @@ final class RetentionWatch {
     double keptMs = byTime < 0 ? Double.POSITIVE_INFINITY : byTime;
     if (Long.parseLong(config.get("retention.bytes").value()) >= 0) {
       Map<TopicPartition, OffsetSpec> first = new HashMap<>();
-      for (int partition = reader.partitions(topic) - 1; partition >= 0; partition--) {
+      for (int partition = reader.describe(topic).partitions().size() - 1;
+          partition >= 0;
+          partition--) {
         first.put(new TopicPartition(topic, partition), OffsetSpec.forTimestamp(0));
       }
       for (var oldest : await(context.admin().listOffsets(first).all()).values()) {

@@ -73,6 +73,7 @@ public final class ReportText {
     if (!report.recounts().equals(Report.Recounts.NONE)) {
       out.println("Recounts: " + report.recounts().toText() + ".");
     }
+    report.bills().forEach(bill -> out.println(bill.toText()));
     AckTally acks = report.acks();
     if (!acks.equals(AckTally.NONE)) {
       out.println(

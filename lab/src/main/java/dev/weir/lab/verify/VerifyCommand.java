@@ -87,6 +87,11 @@ public final class VerifyCommand implements Callable<Integer> {
   private Optional<Long> recountSeconds = Optional.empty();
 
   @Option(
+      names = "--no-bill",
+      description = "Do not check what recount makes of the windows, which reads the input again.")
+  private boolean noBill;
+
+  @Option(
       names = "--acks",
       arity = "1..*",
       paramLabel = "FILE",
@@ -146,11 +151,14 @@ public final class VerifyCommand implements Callable<Integer> {
       write(save, census(verifier));
       return 0;
     }
-    Report report =
-        verifier.audit(
-            merge.isEmpty()
-                ? List.of(census(verifier))
-                : merge.stream().map(VerifyCommand::load).toList());
+    Report report;
+    if (merge.isEmpty()) {
+      Census census = census(verifier);
+      report = verifier.audit(List.of(census));
+      report = noBill || valuesOnly ? report : verifier.withBills(report, census);
+    } else {
+      report = verifier.audit(merge.stream().map(VerifyCommand::load).toList());
+    }
     print(report);
     return report.passed() ? 0 : 1;
   }

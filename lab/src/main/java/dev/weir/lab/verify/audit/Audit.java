@@ -136,7 +136,8 @@ public final class Audit {
         expired,
         unplaced,
         census.acks(),
-        recounted);
+        recounted,
+        List.of());
   }
 
   private void checkAlone(Answer answer, Findings findings) {

@@ -28,6 +28,8 @@ public enum Breach {
   WRONG_RECOUNT("A recount is not exact, or not whole."),
   REPEATED_RECOUNT("A shard of a window was recounted more than once."),
   LOST_RECOUNT("A window that is due a recount has none."),
+  WRONG_BILL("A total that weir recount prints is wrong."),
+  REFUSED_BILL("weir recount refuses windows whose input is whole."),
   LOST_EVENT("An event that the log acknowledged is gone or changed.");
 
   private final String meaning;

@@ -2,6 +2,7 @@ package dev.weir.lab.verify.audit;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.lab.verify.truth.AckTally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -21,7 +22,40 @@ public record Report(
     int windowsExpired,
     int windowsUnplaced,
     AckTally acks,
-    Recounts recounts) {
+    Recounts recounts,
+    List<Bill> bills) {
+
+  /**
+   * What {@code weir recount} made of some windows of a query.
+   *
+   * @param refusal why it printed nothing, or null if it printed its groups
+   */
+  public record Bill(
+      String query, int windows, int groups, String refusal, List<Violation> violations) {
+
+    public String toText() {
+      String outcome = violations.isEmpty() ? "all " + groups + " groups are right." : "wrong.";
+      return "Bill of %s for %d windows: %s"
+          .formatted(query, windows, refusal == null ? outcome : "refused. " + refusal);
+    }
+  }
+
+  /** This report with the verdicts on some bills. */
+  public Report with(List<Bill> judged) {
+    List<Violation> all = new ArrayList<>(violations);
+    judged.forEach(bill -> all.addAll(bill.violations()));
+    return new Report(
+        all.isEmpty(),
+        all,
+        queries,
+        coverage,
+        windows,
+        windowsExpired,
+        windowsUnplaced,
+        acks,
+        recounts,
+        judged);
+  }
 
   /**
    * Counts of windows.

@@ -1,6 +1,10 @@
 package dev.weir.lab.verify.truth;
 
+import dev.weir.core.job.Query;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +32,19 @@ public record Census(
 
   public WindowTruth window(long startMs) {
     return windows.containsKey(startMs) ? windows.get(startMs) : new WindowTruth();
+  }
+
+  /** Each group's totals over some windows. */
+  public Map<List<String>, Totals> total(Query query, Span over) {
+    Map<List<String>, Totals> all = new HashMap<>();
+    for (WindowTruth window : windows.subMap(over.fromMs(), over.toMs()).values()) {
+      window
+          .groups(query)
+          .forEach(
+              (group, totals) ->
+                  all.computeIfAbsent(group, g -> Totals.zero(query)).absorb(totals));
+    }
+    return all;
   }
 
   /** Whether the log still holds all that it was given for a window, as far as can be told. */

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * For one group, three exact numbers for each of a query's measures: its numerator, its
@@ -33,19 +34,33 @@ public final class Totals {
   /** The value of one of the query's measures, or NaN if it is undefined. */
   public double value(Query query, int index) {
     Measure measure = query.measures().get(index);
-    long denominator = measure.denominator().isPresent() ? sums[3 * index + 1] : 1;
-    boolean isNull = measure.numerator().field() != Aggregate.COUNT && sums[3 * index + 2] == 0;
-    if (isNull || denominator == 0) {
+    if (isUndefined(measure, index)) {
       return Double.NaN;
     }
-    if (measure.factor().equals(Scale.ONE)) {
-      return (double) sums[3 * index] / (double) denominator;
+    return measure.factor().equals(Scale.ONE)
+        ? (double) sums[3 * index] / (double) denominator(measure, index)
+        : decimal(query, index).orElseThrow().doubleValue();
+  }
+
+  /** The same to 34 digits, or empty. */
+  public Optional<BigDecimal> decimal(Query query, int index) {
+    Measure measure = query.measures().get(index);
+    if (isUndefined(measure, index)) {
+      return Optional.empty();
     }
     BigInteger above = measure.factor().numerator().multiply(BigInteger.valueOf(sums[3 * index]));
-    BigInteger below = measure.factor().denominator().multiply(BigInteger.valueOf(denominator));
-    return new BigDecimal(above)
-        .divide(new BigDecimal(below), MathContext.DECIMAL128)
-        .doubleValue();
+    BigInteger below =
+        measure.factor().denominator().multiply(BigInteger.valueOf(denominator(measure, index)));
+    return Optional.of(new BigDecimal(above).divide(new BigDecimal(below), MathContext.DECIMAL128));
+  }
+
+  private boolean isUndefined(Measure measure, int index) {
+    boolean isNull = measure.numerator().field() != Aggregate.COUNT && sums[3 * index + 2] == 0;
+    return isNull || denominator(measure, index) == 0;
+  }
+
+  private long denominator(Measure measure, int index) {
+    return measure.denominator().isPresent() ? sums[3 * index + 1] : 1;
   }
 
   void add(Job job, Query query, List<Object> fields, long times) {
