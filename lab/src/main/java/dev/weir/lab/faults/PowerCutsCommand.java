@@ -3,6 +3,10 @@ package dev.weir.lab.faults;
 import dev.weir.cli.watch.Result;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.Charter;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.recount.RangeRecount;
+import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.engine.kafka.TopicSpec;
 import dev.weir.engine.kafka.Topics;
 import dev.weir.lab.faults.rig.Host;
@@ -39,7 +43,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Cut the power of all three brokers again and again, while a node runs elsewhere.",
       "Exits with 0 if answers were exact again within three windows of each return of Kafka,"
-          + " and every window had one result."
+          + " every window had one result, and no bill was wrong."
     })
 final class PowerCutsCommand implements Callable<Integer> {
 
@@ -90,17 +94,19 @@ final class PowerCutsCommand implements Callable<Integer> {
         awaitExact(producer, System.currentTimeMillis())
             .orElseThrow(() -> new SetupException("The node gave no exact answer before any cut."));
         admin.set(Topics.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
-        return cutAndJudge(new PowerSupply(rig, admin), producer) ? 0 : 1;
+        return cutAndJudge(rig.kafka(), new PowerSupply(rig, admin), producer) ? 0 : 1;
       } finally {
         producer.stop();
       }
     }
   }
 
-  private boolean cutAndJudge(PowerSupply power, RecordingProducer producer) {
+  private boolean cutAndJudge(KafkaSettings kafka, PowerSupply power, RecordingProducer producer) {
     Random dice = new Random(seed);
     int recovered = 0;
+    int wrongBills = 0;
     for (int cut = 1; cut <= cuts; cut++) {
+      long beforeMs = heard.lastKey();
       boolean keepsSome = dice.nextInt(3) == 0;
       if (keepsSome) {
         power.writeBack();
@@ -121,13 +127,35 @@ final class PowerCutsCommand implements Callable<Integer> {
                       ? "NO EXACT ANSWER in %d s".formatted(PATIENCE.toSeconds())
                       : "An exact answer came %.1f s after Kafka's return"
                           .formatted(tookMs / 1e3)));
+      if (exactMs.isPresent() && !billsAreRight(kafka, producer, beforeMs, heard.lastKey())) {
+        wrongBills++;
+      }
     }
     long lastMs = heard.lastKey();
     Wait.until(PATIENCE, () -> absentUpTo(lastMs) == 0);
     say(
-        "Exact again within %d windows after %d of %d cuts. Windows with no result: %d; with two: %d"
-            .formatted(ALLOWED_WINDOWS, recovered, cuts, absentUpTo(lastMs), repeated.get()));
-    return recovered == cuts && absentUpTo(lastMs) == 0 && repeated.get() == 0;
+        "Exact again within %d windows after %d of %d cuts. Wrong bills: %d. Windows with no result: %d; with two: %d"
+            .formatted(ALLOWED_WINDOWS, recovered, cuts, wrongBills, absentUpTo(lastMs), repeated.get()));
+    return recovered == cuts && wrongBills == 0 && absentUpTo(lastMs) == 0 && repeated.get() == 0;
+  }
+
+  /** The bill across a cut may be refused, and that of the latest window after it may not. */
+  private boolean billsAreRight(KafkaSettings kafka, RecordingProducer producer, long beforeMs, long afterMs) {
+    Charter charter = Charter.read(kafka, new Topics(job.namespace())).orElseThrow();
+    boolean right = true;
+    for (long fromMs : List.of(beforeMs, afterMs)) {
+      Span span = new Span(fromMs, afterMs + job.windowMs());
+      long truth = producer.count(span, false).windows().values().stream().mapToLong(WindowTruth::events).sum();
+      try {
+        long billed = new RangeRecount(kafka, charter, job, job.queries().get(0), fromMs, span.toMs()).run().events();
+        say("  Billed %d events of %d".formatted(billed, truth));
+        right &= billed == truth;
+      } catch (RangeRecount.Refusal refusal) {
+        say("  Refused to bill %d events, for %s".formatted(truth, refusal.obstacle().code()));
+        right &= fromMs == beforeMs;
+      }
+    }
+    return right;
   }
 
   private long absentUpTo(long lastMs) {
