@@ -4,6 +4,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.TimeoutException;
 import picocli.CommandLine.Option;
@@ -29,6 +30,13 @@ public final class KafkaOptions {
   /** The settings as given, which may or may not work. */
   public KafkaSettings settings() {
     return KafkaSettings.load(bootstrap, config);
+  }
+
+  /** The same options, for another command. */
+  public List<String> asArguments() {
+    return config == null
+        ? List.of("--bootstrap", bootstrap)
+        : List.of("--bootstrap", bootstrap, "--kafka-config", config.toString());
   }
 
   /** The settings, once a broker has answered to them. Otherwise says what to put right. */

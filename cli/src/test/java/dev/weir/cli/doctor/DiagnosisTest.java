@@ -80,9 +80,11 @@ class DiagnosisTest {
         .extracting(finding -> finding.fix().replaceAll(".* --topic | --add-config", ""))
         .containsExactly(
             "w.clock message.timestamp.type=LogAppendTime",
-            "w.job message.timestamp.type=LogAppendTime", "w.job retention.ms=-1",
+            "w.job message.timestamp.type=LogAppendTime",
+            "w.job retention.ms=-1",
             "w.job flush.messages=1",
-            "w.ledger cleanup.policy=compact", "w.ledger message.timestamp.type=LogAppendTime",
+            "w.ledger cleanup.policy=compact",
+            "w.ledger message.timestamp.type=LogAppendTime",
             "w.ledger --partitions 2",
             "w.ledger flush.messages=1",
             "__transaction_state flush.messages=1");

@@ -5,10 +5,9 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.recount.RangeRecount;
-import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.engine.kafka.TopicSpec;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.recount.RangeRecount;
 import dev.weir.lab.faults.rig.Host;
 import dev.weir.lab.faults.rig.PowerSupply;
 import dev.weir.lab.faults.rig.Rig;
@@ -17,6 +16,7 @@ import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,19 +135,27 @@ final class PowerCutsCommand implements Callable<Integer> {
     Wait.until(PATIENCE, () -> absentUpTo(lastMs) == 0);
     say(
         "Exact again within %d windows after %d of %d cuts. Wrong bills: %d. Windows with no result: %d; with two: %d"
-            .formatted(ALLOWED_WINDOWS, recovered, cuts, wrongBills, absentUpTo(lastMs), repeated.get()));
+            .formatted(
+                ALLOWED_WINDOWS, recovered, cuts, wrongBills, absentUpTo(lastMs), repeated.get()));
     return recovered == cuts && wrongBills == 0 && absentUpTo(lastMs) == 0 && repeated.get() == 0;
   }
 
   /** The bill across a cut may be refused, and that of the latest window after it may not. */
-  private boolean billsAreRight(KafkaSettings kafka, RecordingProducer producer, long beforeMs, long afterMs) {
+  private boolean billsAreRight(
+      KafkaSettings kafka, RecordingProducer producer, long beforeMs, long afterMs) {
     Charter charter = Charter.read(kafka, new Topics(job.namespace())).orElseThrow();
     boolean right = true;
     for (long fromMs : List.of(beforeMs, afterMs)) {
       Span span = new Span(fromMs, afterMs + job.windowMs());
-      long truth = producer.count(span, false).windows().values().stream().mapToLong(WindowTruth::events).sum();
+      long truth =
+          producer.count(span, false).windows().values().stream()
+              .mapToLong(WindowTruth::events)
+              .sum();
       try {
-        long billed = new RangeRecount(kafka, charter, job, job.queries().get(0), fromMs, span.toMs()).run().events();
+        long billed =
+            new RangeRecount(kafka, charter, job, job.queries().get(0), fromMs, span.toMs())
+                .run()
+                .events();
         say("  Billed %d events of %d".formatted(billed, truth));
         right &= billed == truth;
       } catch (RangeRecount.Refusal refusal) {

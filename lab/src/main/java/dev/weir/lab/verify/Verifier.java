@@ -3,15 +3,14 @@ package dev.weir.lab.verify;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.core.recount.Obstacle;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.recount.RangeRecount;
+import dev.weir.cli.KafkaOptions;
 import dev.weir.lab.Part;
+import dev.weir.lab.verify.audit.BillAudit;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.verify.audit.Audit;
-import dev.weir.lab.verify.audit.BillAudit;
 import dev.weir.lab.verify.audit.Report;
 import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.Span;
@@ -162,29 +161,8 @@ public final class Verifier {
   }
 
   /** Also has each query billed, which reads the input again, and judges that against a census. */
-  public Report withBills(Report report, Census census) {
-    if (!isChartered()) {
-      return report;
-    }
-    List<Report.Bill> bills = new ArrayList<>();
-    for (Query query : job.queries()) {
-      BillAudit.of(job, query, census, report).ifPresent(audit -> bills.add(bill(query, audit)));
-    }
-    return report.with(bills);
-  }
-
-  private Report.Bill bill(Query query, BillAudit audit) {
-    Span span = audit.span();
-    try {
-      return audit.made(
-          new RangeRecount(kafka, charter.get(), job, query, span.fromMs(), span.toMs())
-              .run()
-              .rows());
-    } catch (RangeRecount.Refusal refusal) {
-      return audit.refused(refusal.getMessage(), refusal.obstacle() == Obstacle.INPUT_LOST);
-    } catch (SetupException unreadable) {
-      return audit.refused(unreadable.getMessage(), false);
-    }
+  Report withBills(Report report, Census census, KafkaOptions connection) {
+    return isChartered() ? new BillAudit(job, census, new RecountProcess(connection, job)::run).addTo(report) : report;
   }
 
   private long firstWindowMs(long otherwiseMs) throws InterruptedException {

@@ -155,7 +155,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (merge.isEmpty()) {
       Census census = census(verifier);
       report = verifier.audit(List.of(census));
-      report = noBill || valuesOnly ? report : verifier.withBills(report, census);
+      report = noBill || valuesOnly ? report : verifier.withBills(report, census, kafkaOptions);
     } else {
       report = verifier.audit(merge.stream().map(VerifyCommand::load).toList());
     }

@@ -2,38 +2,53 @@ package dev.weir.lab.verify.audit;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.gateway.http.CsvFormat;
 import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.Span;
 import dev.weir.lab.verify.truth.Totals;
-import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
-/** Judges what {@code weir recount} makes of one query's windows, digit for digit. */
+/** Judges what {@code weir recount} prints for each query, character for character. */
 public final class BillAudit {
 
-  private final Job job;
-  private final Query query;
-  private final Census census;
-  private final Span span;
-  private final boolean mayBeRefused;
+  /** What the command wrote to its standard output and its standard error. */
+  public record Printed(boolean succeeded, String csv, String complaint) {}
 
-  private BillAudit(Job job, Query query, Census census, List<Report.Window> run) {
+  /** Causes of a refusal that can have come about since the census. */
+  private static final List<String> EXCUSES = List.of("retention has deleted", "Cannot read the log");
+
+  private final Job job;
+  private final Census census;
+  private final BiFunction<Query, Span, Printed> command;
+
+  public BillAudit(Job job, Census census, BiFunction<Query, Span, Printed> command) {
     this.job = job;
-    this.query = query;
     this.census = census;
-    span =
-        new Span(run.get(0).windowStart(), run.get(run.size() - 1).windowStart() + job.windowMs());
-    mayBeRefused =
-        run.stream().anyMatch(window -> window.reasons().contains(Reasons.MISSING_INPUT));
+    this.command = command;
   }
 
-  /** For the last unbroken run of checked windows whose truth is known; empty if there is none. */
-  public static Optional<BillAudit> of(Job job, Query query, Census census, Report report) {
+  /** Adds to a report the verdicts on bills for the windows that it has checked. */
+  public Report addTo(Report report) {
+    Findings findings = new Findings();
+    List<Report.Bill> bills = new ArrayList<>();
+    for (Query query : job.queries()) {
+      List<Report.Window> run = lastRun(query, report);
+      if (!run.isEmpty()) {
+        bills.add(judge(query, run, findings));
+      }
+    }
+    return report.with(bills, findings.violations());
+  }
+
+  /** The last unbroken run of checked windows whose truth is known. */
+  private List<Report.Window> lastRun(Query query, Report report) {
     List<Report.Window> run = new ArrayList<>();
     for (Report.Window window : report.windows()) {
       long startMs = window.windowStart();
@@ -44,75 +59,41 @@ public final class BillAudit {
         run.add(window);
       }
     }
-    return run.isEmpty() ? Optional.empty() : Optional.of(new BillAudit(job, query, census, run));
+    return run;
   }
 
-  /** The windows to bill. */
-  public Span span() {
-    return span;
-  }
-
-  /**
-   * Judges a bill that was made.
-   *
-   * @param rows for each group as the decoder spells it, its measures
-   */
-  public Report.Bill made(Map<List<String>, List<BigDecimal>> rows) {
-    Map<List<String>, Totals> unbilled = new HashMap<>(census.total(query, span));
-    Findings findings = new Findings();
-    rows.forEach(
-        (values, measures) -> {
-          List<String> group = literals(values);
-          Totals truth = unbilled.remove(group);
-          if (truth == null) {
-            findings.add(Breach.WRONG_BILL, at("%s has no events".formatted(group)));
-          } else {
-            compare(group, measures, truth, findings);
-          }
-        });
-    unbilled.keySet().forEach(group -> findings.add(Breach.WRONG_BILL, at(group + " is left out")));
-    return new Report.Bill(query.name(), windows(), rows.size(), null, findings.violations());
-  }
-
-  private void compare(
-      List<String> group, List<BigDecimal> billed, Totals truth, Findings findings) {
-    for (int i = 0; i < billed.size(); i++) {
-      BigDecimal exact = truth.decimal(query, i).orElse(null);
-      BigDecimal given = billed.get(i);
-      if (exact == null || given == null
-          ? exact != null || given != null
-          : exact.compareTo(given) != 0) {
-        String name = query.measures().get(i).name();
-        findings.add(
-            Breach.WRONG_BILL,
-            at("%s of %s is %s, billed as %s".formatted(name, group, exact, given)));
+  private Report.Bill judge(Query query, List<Report.Window> run, Findings findings) {
+    long fromMs = run.get(0).windowStart();
+    Span span = new Span(fromMs, fromMs + run.size() * job.windowMs());
+    Printed printed = command.apply(query, span);
+    if (!printed.succeeded()) {
+      boolean excused =
+          run.stream().anyMatch(window -> window.reasons().contains(Reasons.MISSING_INPUT))
+              || EXCUSES.stream().anyMatch(printed.complaint()::contains);
+      if (!excused) {
+        findings.add(Breach.REFUSED_BILL, query.name() + ": " + printed.complaint());
       }
+      return new Report.Bill(query.name(), run.size(), 0, printed.complaint());
     }
+    Map<List<String>, Totals> truth = census.total(query, span);
+    Map<String, Integer> surplus = new TreeMap<>();
+    printed.csv().lines().skip(1).forEach(line -> surplus.merge(line, 1, Integer::sum));
+    truth.forEach((group, totals) -> lines(query, span, group, totals).forEach(line -> surplus.merge(line, -1, Integer::sum)));
+    surplus.values().removeIf(count -> count == 0);
+    surplus.forEach((line, count) -> findings.add(Breach.WRONG_BILL, query.name() + (count > 0 ? " has " : " lacks ") + line));
+    return new Report.Bill(query.name(), run.size(), truth.size(), null);
   }
 
-  /**
-   * Judges a refusal. It needs a cause that the results show, unless it blames something that can
-   * have happened since the census.
-   */
-  public Report.Bill refused(String why, boolean blamesLostInput) {
-    Findings findings = new Findings();
-    if (blamesLostInput && !mayBeRefused) {
-      findings.add(Breach.REFUSED_BILL, at(why));
+  /** A group's record, which is one line unless a name has a line break. */
+  private Stream<String> lines(Query query, Span span, List<String> group, Totals totals) {
+    StringJoiner record = new StringJoiner(",");
+    record.add(Instant.ofEpochMilli(span.fromMs()) + "," + Instant.ofEpochMilli(span.toMs()));
+    for (int i = 0; i < group.size(); i++) {
+      record.add(CsvFormat.cell(job.fields().get(query.groupBy().get(i)), group.get(i)));
     }
-    return new Report.Bill(query.name(), windows(), 0, why, findings.violations());
-  }
-
-  private List<String> literals(List<String> values) {
-    return IntStream.range(0, values.size())
-        .mapToObj(i -> job.fields().get(query.groupBy().get(i)).literal(values.get(i)))
-        .toList();
-  }
-
-  private int windows() {
-    return span.windows(job.windowMs()).length;
-  }
-
-  private String at(String problem) {
-    return query.name() + ": " + problem;
+    for (int i = 0; i < query.measures().size(); i++) {
+      record.add(totals.decimal(query, i).map(sum -> sum.stripTrailingZeros().toPlainString()).orElse(""));
+    }
+    return record.toString().lines();
   }
 }

@@ -30,20 +30,18 @@ public record Report(
    *
    * @param refusal why it printed nothing, or null if it printed its groups
    */
-  public record Bill(
-      String query, int windows, int groups, String refusal, List<Violation> violations) {
+  public record Bill(String query, int windows, int groups, String refusal) {
 
     public String toText() {
-      String outcome = violations.isEmpty() ? "all " + groups + " groups are right." : "wrong.";
-      return "Bill of %s for %d windows: %s"
-          .formatted(query, windows, refusal == null ? outcome : "refused. " + refusal);
+      String outcome = refusal == null ? "checked " + groups + " groups." : "refused. " + refusal;
+      return "Bill of %s for %d windows: %s".formatted(query, windows, outcome);
     }
   }
 
-  /** This report with the verdicts on some bills. */
-  public Report with(List<Bill> judged) {
+  /** This report with some bills, and what is wrong with them. */
+  Report with(List<Bill> judged, List<Violation> found) {
     List<Violation> all = new ArrayList<>(violations);
-    judged.forEach(bill -> all.addAll(bill.violations()));
+    all.addAll(found);
     return new Report(
         all.isEmpty(),
         all,

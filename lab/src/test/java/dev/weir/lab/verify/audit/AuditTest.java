@@ -30,7 +30,7 @@ class AuditTest {
   private final Run run = new Run();
 
   static Stream<Lie> lies() {
-    return Stream.of(liesOfShape(), liesOfValue(), liesOfCount(), liesOfFlag(), liesOfRecounts())
+    return Stream.of(liesOfShape(), liesOfValue(), liesOfCount(), liesOfFlag(), liesOfRecounts(), BillAuditTest.lies())
         .flatMap(l -> l);
   }
 

@@ -2,79 +2,56 @@ package dev.weir.lab.verify.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
-import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import dev.weir.lab.verify.audit.AuditTest.Lie;
+import dev.weir.lab.verify.audit.BillAudit.Printed;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BillAuditTest {
 
-  private static final List<String> FIRST = List.of("c0", "r");
-
   private final Run run = new Run();
-  private final Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
 
-  @BeforeEach
-  void billEveryWindow() {
-    for (int i = 0; i < Run.CAMPAIGNS; i++) {
-      rows.put(List.of("c" + i, "r"), measures(5L * Run.WINDOWS * (100 + i)));
-    }
+  /** {@link AuditTest} checks that each is caught. */
+  static Stream<Lie> lies() {
+    return Stream.of(
+        wrongBill("a bill that is short by one", csv -> csv.replace(",3000,", ",2999,")),
+        wrongBill("a bill without a group", csv -> csv.replaceFirst(".*\"c7\".*\n", "")),
+        wrongBill("a group that is billed twice", csv -> csv.replaceFirst(".*\"c7\".*\n", "$0$0")),
+        new Lie("a needless refusal", Breach.REFUSED_BILL, run -> refuse(run, "a name is long")));
   }
 
   @Test
   void aRightBillPasses() {
-    assertThat(breaches(audit().made(rows))).isEmpty();
+    run.bill = csv -> new Printed(true, csv, "");
+
+    assertThat(run.audit().breaches()).isEmpty();
+    assertThat(run.audit().bills()).containsExactly(new Report.Bill("pacing", Run.WINDOWS, Run.CAMPAIGNS, null));
   }
 
   @Test
-  void aTotalThatIsShortByOneIsFound() {
-    rows.put(FIRST, measures(5L * Run.WINDOWS * 100 - 1));
+  void aBillMayBeRefusedIfInputHasExpiredOrAResultMissedSome() {
+    refuse(run, "retention has deleted some of its input");
+    assertThat(run.audit().breaches()).isEmpty();
 
-    assertThat(breaches(audit().made(rows))).containsExactly(Breach.WRONG_BILL);
-  }
-
-  @Test
-  void soIsAGroupThatIsLeftOutOrMadeUp() {
-    rows.put(List.of("nobody", "r"), rows.remove(FIRST));
-
-    assertThat(audit().made(rows).violations().get(0).count()).isEqualTo(2);
-  }
-
-  @Test
-  void lostInputIsNoExcuseUnlessAResultMissedSome() {
-    assertThat(breaches(audit().refused("lost", true))).containsExactly(Breach.REFUSED_BILL);
-    assertThat(breaches(audit().refused("expired", false))).isEmpty();
-
+    refuse(run, "the log has lost some of its input");
     run.first().closing().putArray("reasons").add("missing_input");
-    assertThat(audit().refused("lost", true).violations()).isEmpty();
+    assertThat(run.audit().breaches()).doesNotContain(Breach.REFUSED_BILL);
   }
 
   @Test
-  void windowsWhoseTruthIsUnknownAreNotBilled() {
-    long windowMs = Run.JOB.windowMs();
-    run.truth.get(2 * windowMs).noteUnplaced();
+  void windowsUpToOneWhoseTruthIsUnknownAreNotBilled() {
+    run.bill = csv -> new Printed(true, csv, "");
+    run.truth.get(2 * Run.JOB.windowMs()).noteUnplaced();
 
-    assertThat(audit().span()).isEqualTo(new Span(3 * windowMs, Run.WINDOWS * windowMs));
+    assertThat(run.audit().bills().get(0).windows()).isEqualTo(Run.WINDOWS - 3);
   }
 
-  private static List<BigDecimal> measures(long spend) {
-    return List.of(
-        BigDecimal.valueOf(spend),
-        BigDecimal.valueOf(4 * Run.WINDOWS),
-        BigDecimal.valueOf(Run.WINDOWS),
-        new BigDecimal("0.25"));
+  private static Lie wrongBill(String name, UnaryOperator<String> edit) {
+    return new Lie(name, Breach.WRONG_BILL, run -> run.bill = csv -> new Printed(true, edit.apply(csv), ""));
   }
 
-  private BillAudit audit() {
-    Census census = Census.of(new Span(0, Run.WINDOWS * Run.JOB.windowMs()), run.truth);
-    return BillAudit.of(Run.JOB, Run.JOB.queries().get(0), census, run.audit()).orElseThrow();
-  }
-
-  private List<Breach> breaches(Report.Bill bill) {
-    return run.audit().with(List.of(bill)).breaches();
+  private static void refuse(Run run, String why) {
+    run.bill = csv -> new Printed(false, "", why);
   }
 }

@@ -10,6 +10,8 @@ import dev.weir.lab.verify.truth.ParsedEvent;
 import dev.weir.lab.verify.truth.Span;
 import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
+import java.time.Instant;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -61,6 +63,9 @@ final class Run {
   long intactFromMs;
   AckTally acks = AckTally.NONE;
 
+  /** What the command makes of the right CSV; null if it is not run. */
+  Function<String, BillAudit.Printed> bill;
+
   private final Span span = new Span(0, WINDOWS * JOB.windowMs());
 
   Run() {
@@ -95,8 +100,19 @@ final class Run {
     Audit audit = new Audit(JOB, OptionalInt.of(2), scope);
     deliver(commits, audit::add);
     deliver(recounts, audit::addRecount);
-    return audit.report(
-        new Census(Set.of(0), span, intactFromMs, truth, acks), span, recountsFromMs);
+    Census census = new Census(Set.of(0), span, intactFromMs, truth, acks);
+    Report report = audit.report(census, span, recountsFromMs);
+    return bill == null ? report : new BillAudit(JOB, census, (query, over) -> bill.apply(rightBill(over))).addTo(report);
+  }
+
+  private static String rightBill(Span over) {
+    long windows = over.windows(JOB.windowMs()).length;
+    String range = Instant.ofEpochMilli(over.fromMs()) + "," + Instant.ofEpochMilli(over.toMs());
+    StringBuilder csv = new StringBuilder("header\n");
+    for (int i = 0; i < CAMPAIGNS; i++) {
+      csv.append("%s,\"c%d\",\"r\",%d,%d,%d,0.25\n".formatted(range, i, 5 * windows * (100 + i), 4 * windows, windows));
+    }
+    return csv.toString();
   }
 
   private static void deliver(List<Commit> commits, Consumer<Delivery> sink) {
