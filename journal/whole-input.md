@@ -55,7 +55,7 @@ recount there would close a total that lacks them.
 
 Bills went through the readers' partials, which hold names of 1,024 bytes and sums below 2⁵³. One
 longer name, or one batch of 20,000 values near 10¹², refused the whole day. Raising the limits would
-only have moved them, so bills now add decoded events directly. SPEED
+only have moved them, so bills now add decoded events directly.
 
 ## An outage after a power cut
 
@@ -64,8 +64,6 @@ as it was watched. It looked as if its readers had stopped, but only their parti
 producer was idempotent and retried for ever. A broker that has lost its producer state accepts
 whichever batch comes first, and then refuses the earlier one at each retry, with every later partial
 queued behind it. Mergers tolerate repeats anyway, so that producer is no longer idempotent.
-
-CUTS
 
 ## Smaller decisions
 

@@ -19,15 +19,28 @@ import java.util.List;
 record RecountProcess(KafkaOptions kafka, Job job) {
 
   Printed run(Query query, Span span) {
-    List<String> command = Home.weir("recount", "--namespace", job.namespace(), "--query", query.name(), "--from", span.fromMs(), "--to", span.toMs());
+    List<String> command =
+        Home.weir(
+            "recount",
+            "--namespace",
+            job.namespace(),
+            "--query",
+            query.name(),
+            "--from",
+            span.fromMs(),
+            "--to",
+            span.toMs());
     command.addAll(kafka.asArguments());
     try {
       Path errors = Files.createTempFile("weir-recount", ".log");
       try {
-        Process process = new ProcessBuilder(command).redirectError(errors.toFile()).start();
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(errors.toFile());
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Process process = builder.start();
         String csv = new String(process.getInputStream().readAllBytes(), UTF_8);
         boolean succeeded = process.onExit().join().exitValue() == 0;
-        return new Printed(succeeded, csv, complaint(new String(Files.readAllBytes(errors), UTF_8)));
+        return new Printed(
+            succeeded, csv, complaint(new String(Files.readAllBytes(errors), UTF_8)));
       } finally {
         Files.delete(errors);
       }

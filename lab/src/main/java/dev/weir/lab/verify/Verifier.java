@@ -1,16 +1,16 @@
 package dev.weir.lab.verify;
 
+import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.Charter;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
-import dev.weir.cli.KafkaOptions;
 import dev.weir.lab.Part;
-import dev.weir.lab.verify.audit.BillAudit;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.verify.audit.Audit;
+import dev.weir.lab.verify.audit.BillAudit;
 import dev.weir.lab.verify.audit.Report;
 import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.Span;
@@ -162,7 +162,9 @@ public final class Verifier {
 
   /** Also has each query billed, which reads the input again, and judges that against a census. */
   Report withBills(Report report, Census census, KafkaOptions connection) {
-    return isChartered() ? new BillAudit(job, census, new RecountProcess(connection, job)::run).addTo(report) : report;
+    return isChartered()
+        ? new BillAudit(job, census, new RecountProcess(connection, job)::run).addTo(report)
+        : report;
   }
 
   private long firstWindowMs(long otherwiseMs) throws InterruptedException {

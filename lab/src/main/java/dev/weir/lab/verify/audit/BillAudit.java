@@ -22,7 +22,8 @@ public final class BillAudit {
   public record Printed(boolean succeeded, String csv, String complaint) {}
 
   /** Causes of a refusal that can have come about since the census. */
-  private static final List<String> EXCUSES = List.of("retention has deleted", "Cannot read the log");
+  private static final List<String> EXCUSES =
+      List.of("retention has deleted", "Cannot read the log");
 
   private final Job job;
   private final Census census;
@@ -78,9 +79,15 @@ public final class BillAudit {
     Map<List<String>, Totals> truth = census.total(query, span);
     Map<String, Integer> surplus = new TreeMap<>();
     printed.csv().lines().skip(1).forEach(line -> surplus.merge(line, 1, Integer::sum));
-    truth.forEach((group, totals) -> lines(query, span, group, totals).forEach(line -> surplus.merge(line, -1, Integer::sum)));
+    truth.forEach(
+        (group, totals) ->
+            lines(query, span, group, totals)
+                .forEach(line -> surplus.merge(line, -1, Integer::sum)));
     surplus.values().removeIf(count -> count == 0);
-    surplus.forEach((line, count) -> findings.add(Breach.WRONG_BILL, query.name() + (count > 0 ? " has " : " lacks ") + line));
+    surplus.forEach(
+        (line, count) ->
+            findings.add(
+                Breach.WRONG_BILL, query.name() + (count > 0 ? " has " : " lacks ") + line));
     return new Report.Bill(query.name(), run.size(), truth.size(), null);
   }
 
@@ -92,7 +99,8 @@ public final class BillAudit {
       record.add(CsvFormat.cell(job.fields().get(query.groupBy().get(i)), group.get(i)));
     }
     for (int i = 0; i < query.measures().size(); i++) {
-      record.add(totals.decimal(query, i).map(sum -> sum.stripTrailingZeros().toPlainString()).orElse(""));
+      record.add(
+          totals.decimal(query, i).map(sum -> sum.stripTrailingZeros().toPlainString()).orElse(""));
     }
     return record.toString().lines();
   }

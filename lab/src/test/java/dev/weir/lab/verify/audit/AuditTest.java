@@ -30,7 +30,13 @@ class AuditTest {
   private final Run run = new Run();
 
   static Stream<Lie> lies() {
-    return Stream.of(liesOfShape(), liesOfValue(), liesOfCount(), liesOfFlag(), liesOfRecounts(), BillAuditTest.lies())
+    return Stream.of(
+            liesOfShape(),
+            liesOfValue(),
+            liesOfCount(),
+            liesOfFlag(),
+            liesOfRecounts(),
+            BillAuditTest.lies())
         .flatMap(l -> l);
   }
 

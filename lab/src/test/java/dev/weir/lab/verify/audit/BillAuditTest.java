@@ -26,7 +26,8 @@ class BillAuditTest {
     run.bill = csv -> new Printed(true, csv, "");
 
     assertThat(run.audit().breaches()).isEmpty();
-    assertThat(run.audit().bills()).containsExactly(new Report.Bill("pacing", Run.WINDOWS, Run.CAMPAIGNS, null));
+    assertThat(run.audit().bills())
+        .containsExactly(new Report.Bill("pacing", Run.WINDOWS, Run.CAMPAIGNS, null));
   }
 
   @Test
@@ -48,7 +49,8 @@ class BillAuditTest {
   }
 
   private static Lie wrongBill(String name, UnaryOperator<String> edit) {
-    return new Lie(name, Breach.WRONG_BILL, run -> run.bill = csv -> new Printed(true, edit.apply(csv), ""));
+    return new Lie(
+        name, Breach.WRONG_BILL, run -> run.bill = csv -> new Printed(true, edit.apply(csv), ""));
   }
 
   private static void refuse(Run run, String why) {

@@ -11,7 +11,6 @@ import dev.weir.lab.verify.truth.Span;
 import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
 import java.time.Instant;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -102,7 +102,9 @@ final class Run {
     deliver(recounts, audit::addRecount);
     Census census = new Census(Set.of(0), span, intactFromMs, truth, acks);
     Report report = audit.report(census, span, recountsFromMs);
-    return bill == null ? report : new BillAudit(JOB, census, (query, over) -> bill.apply(rightBill(over))).addTo(report);
+    return bill == null
+        ? report
+        : new BillAudit(JOB, census, (query, over) -> bill.apply(rightBill(over))).addTo(report);
   }
 
   private static String rightBill(Span over) {
@@ -110,7 +112,9 @@ final class Run {
     String range = Instant.ofEpochMilli(over.fromMs()) + "," + Instant.ofEpochMilli(over.toMs());
     StringBuilder csv = new StringBuilder("header\n");
     for (int i = 0; i < CAMPAIGNS; i++) {
-      csv.append("%s,\"c%d\",\"r\",%d,%d,%d,0.25\n".formatted(range, i, 5 * windows * (100 + i), 4 * windows, windows));
+      csv.append(
+          "%s,\"c%d\",\"r\",%d,%d,%d,0.25\n"
+              .formatted(range, i, 5 * windows * (100 + i), 4 * windows, windows));
     }
     return csv.toString();
   }
