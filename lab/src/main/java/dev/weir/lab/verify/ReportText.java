@@ -74,6 +74,7 @@ public final class ReportText {
       out.println("Recounts: " + report.recounts().toText() + ".");
     }
     report.bills().forEach(bill -> out.println(bill.toText()));
+    totals(report.totals(), out);
     AckTally acks = report.acks();
     if (!acks.equals(AckTally.NONE)) {
       out.println(
@@ -86,6 +87,21 @@ public final class ReportText {
       violation.examples().forEach(example -> out.println("  " + example));
     }
     out.println(report.passed() ? "PASS: every promise holds." : "FAIL: " + report.breaches());
+  }
+
+  private static void totals(Report.Totals totals, PrintWriter out) {
+    long bounded = totals.coverage().stream().mapToLong(Report.Slice::count).sum();
+    double held = totals.coverage().stream().mapToDouble(s -> s.count() * s.covered()).sum();
+    if (totals.exact() + bounded > 0) {
+      out.println(
+          "Totals: %s exact%s."
+              .formatted(
+                  grouped(totals.exact()),
+                  bounded == 0
+                      ? ""
+                      : ", and %s others, of which %s hold"
+                          .formatted(grouped(bounded), percent(held / bounded))));
+    }
   }
 
   private static String sentence(Report.Summary query) {

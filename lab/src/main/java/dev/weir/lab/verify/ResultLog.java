@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
@@ -32,12 +33,16 @@ final class ResultLog implements AutoCloseable {
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final ResultParser parser;
+  private final Consumer<ConsumerRecord<byte[], byte[]>> copy;
   private final List<TopicPartition> partitions;
   private final long[] positions;
   private long transactions;
   private long intactFromMs = Long.MIN_VALUE;
 
-  ResultLog(KafkaSettings kafka, Job job, String topic) {
+  /** {@code copy} gets each record as it was written. */
+  ResultLog(
+      KafkaSettings kafka, Job job, String topic, Consumer<ConsumerRecord<byte[], byte[]>> copy) {
+    this.copy = copy;
     consumer =
         kafka.consumer(
             Map.of(
@@ -96,6 +101,7 @@ final class ResultLog implements AutoCloseable {
       for (var record : consumer.poll(POLL)) {
         progressed = Instant.now();
         if (record.offset() < end) {
+          copy.accept(record);
           records.add(
               new Appended(parser.parse(record.value()), record.offset(), record.timestamp()));
         }

@@ -129,26 +129,41 @@ public final class Verifier {
         isChartered() ? OptionalInt.of(charter.get().shards()) : OptionalInt.empty();
     Audit audit = new Audit(job, shards, options.scope());
     String topic = options.results().orElse(new Topics(job.namespace()).results());
-    try (ResultLog results = new ResultLog(kafka, job, topic)) {
+    GatewayTotals totals = new GatewayTotals(job, shards.orElse(0));
+    if (isChartered()) {
+      audit.judgeTotals(totals::sources);
+    }
+    try (ResultLog results = open(topic, totals, false)) {
       Instant giveUp = Instant.now().plus(options.patience());
       while (true) {
         boolean lastTry = options.scope() == Audit.Scope.VALUES || Instant.now().isAfter(giveUp);
         results.catchUp(audit::add);
         Span owed = owed(census, audit, results.intactFromMs());
         if (lastTry || audit.isComplete(owed)) {
-          return isChartered() ? withRecounts(audit, census, owed) : audit.report(census, owed);
+          return isChartered()
+              ? withRecounts(audit, totals, census, owed)
+              : audit.report(census, owed);
         }
         Thread.sleep(RETRY_MS);
       }
     }
   }
 
-  private Report withRecounts(Audit audit, Census census, Span owed) throws InterruptedException {
+  private ResultLog open(String topic, GatewayTotals totals, boolean recounts) {
+    return new ResultLog(
+        kafka,
+        job,
+        topic,
+        each -> totals.add(recounts, each.partition(), each.offset(), each.value()));
+  }
+
+  private Report withRecounts(Audit audit, GatewayTotals totals, Census census, Span owed)
+      throws InterruptedException {
     Optional<RecountsOwed> demand = options.recounts();
     Instant giveUp = Instant.now().plus(demand.map(RecountsOwed::patience).orElse(Duration.ZERO));
     String topic = new Topics(job.namespace()).recounts();
     if (ResultLog.exists(kafka, topic)) {
-      try (ResultLog recounts = new ResultLog(kafka, job, topic)) {
+      try (ResultLog recounts = open(topic, totals, true)) {
         recounts.catchUp(audit::addRecount);
         while (!audit.isRecounted(owed) && Instant.now().isBefore(giveUp)) {
           Thread.sleep(RETRY_MS);

@@ -191,7 +191,7 @@ class GenerateAndVerifyIT {
     }
 
     List<Delivery> seen = new ArrayList<>();
-    try (ResultLog results = new ResultLog(kafka.settings(), job, "slow.results")) {
+    try (ResultLog results = new ResultLog(kafka.settings(), job, "slow.results", record -> {})) {
       await()
           .atMost(Duration.ofSeconds(60))
           .untilAsserted(

@@ -7,8 +7,10 @@ import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * Checks a job's results against every promise. It is pure: give it each {@link Delivery}, in any
@@ -26,12 +28,16 @@ public final class Audit {
     VALUES
   }
 
+  /** Totals are judged over the last windows only, since each is added up many times. */
+  private static final int MOST_TOTALLED_WINDOWS = 100;
+
   private final Job job;
   private final OptionalInt shards;
   private final Scope scope;
   private final Answers answers;
   private final Answers recounts;
   private final RecountAudit recountAudit;
+  private Function<Span, Map<String, TotalsSource>> totals = span -> Map.of();
 
   /** If {@code shards} is empty, each window may say for itself how many it has. */
   public Audit(Job job, OptionalInt shards, Scope scope) {
@@ -50,6 +56,11 @@ public final class Audit {
   /** Takes a record of the recounts topic. */
   public void addRecount(Delivery delivery) {
     recounts.add(delivery);
+  }
+
+  /** Has it judge totals too, from the named sources that this gives for some windows. */
+  public void judgeTotals(Function<Span, Map<String, TotalsSource>> sources) {
+    totals = sources;
   }
 
   /** Whether every window in a span that is due a recount has one. */
@@ -123,6 +134,7 @@ public final class Audit {
       findings.add(Breach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
     }
     Report.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, findings);
+    Report.Totals totalled = checkTotals(census, owed, findings);
     List<Report.Slice> slices = coverage.judge(findings);
     List<Report.Violation> violations = findings.violations();
     List<Report.Summary> queries =
@@ -137,7 +149,30 @@ public final class Audit {
         unplaced,
         census.acks(),
         recounted,
+        totalled,
         List.of());
+  }
+
+  /** Over each run of windows that have both a result and a known truth. */
+  private Report.Totals checkTotals(Census census, Span owed, Findings findings) {
+    TotalsAudit audit = new TotalsAudit(job, census, findings);
+    long stepMs = job.windowMs();
+    long fromMs = Math.max(owed.fromMs(), owed.toMs() - MOST_TOTALLED_WINDOWS * stepMs);
+    for (long start = fromMs; start <= owed.toMs(); start += stepMs) {
+      boolean known =
+          start < owed.toMs()
+              && answers.isComplete(start)
+              && census.isIntact(start)
+              && !census.window(start).mayHoldUnplaced();
+      if (!known) {
+        Span run = new Span(fromMs, start);
+        if (fromMs < start) {
+          totals.apply(run).forEach((name, source) -> audit.check(name, source, run));
+        }
+        fromMs = start + stepMs;
+      }
+    }
+    return audit.report();
   }
 
   private void checkAlone(Answer answer, Findings findings) {

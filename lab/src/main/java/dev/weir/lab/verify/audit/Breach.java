@@ -30,6 +30,8 @@ public enum Breach {
   LOST_RECOUNT("A window that is due a recount has none."),
   WRONG_BILL("A total that weir recount prints is wrong."),
   REFUSED_BILL("weir recount refuses windows whose input is whole."),
+  WRONG_TOTAL("A total that claims to be exact is wrong."),
+  TOTALS_COVERAGE("Totals miss the truth more often than their confidence and chance allow."),
   LOST_EVENT("An event that the log acknowledged is gone or changed.");
 
   private final String meaning;

@@ -44,22 +44,11 @@ final class Coverage {
   List<Report.Slice> judge(Findings findings) {
     List<Report.Slice> all = new ArrayList<>();
     slices.forEach(
-        (slice, rate) ->
-            all.add(
-                new Report.Slice(
-                    slice.query(),
-                    slice.measure(),
-                    slice.answers(),
-                    rate.answers(),
-                    1 - (double) rate.misses() / rate.answers(),
-                    rate.pValue())));
+        (slice, rate) -> all.add(rate.report(slice.query(), slice.measure(), slice.answers())));
     all.sort(Comparator.comparing(Report.Slice::name));
     for (Report.Slice slice : all) {
       if (slice.pValue() < FALSE_ALARM / all.size()) {
-        findings.add(
-            Breach.COVERAGE,
-            "%s: %.1f%% of %d hold (p = %.1g)"
-                .formatted(slice.name(), 100 * slice.covered(), slice.count(), slice.pValue()));
+        findings.add(Breach.COVERAGE, slice.shortfall());
       }
     }
     return all;

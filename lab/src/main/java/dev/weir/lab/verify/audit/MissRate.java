@@ -53,6 +53,11 @@ final class MissRate {
     return byWindow.values().stream().mapToLong(trials -> trials.misses).sum();
   }
 
+  Report.Slice report(String query, String measure, String kind) {
+    return new Report.Slice(
+        query, measure, kind, answers(), 1 - (double) misses() / answers(), pValue());
+  }
+
   /** At least the chance that honest bounds would look this bad. */
   double pValue() {
     double shares = 0;

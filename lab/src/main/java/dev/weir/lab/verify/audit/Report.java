@@ -23,6 +23,7 @@ public record Report(
     int windowsUnplaced,
     AckTally acks,
     Recounts recounts,
+    Totals totals,
     List<Bill> bills) {
 
   /**
@@ -52,8 +53,17 @@ public record Report(
         windowsUnplaced,
         acks,
         recounts,
+        totals,
         judged);
   }
+
+  /**
+   * Totals over windows and groups.
+   *
+   * @param exact how many claimed to be
+   * @param coverage of the others, but for open ones that held
+   */
+  public record Totals(long exact, List<Slice> coverage) {}
 
   /**
    * Counts of windows.
@@ -95,6 +105,10 @@ public record Report(
 
     public String name() {
       return query + " " + measure + ", " + answers;
+    }
+
+    String shortfall() {
+      return "%s: %.1f%% of %d hold (p = %.1g)".formatted(name(), 100 * covered, count, pValue);
     }
   }
 

@@ -74,7 +74,8 @@ public final class Totals {
     }
   }
 
-  Totals absorb(Totals other) {
+  /** Adds another's to these, and gives these. */
+  public Totals absorb(Totals other) {
     for (int i = 0; i < sums.length; i++) {
       add(i, other.sums[i]);
     }

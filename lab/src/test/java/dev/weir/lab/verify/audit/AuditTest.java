@@ -222,7 +222,9 @@ class AuditTest {
 
   @Test
   void everyBreachHasALieThatProvesIt() {
-    assertThat(lies().map(Lie::breach)).contains(Breach.values());
+    Stream<Breach> ofTotals = TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach);
+
+    assertThat(Stream.concat(lies().map(Lie::breach), ofTotals)).contains(Breach.values());
   }
 
   @Test

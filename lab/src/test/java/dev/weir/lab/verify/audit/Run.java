@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.Json;
 import dev.weir.lab.verify.ExactResults;
+import dev.weir.lab.verify.GatewayTotals;
 import dev.weir.lab.verify.truth.AckTally;
 import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.ParsedEvent;
@@ -60,6 +61,7 @@ final class Run {
   OptionalLong recountsFromMs = OptionalLong.empty();
 
   final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
+  boolean judgesTotals;
   long intactFromMs;
   AckTally acks = AckTally.NONE;
 
@@ -100,6 +102,9 @@ final class Run {
     Audit audit = new Audit(JOB, OptionalInt.of(2), scope);
     deliver(commits, audit::add);
     deliver(recounts, audit::addRecount);
+    if (judgesTotals) {
+      audit.judgeTotals(gateway()::sources);
+    }
     Census census = new Census(Set.of(0), span, intactFromMs, truth, acks);
     Report report = audit.report(census, span, recountsFromMs);
     return bill == null
@@ -117,6 +122,19 @@ final class Run {
               .formatted(range, i, 5 * windows * (100 + i), 4 * windows, windows));
     }
     return csv.toString();
+  }
+
+  private GatewayTotals gateway() {
+    GatewayTotals gateway = new GatewayTotals(JOB, 2);
+    long offset = 0;
+    for (Commit commit : Stream.concat(commits.stream(), recounts.stream()).toList()) {
+      for (ObjectNode record : commit.records) {
+        int shard = record.path("shard").asInt();
+        byte[] value = Json.write(record);
+        gateway.add(recounts.contains(commit), shard, offset++, value);
+      }
+    }
+    return gateway;
   }
 
   private static void deliver(List<Commit> commits, Consumer<Delivery> sink) {
