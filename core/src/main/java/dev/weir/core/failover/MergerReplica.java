@@ -13,6 +13,7 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Edges;
+import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.Result;
@@ -401,6 +402,11 @@ public final class MergerReplica {
     @Override
     public void heartbeat(Heartbeat heartbeat) {
       detector.hear(heartbeat, owedSinceMs, log.nowMs());
+    }
+
+    @Override
+    public void recounted(LargestEvents recount) {
+      merger.hear(recount);
     }
 
     @Override

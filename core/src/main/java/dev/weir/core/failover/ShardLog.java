@@ -3,6 +3,7 @@ package dev.weir.core.failover;
 import dev.weir.core.control.Plan;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Edges;
+import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
@@ -37,6 +38,8 @@ public interface ShardLog {
     void published(Ledger ledger);
 
     void heartbeat(Heartbeat heartbeat);
+
+    void recounted(LargestEvents recount);
 
     /** The partial is empty if it is corrupt. */
     void partial(Optional<Partial> partial, long offset);

@@ -2,11 +2,22 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.Tally;
 import dev.weir.core.job.Layout;
+import dev.weir.core.wire.In;
+import dev.weir.core.wire.Out;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What one shard's reading of one window shows of the tails of its sums. */
+/**
+ * What one shard's reading of one window shows of the tails of its sums. A recount sends this to
+ * the shard's mergers, since it has seen the large events that their own sample skipped.
+ */
 public record LargestEvents(List<OfGroup> groups) {
+
+  private static final int VERSION = 1;
+
+  /** This keeps a record under half a megabyte. */
+  private static final int MOST_SENT = 20_000;
 
   /**
    * One sum of one group.
@@ -16,12 +27,31 @@ public record LargestEvents(List<OfGroup> groups) {
    *     bounds.
    * @param events those among which the largest was found
    */
-  record OfGroup(int sum, int key, float events, float worth, float largest) {
+  public record OfGroup(int sum, int key, float events, float worth, float largest) {
 
-    /** The mean of the events but the largest. There must be two or more. */
-    double meanOfTheRest() {
-      return Math.max(0, worth - largest) / (events - 1);
+    private void write(Out out) {
+      out.number(sum).word((long) key << Integer.SIZE | Float.floatToIntBits(largest));
+      out.shortReal(events).shortReal(worth);
     }
+
+    private static OfGroup read(In in) {
+      int sum = in.integer();
+      long word = in.word();
+      int key = (int) (word >> Integer.SIZE);
+      return new OfGroup(sum, key, in.shortReal(), in.shortReal(), Float.intBitsToFloat((int) word));
+    }
+  }
+
+  public byte[] toBytes() {
+    List<OfGroup> sent = groups.subList(0, Math.min(MOST_SENT, groups.size()));
+    return new Out().number(VERSION).list(sent, OfGroup::write).seal();
+  }
+
+  /** Empty if the bytes are corrupt, or of another version. */
+  public static Optional<LargestEvents> parse(byte[] bytes) {
+    return In.parse(
+        bytes,
+        in -> in.number() == VERSION ? in.last(new LargestEvents(in.list(OfGroup::read))) : null);
   }
 
   static int sum(int query, int source) {
@@ -32,7 +62,7 @@ public record LargestEvents(List<OfGroup> groups) {
     return group.key().hashCode() + 0x9E3779B9 * sum(query, source);
   }
 
-  static LargestEvents of(Layout layout, WindowSums sums) {
+  public static LargestEvents of(Layout layout, WindowSums sums) {
     List<OfGroup> all = new ArrayList<>();
     for (int query = 0; query < layout.outputs().size(); query++) {
       Layout.Output output = layout.outputs().get(query);

@@ -331,6 +331,11 @@ public final class Merger {
                 .toList());
   }
 
+  /** Takes what a recount has shown, for the next ledger to remember. Losing it is harmless. */
+  public void hear(LargestEvents recount) {
+    ledger = ledger.remembering(ledger.outliers().after(recount));
+  }
+
   /** The ledger to commit together with a window's result. */
   public Ledger ledgerWith(long windowMs) {
     long resume = nextOffset;

@@ -31,7 +31,7 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
   /** They take eight bytes each. */
   static final int MOST_OUTLIERS = 4096;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** An outlier halves in about the time it would take to open this many, if one came a window. */
   private static final double HALF_LIFE = 4;
@@ -71,6 +71,11 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
         sums.skipsAny() ? residualsAfter(layout, sums) : residuals,
         tails.after(LargestEvents.of(layout, sums)),
         (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare));
+  }
+
+  /** What is known once a recount has been seen too. */
+  OutlierMemory after(LargestEvents recount) {
+    return new OutlierMemory(residuals, tails.after(recount), emptyShare);
   }
 
   private Map<Integer, Float> residualsAfter(Layout layout, WindowSums sums) {

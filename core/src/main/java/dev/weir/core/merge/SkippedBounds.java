@@ -235,13 +235,14 @@ final class SkippedBounds {
     double excess =
         Math.max(
             group.tally(top).largest() - mean, LEAST_EXCESS * Math.max(mean, sum.eventWorth()));
+    double ofSum = reaches[top][group.number()];
+    double ofBlock = Math.max(ofValues * ofSum, ofSum - mean * reaches[bottom][group.number()]);
     double reachAbove =
-        Math.max(
-            Math.max(diluted * excess, tailReaches[top][group.number()]),
-            ofValues * reaches[top][group.number()]);
+        Math.max(Math.max(diluted * excess, ofBlock), tailReaches[top][group.number()]);
 
-    Arms ofBlocks =
-        new Arms(0, confidence.arm(variance, diluted * mean), confidence.arm(variance, reachAbove));
+    // As with a sum, a few large values skew it.
+    double above = confidence.arm(variance, reachAbove) + Math.max(diluted * excess, ofBlock) / 2;
+    Arms ofBlocks = new Arms(0, confidence.arm(variance, diluted * mean), above);
     Arms ofCount = ofDecoding(group, bottom, confidence);
     Arms all =
         ofBlocks

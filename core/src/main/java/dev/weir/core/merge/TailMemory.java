@@ -23,7 +23,7 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
 
   static final TailMemory EMPTY = new TailMemory(Map.of(), Map.of());
 
-  /** They take twelve bytes each. The smallest are dropped. */
+  /** They take sixteen bytes each. The smallest are dropped. */
   private static final int MOST_RECORDS = 4096;
 
   /** Each window leaves this much weight to those before it: half after about 60 windows. */
@@ -35,47 +35,62 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
   /** A group's record foretells events up to this many times as large. */
   private static final double OVER_THE_RECORD = 2;
 
-  /** The largest of so many events of one group. */
-  record Largest(float size, float events) {
+  /** A large event may come with others like it, up to this many in all. */
+  private static final double LONGEST_RUN = 8;
+
+  /** The largest of so many events of one group, and what they were worth together. */
+  record Largest(float size, float events, float worth) {
 
     /** What such events add to the standard deviation of each event. */
     double spread() {
       return size / Math.sqrt(events);
     }
 
-    Largest faded() {
-      return new Largest((float) (size * Math.sqrt(KEPT)), (float) (events * KEPT));
+    /** The most that an ordinary event of the group is worth. One alone is not unusual. */
+    double ordinary() {
+      return events < 2 ? size : OVER_THE_MEAN * meanOfTheRest();
+    }
+
+    private double meanOfTheRest() {
+      return Math.max(0, worth - size) / (events - 1);
+    }
+
+    /** A window's largest event, with those that came with it if they swelled the window's sum. */
+    double sizeOfRun(OfGroup seen) {
+      double excess = seen.worth() - seen.events() * worth / events;
+      return Math.max(seen.largest(), Math.min(excess, LONGEST_RUN * seen.largest()));
+    }
+
+    Largest plus(OfGroup seen) {
+      double run = seen.largest() > ordinary() ? sizeOfRun(seen) : seen.largest();
+      return new Largest(
+          (float) Math.max(size * Math.sqrt(KEPT), run),
+          (float) (events * KEPT + seen.events()),
+          (float) (worth * KEPT + seen.worth()));
     }
   }
 
   TailMemory after(LargestEvents window) {
-    Map<Integer, Largest> nextRecords = new HashMap<>(records);
-    Map<Integer, TailRates> nextRates = new TreeMap<>();
-    rates.forEach((sum, its) -> nextRates.put(sum, its.faded(KEPT)));
+    TailMemory next = new TailMemory(new HashMap<>(records), new TreeMap<>());
+    rates.forEach((sum, its) -> next.rates.put(sum, its.faded(KEPT)));
     for (OfGroup seen : window.groups()) {
+      TailRates all = next.rates.computeIfAbsent(seen.sum(), sum -> new TailRates());
       Largest old = records.get(seen.key());
-      boolean hasRest = seen.events() >= 2;
-      double ordinary = hasRest ? OVER_THE_MEAN * seen.meanOfTheRest() : seen.largest();
-      if (hasRest) {
-        double foretold = Math.max(ordinary, old == null ? 0 : OVER_THE_RECORD * old.size());
-        nextRates
-            .computeIfAbsent(seen.sum(), sum -> new TailRates())
-            .add(seen.events(), seen.worth(), seen.largest(), foretold);
+      Largest record =
+          old == null ? new Largest(seen.largest(), seen.events(), seen.worth()) : old.plus(seen);
+      if (old != null) {
+        all.add(seen.events(), seen.worth(), record.size(), OVER_THE_RECORD * old.size());
+      } else if (seen.events() >= 2) {
+        all.add(seen.events(), seen.worth(), seen.largest(), record.ordinary());
       }
-      Largest record = raised(old, seen);
-      if (record.size() > ordinary || (old != null && !hasRest)) {
-        nextRecords.put(seen.key(), record);
+      if (record.size() > record.ordinary()) {
+        next.records.put(seen.key(), record);
       } else if (old != null) {
-        nextRecords.remove(seen.key());
+        next.records.remove(seen.key());
       }
     }
-    dropSmallest(nextRecords);
-    return new TailMemory(nextRecords, nextRates);
-  }
-
-  private static Largest raised(Largest old, OfGroup seen) {
-    Largest faded = old == null ? new Largest(0, 0) : old.faded();
-    return new Largest(Math.max(faded.size(), seen.largest()), faded.events() + seen.events());
+    dropSmallest(next.records);
+    return next;
   }
 
   private static void dropSmallest(Map<Integer, Largest> records) {
@@ -120,7 +135,7 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
     records.forEach(
         (key, record) -> {
           out.word((long) key << Integer.SIZE | Float.floatToIntBits(record.size()));
-          out.shortReal(record.events());
+          out.shortReal(record.events()).shortReal(record.worth());
         });
     out.number(rates.size());
     rates.forEach((sum, its) -> its.write(out.number(sum)));
@@ -130,7 +145,7 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
     TailMemory memory = new TailMemory(new HashMap<>(), new TreeMap<>());
     for (int left = in.count(); left > 0; left--) {
       long entry = in.word();
-      Largest record = new Largest(Float.intBitsToFloat((int) entry), in.shortReal());
+      Largest record = new Largest(Float.intBitsToFloat((int) entry), in.shortReal(), in.shortReal());
       memory.records.put((int) (entry >> Integer.SIZE), record);
     }
     for (int left = in.count(); left > 0; left--) {

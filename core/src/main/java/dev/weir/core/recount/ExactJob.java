@@ -28,7 +28,16 @@ public final class ExactJob {
    */
   public static Result result(
       Layout layout, long windowMs, int shard, List<Partial> partials, int room) {
-    WindowSums sums = new WindowSums(layout, partials, List.of(), PastRates.NONE, room);
+    return result(layout, windowMs, shard, sums(layout, partials, room));
+  }
+
+  /** The first half of that. */
+  public static WindowSums sums(Layout layout, List<Partial> partials, int room) {
+    return new WindowSums(layout, partials, List.of(), PastRates.NONE, room);
+  }
+
+  /** The second half. */
+  public static Result result(Layout layout, long windowMs, int shard, WindowSums sums) {
     return Answering.result(layout, windowMs, shard, sums, Doubts.none(layout));
   }
 

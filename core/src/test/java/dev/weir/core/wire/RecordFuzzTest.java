@@ -12,6 +12,7 @@ import dev.weir.core.job.Stratum;
 import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.Doubts;
 import dev.weir.core.merge.Extent;
+import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.PastRates;
 import dev.weir.core.read.Checkpoint;
@@ -119,9 +120,11 @@ class RecordFuzzTest {
     backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
     Request request = new Request(1, window(1), Map.of(0, Extent.UNKNOWN));
     Report report = new Report(1, 0, 2, Optional.of(Obstacle.INPUT_LOST));
+    var largest = new LargestEvents(List.of(new LargestEvents.OfGroup(1, 2, 30, 400, 50)));
     return List.of(
         new Kind("backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(job, 1, "id", bytes)),
         new Kind("requests", Request.toBytes(List.of(request)), Request::parse),
+        new Kind("largest events", largest.toBytes(), LargestEvents::parse),
         new Kind("report", report.toBytes(), Report::parse),
         new Kind("partial", read.partials().get(0).toBytes(), Partial::parse),
         new Kind("trail", read.trail().toBytes(), Trail::parse),

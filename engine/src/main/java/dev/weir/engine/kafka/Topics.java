@@ -33,6 +33,11 @@ public record Topics(String namespace) {
     return "pulse".getBytes(StandardCharsets.UTF_8);
   }
 
+  /** The key of a recount's largest events in the partials topic. */
+  public static byte[] largestEventsKey() {
+    return "largest".getBytes(StandardCharsets.UTF_8);
+  }
+
   /** One partition, kept for ever. Its first well-formed record is the job's {@code Charter}. */
   public String job() {
     return namespace + ".job";

@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
+import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
@@ -163,6 +164,8 @@ final class ShardConsumer implements AutoCloseable {
         heardTo.put(partials, record.offset() + 1);
         if (Arrays.equals(record.key(), Topics.pulseKey())) {
           Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
+        } else if (Arrays.equals(record.key(), Topics.largestEventsKey())) {
+          LargestEvents.parse(record.value()).ifPresent(listener::recounted);
         } else {
           listener.partial(Partial.parse(record.value()), record.offset());
         }

@@ -5,7 +5,11 @@ import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Cover;
 import dev.weir.core.merge.Extent;
+import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.engine.kafka.Topics;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import dev.weir.core.recount.ExactJob;
 import dev.weir.core.recount.KnownExtents;
 import dev.weir.core.recount.Obstacle;
@@ -118,7 +122,9 @@ final class WindowRecount {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
-    Result result = ExactJob.result(layout, windowMs, shard, cover.partials(), room);
+    WindowSums sums = ExactJob.sums(layout, cover.partials(), room);
+    Result result = ExactJob.result(layout, windowMs, shard, sums);
+    tellMergers(shard, LargestEvents.of(layout, sums));
     int shards = context.charter().shards();
     List<byte[]> records = new ArrayList<>();
     for (Result.Answer answer : result.answers()) {
@@ -130,6 +136,16 @@ final class WindowRecount {
       }
     }
     return Optional.of(records);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
+  private void tellMergers(int shard, LargestEvents largest) {
+    if (!largest.groups().isEmpty()) {
+      String topic = context.topics().partials();
+      context
+          .bulkProducer()
+          .send(new ProducerRecord<>(topic, shard, Topics.largestEventsKey(), largest.toBytes()));
+    }
   }
 
   /** Reads a shard's partials, unless they would take too much of the heap. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
+import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.kafka.Topics;
@@ -27,6 +28,7 @@ class ShardConsumerTest {
   private static final Node SUCCESSOR = new Node(2, "successor", 9092);
 
   private final List<String> claimants = new ArrayList<>();
+  private final List<LargestEvents> recounts = new ArrayList<>();
   private final List<String> asked = new ArrayList<>();
   private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
   private final ShardConsumer log = new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0);
@@ -94,6 +96,19 @@ class ShardConsumerTest {
     assertThat(log.ledgerIsInDoubt()).isTrue();
   }
 
+  @Test
+  void aRecountsLargestEventsAreHeardAmongThePartials() {
+    var sent = new LargestEvents(List.of(new LargestEvents.OfGroup(1, -2, 30, 400, 50)));
+    log.followPartials(0);
+    consumers
+        .get("any:9092")
+        .addRecord(new ConsumerRecord<>(TOPICS.partials(), 0, 0, Topics.largestEventsKey(), sent.toBytes()));
+
+    log.poll(0, new Ear());
+
+    assertThat(recounts).containsExactly(sent);
+  }
+
   private void hearLedger(long offset, byte[] value) {
     byte[] key = Publisher.LEDGER_KEY.getBytes(UTF_8);
     consumers
@@ -130,6 +145,11 @@ class ShardConsumerTest {
 
     @Override
     public void heartbeat(Heartbeat heartbeat) {}
+
+    @Override
+    public void recounted(LargestEvents recount) {
+      recounts.add(recount);
+    }
 
     @Override
     public void partial(Optional<Partial> partial, long offset) {}

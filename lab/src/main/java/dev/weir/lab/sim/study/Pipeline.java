@@ -4,6 +4,7 @@ import dev.weir.core.control.Plans;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Edges;
+import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Ledger;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.sample.Allocation;
@@ -75,6 +76,11 @@ final class Pipeline {
   /** What the merger has planned from the windows so far. */
   Plans plans() {
     return plans;
+  }
+
+  /** Tells the merger what a recount has shown. */
+  void hear(LargestEvents recount) {
+    merger.hear(LargestEvents.parse(recount.toBytes()).orElseThrow());
   }
 
   Merger.Draft run(Population window, Budget budget) {

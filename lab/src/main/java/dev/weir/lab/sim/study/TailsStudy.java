@@ -119,7 +119,7 @@ public final class TailsStudy extends Study {
   private void judge(Result result, Population window, Cell cell) {
     demand(result.eventsMissing().orElse(1) == 0, "input was missing, which flatters bounds");
     for (Result.Answer answer : result.answers()) {
-      boolean isSum = answer == result.answers().get(0);
+      boolean isSum = answer.query().equals(JOB.queries().get(0));
       for (Result.Row row : answer.rows()) {
         Totals truth = window.truth().groups(answer.query()).get(row.group());
         double exact = truth.value(answer.query(), 0);

@@ -1,0 +1,119 @@
+package dev.weir.lab.sim.study;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Layout;
+import dev.weir.core.merge.Answering;
+import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.Merger;
+import dev.weir.lab.sim.model.EventBlock;
+import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.Truth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What bounds over skipped ranges owe to large events that were seen in earlier windows. */
+class TailMemoryTest {
+
+  private static final Job JOB = Jobs.sizes(95);
+  private static final int BATCHES = 50;
+  private static final int BATCH_EVENTS = 200;
+  private static final int CAMPAIGNS = 10;
+  private static final long PRICE = 100;
+  private static final long LARGE = 1_000_000;
+
+  /** From an event's number in its window. Its campaign is that number's last digit. */
+  private static final IntToLongFunction PLAIN = event -> PRICE;
+
+  private static final IntToLongFunction ONE_LARGE = event -> event == 5_000 ? LARGE : PRICE;
+
+  private final Pipeline pipeline = new Pipeline(JOB, 1, 1);
+  private int windows;
+
+  @Test
+  void aLargeEventInAnExactWindowIsAllowedForInTheFirstThatSkips() {
+    pipeline.run(window(ONE_LARGE), Budget.EXACT);
+
+    assertThat(above(skip(PLAIN), 0)).isGreaterThan(LARGE);
+  }
+
+  @Test
+  void soIsOneThatOnlyARecountHasSeen() {
+    assertThat(above(skip(PLAIN), 0)).isLessThan(LARGE / 10.0);
+    Merger.Draft recount = new Pipeline(JOB, 1, 1).run(window(ONE_LARGE), Budget.EXACT);
+
+    pipeline.hear(LargestEvents.of(new Layout(JOB), recount.sums()));
+
+    assertThat(above(skip(PLAIN), 0)).isGreaterThan(LARGE);
+    assertThat(above(skip(PLAIN), 0)).as("it is in the ledger now").isGreaterThan(LARGE);
+  }
+
+  @Test
+  void theDecisionRecordsAllThatWasLearned() {
+    pipeline.run(window(ONE_LARGE), Budget.EXACT);
+    Merger.Draft draft = skip(PLAIN);
+
+    Decision made = draft.decision();
+    byte[] bytes =
+        new Decision(
+                made.windowMs(), 0, made.method(), made.inputId(), made.used(), made.partials(), made.room(), made.doubts(), made.past(), List.of(false, false))
+            .toBytes();
+    var doubts = Decision.parse(bytes).orElseThrow().doubts();
+
+    assertThat(Answering.result(new Layout(JOB), made.windowMs(), 0, draft.sums(), doubts))
+        .isEqualTo(draft.result());
+  }
+
+  @Test
+  void cheapGroupsOweNothingToOneWhoseEventsAreAllDear() {
+    IntToLongFunction oneDear = event -> event % CAMPAIGNS == 1 ? LARGE : PRICE;
+    for (int calm = 0; calm < 6; calm++) {
+      pipeline.run(window(oneDear), Budget.EXACT);
+    }
+
+    assertThat(above(skip(oneDear), 0)).isLessThan(LARGE / 10.0);
+  }
+
+  @Test
+  void aGroupWhoseLargeEventsAreRegularSoonStopsWideningTheOthers() {
+    for (int calm = 0; calm < 60; calm++) {
+      pipeline.run(window(ONE_LARGE), Budget.EXACT);
+    }
+    Merger.Draft draft = skip(PLAIN);
+
+    assertThat(above(draft, 0)).isGreaterThan(LARGE);
+    assertThat(above(draft, 1)).isLessThan(LARGE / 10.0);
+  }
+
+  private Merger.Draft skip(IntToLongFunction costs) {
+    Population window = window(costs);
+    return pipeline.run(window, Overload.keeping(0.1, false, window.offsets()));
+  }
+
+  private static double above(Merger.Draft draft, int campaign) {
+    return draft.result().answers().get(0).rows().stream()
+        .filter(row -> row.group().get(0).equals("c000" + campaign))
+        .mapToDouble(row -> row.measures().get(0).high() - row.measures().get(0).estimate())
+        .findAny()
+        .orElseThrow();
+  }
+
+  private Population window(IntToLongFunction costs) {
+    long windowMs = Jobs.START_MS + windows++ * Jobs.WINDOW_MS;
+    List<EventBlock> log = new ArrayList<>();
+    for (int first = 0; first < BATCHES * BATCH_EVENTS; first += BATCH_EVENTS) {
+      long[] events =
+          IntStream.range(first, first + BATCH_EVENTS)
+              .mapToLong(n -> Packed.withGroup(Packed.withCost(0, costs.applyAsLong(n)), n % CAMPAIGNS, 0))
+              .toArray();
+      log.add(new EventBlock(first, windowMs, events, false));
+    }
+    return new Population(windowMs, List.of(log), new Truth().answers(JOB));
+  }
+}
