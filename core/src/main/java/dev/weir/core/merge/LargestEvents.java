@@ -4,9 +4,9 @@ import dev.weir.core.estimate.Tally;
 import dev.weir.core.job.Layout;
 import dev.weir.core.wire.In;
 import dev.weir.core.wire.Out;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What one shard's reading of one window shows of the tails of its sums. A recount sends this to
@@ -38,7 +38,8 @@ public record LargestEvents(List<OfGroup> groups) {
       int sum = in.integer();
       long word = in.word();
       int key = (int) (word >> Integer.SIZE);
-      return new OfGroup(sum, key, in.shortReal(), in.shortReal(), Float.intBitsToFloat((int) word));
+      return new OfGroup(
+          sum, key, in.shortReal(), in.shortReal(), Float.intBitsToFloat((int) word));
     }
   }
 

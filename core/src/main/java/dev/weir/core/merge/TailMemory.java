@@ -145,7 +145,8 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
     TailMemory memory = new TailMemory(new HashMap<>(), new TreeMap<>());
     for (int left = in.count(); left > 0; left--) {
       long entry = in.word();
-      Largest record = new Largest(Float.intBitsToFloat((int) entry), in.shortReal(), in.shortReal());
+      Largest record =
+          new Largest(Float.intBitsToFloat((int) entry), in.shortReal(), in.shortReal());
       memory.records.put((int) (entry >> Integer.SIZE), record);
     }
     for (int left = in.count(); left > 0; left--) {

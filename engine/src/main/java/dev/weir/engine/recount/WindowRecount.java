@@ -8,8 +8,6 @@ import dev.weir.core.merge.Extent;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.engine.kafka.Topics;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import dev.weir.core.recount.ExactJob;
 import dev.weir.core.recount.KnownExtents;
 import dev.weir.core.recount.Obstacle;
@@ -17,6 +15,7 @@ import dev.weir.core.recount.Report;
 import dev.weir.core.recount.Request;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
+import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ResultJson;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** The coordinator's state for one window in hand: what is wanted, and what has been reported. */

@@ -102,7 +102,9 @@ class ShardConsumerTest {
     log.followPartials(0);
     consumers
         .get("any:9092")
-        .addRecord(new ConsumerRecord<>(TOPICS.partials(), 0, 0, Topics.largestEventsKey(), sent.toBytes()));
+        .addRecord(
+            new ConsumerRecord<>(
+                TOPICS.partials(), 0, 0, Topics.largestEventsKey(), sent.toBytes()));
 
     log.poll(0, new Ear());
 

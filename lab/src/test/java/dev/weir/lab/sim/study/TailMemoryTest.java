@@ -28,41 +28,46 @@ class TailMemoryTest {
   private static final long PRICE = 100;
   private static final long LARGE = 1_000_000;
 
-  /** From an event's number in its window. Its campaign is that number's last digit. */
-  private static final IntToLongFunction PLAIN = event -> PRICE;
-
-  private static final IntToLongFunction ONE_LARGE = event -> event == 5_000 ? LARGE : PRICE;
-
   private final Pipeline pipeline = new Pipeline(JOB, 1, 1);
   private int windows;
 
   @Test
   void aLargeEventInAnExactWindowIsAllowedForInTheFirstThatSkips() {
-    pipeline.run(window(ONE_LARGE), Budget.EXACT);
+    pipeline.run(window(TailMemoryTest::oneLarge), Budget.EXACT);
 
-    assertThat(above(skip(PLAIN), 0)).isGreaterThan(LARGE);
+    assertThat(above(skip(event -> PRICE), 0)).isGreaterThan(LARGE);
   }
 
   @Test
   void soIsOneThatOnlyARecountHasSeen() {
-    assertThat(above(skip(PLAIN), 0)).isLessThan(LARGE / 10.0);
-    Merger.Draft recount = new Pipeline(JOB, 1, 1).run(window(ONE_LARGE), Budget.EXACT);
+    assertThat(above(skip(event -> PRICE), 0)).isLessThan(LARGE / 10.0);
+    Merger.Draft recount =
+        new Pipeline(JOB, 1, 1).run(window(TailMemoryTest::oneLarge), Budget.EXACT);
 
     pipeline.hear(LargestEvents.of(new Layout(JOB), recount.sums()));
 
-    assertThat(above(skip(PLAIN), 0)).isGreaterThan(LARGE);
-    assertThat(above(skip(PLAIN), 0)).as("it is in the ledger now").isGreaterThan(LARGE);
+    assertThat(above(skip(event -> PRICE), 0)).isGreaterThan(LARGE);
+    assertThat(above(skip(event -> PRICE), 0)).as("it is in the ledger now").isGreaterThan(LARGE);
   }
 
   @Test
   void theDecisionRecordsAllThatWasLearned() {
-    pipeline.run(window(ONE_LARGE), Budget.EXACT);
-    Merger.Draft draft = skip(PLAIN);
+    pipeline.run(window(TailMemoryTest::oneLarge), Budget.EXACT);
+    Merger.Draft draft = skip(event -> PRICE);
 
     Decision made = draft.decision();
     byte[] bytes =
         new Decision(
-                made.windowMs(), 0, made.method(), made.inputId(), made.used(), made.partials(), made.room(), made.doubts(), made.past(), List.of(false, false))
+                made.windowMs(),
+                0,
+                made.method(),
+                made.inputId(),
+                made.used(),
+                made.partials(),
+                made.room(),
+                made.doubts(),
+                made.past(),
+                List.of(false, false))
             .toBytes();
     var doubts = Decision.parse(bytes).orElseThrow().doubts();
 
@@ -83,12 +88,17 @@ class TailMemoryTest {
   @Test
   void aGroupWhoseLargeEventsAreRegularSoonStopsWideningTheOthers() {
     for (int calm = 0; calm < 60; calm++) {
-      pipeline.run(window(ONE_LARGE), Budget.EXACT);
+      pipeline.run(window(TailMemoryTest::oneLarge), Budget.EXACT);
     }
-    Merger.Draft draft = skip(PLAIN);
+    Merger.Draft draft = skip(event -> PRICE);
 
     assertThat(above(draft, 0)).isGreaterThan(LARGE);
     assertThat(above(draft, 1)).isLessThan(LARGE / 10.0);
+  }
+
+  /** Costs go by an event's number in its window, whose last digit is its campaign. */
+  private static long oneLarge(int event) {
+    return event == 5_000 ? LARGE : PRICE;
   }
 
   private Merger.Draft skip(IntToLongFunction costs) {
@@ -110,7 +120,8 @@ class TailMemoryTest {
     for (int first = 0; first < BATCHES * BATCH_EVENTS; first += BATCH_EVENTS) {
       long[] events =
           IntStream.range(first, first + BATCH_EVENTS)
-              .mapToLong(n -> Packed.withGroup(Packed.withCost(0, costs.applyAsLong(n)), n % CAMPAIGNS, 0))
+              .mapToLong(
+                  n -> Packed.withGroup(Packed.withCost(0, costs.applyAsLong(n)), n % CAMPAIGNS, 0))
               .toArray();
       log.add(new EventBlock(first, windowMs, events, false));
     }

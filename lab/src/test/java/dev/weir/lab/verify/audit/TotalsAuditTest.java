@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.lab.verify.ExactResults;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The audit of what a gateway makes of a run's results. */
 class TotalsAuditTest {
@@ -66,7 +66,8 @@ class TotalsAuditTest {
     lie.tell().accept(run);
 
     assertThat(run.audit().breaches())
-        .containsExactlyElementsOf(Stream.concat(lie.causes().stream(), Stream.of(lie.breach())).toList());
+        .containsExactlyElementsOf(
+            Stream.concat(lie.causes().stream(), Stream.of(lie.breach())).toList());
   }
 
   @Test
