@@ -33,6 +33,9 @@ final class Extrapolator {
   /** Unequal prices can raise the dispersion this far without any runs. */
   private static final double DISPERSION_OF_PRICES = 4;
 
+  /** A few dear groups may raise the typical event to only this many times the median group's. */
+  private static final double MOST_OVER_MEDIAN = 4;
+
   /** It takes this many groups for their dispersion to say anything of one more. */
   private static final int ENOUGH_GROUPS = 20;
 
@@ -102,7 +105,8 @@ final class Extrapolator {
         events += group.events(source);
         mostStrata[source] = Math.max(mostStrata[source], group.strataIn(source));
       }
-      typicalEvent[source] = value / Math.max(1, events);
+      typicalEvent[source] =
+          Math.min(value / Math.max(1, events), MOST_OVER_MEDIAN * medianEvent(groups, source));
       strayShare[source] = strayShare(groups, source);
     }
     groups.forEach(this::extrapolate);
@@ -114,6 +118,20 @@ final class Extrapolator {
         allowForTheUnseen(group, source, run);
       }
     }
+  }
+
+  /** The mean event of the median group, among those that are worth anything. */
+  private static double medianEvent(List<Group> groups, int source) {
+    double[] means = new double[groups.size() + 1];
+    int found = 0;
+    for (Group group : groups) {
+      double worth = group.tally(source).scannedEstimate();
+      if (worth > 0) {
+        means[found++] = worth / Math.max(1, group.events(source));
+      }
+    }
+    Arrays.sort(means, 0, found);
+    return means[found / 2];
   }
 
   /**
