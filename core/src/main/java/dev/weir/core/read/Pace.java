@@ -3,6 +3,7 @@ package dev.weir.core.read;
 import static java.util.Comparator.comparingDouble;
 
 import dev.weir.core.job.Schedule;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToDoubleFunction;
@@ -55,6 +56,9 @@ final class Pace {
 
   /** However idle a partition has been, it gets this much of an equal share. */
   private static final double LEAST_SHARE = 0.1;
+
+  /** With hashed keys, the heaviest partitions still get this share of the mean keep probability. */
+  private static final double FLOOR_OF_MEAN_KEEP = 1 / 3.0;
 
   /** The weight that a cursor's earlier turns keep at each new one. */
   private static final double MEMORY = 0.75;
@@ -126,26 +130,31 @@ final class Pace {
       ready.get(i).pace.share = Math.max(needs[i] / needed, LEAST_SHARE / needs.length);
     }
     if (keysAreHashed && needed > speed) {
-      favourLight(ready, needs, speed, speed / needed, nowMs);
+      favourLight(ready, needs, speed, nowMs);
     }
   }
 
   /**
-   * Gives every partition half of the mean keep probability, and spends the rest on reading the
-   * lightest in full. Those that have begun to skip count as heavier, so that two of about the same
-   * rate do not swap places and both end up sampled.
+   * Shares a speed out in three steps. Every partition gets a floor. Then the ordinary ones, which
+   * hold most of the groups, are raised together until they are read in full. What is left goes to
+   * the lightest of the heavy ones. Those that have begun to skip count as heavier, so that two of
+   * about the same rate do not swap places and both end up sampled.
    */
-  private void favourLight(
-      List<Cursor> ready, double[] needs, double speed, double meanKeep, long nowMs) {
-    double spare = speed / 2;
+  private void favourLight(List<Cursor> ready, double[] needs, double speed, long nowMs) {
     ToDoubleFunction<Integer> weight = i -> needs[i] * (isSkipping(ready.get(i), nowMs) ? 1.2 : 1);
-    for (int i :
-        IntStream.range(0, needs.length).boxed().sorted(comparingDouble(weight)).toList()) {
-      double floor = needs[i] * meanKeep / 2;
-      double extra = Math.min(spare, needs[i] - floor);
+    List<Integer> lightestFirst =
+        IntStream.range(0, needs.length).boxed().sorted(comparingDouble(weight)).toList();
+    double floorKeep = FLOOR_OF_MEAN_KEEP * speed / Arrays.stream(needs).sum();
+    double ordinaryUpTo = 2 * needs[lightestFirst.get(needs.length / 2)];
+    long ordinaryLeft = Arrays.stream(needs).filter(need -> need <= ordinaryUpTo).count();
+    double spare = (1 - FLOOR_OF_MEAN_KEEP) * speed;
+    for (int i : lightestFirst) {
+      double wanted = needs[i] * (1 - floorKeep);
+      double extra = Math.min(wanted, spare / (double) Math.max(1, ordinaryLeft));
+      ordinaryLeft -= needs[i] <= ordinaryUpTo ? 1 : 0;
       spare -= extra;
       // One that is to be read in full gets more than it needs, and so keeps its lag small.
-      double given = (floor + extra) * (spare > 0 ? 1.5 : 1);
+      double given = (needs[i] * floorKeep + extra) * (extra == wanted ? 1.5 : 1);
       ready.get(i).pace.share = Math.max(given / speed, LEAST_SHARE / needs.length);
     }
   }
