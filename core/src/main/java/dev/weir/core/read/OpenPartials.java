@@ -66,6 +66,7 @@ final class OpenPartials {
     long decodedBefore = scanner.eventsDecoded();
     scanner.read(cursor.partition(), block, decodesAll);
     count(cursor, block, decodesAll, scanner.eventsDecoded() - decodedBefore);
+    scanners.rehearsal.offer(block);
   }
 
   void readInRange(Cursor cursor, Block block, boolean decodesAll) {

@@ -147,6 +147,7 @@ final class Pace {
     double floorKeep = FLOOR_OF_MEAN_KEEP * speed / Arrays.stream(needs).sum();
     double ordinaryUpTo = 2 * needs[lightestFirst.get(needs.length / 2)];
     long ordinaryLeft = Arrays.stream(needs).filter(need -> need <= ordinaryUpTo).count();
+    double headroom = 1.5 * Math.max(1, speed / throughput.eventsPerMs(decodesAll));
     double spare = (1 - FLOOR_OF_MEAN_KEEP) * speed;
     for (int i : lightestFirst) {
       double wanted = needs[i] * (1 - floorKeep);
@@ -154,7 +155,7 @@ final class Pace {
       ordinaryLeft -= needs[i] <= ordinaryUpTo ? 1 : 0;
       spare -= extra;
       // One that is to be read in full gets more than it needs, and so keeps its lag small.
-      double given = (needs[i] * floorKeep + extra) * (extra == wanted ? 1.5 : 1);
+      double given = (needs[i] * floorKeep + extra) * (extra == wanted ? headroom : 1);
       ready.get(i).pace.share = Math.max(given / speed, LEAST_SHARE / needs.length);
     }
   }

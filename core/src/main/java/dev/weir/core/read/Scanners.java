@@ -25,6 +25,8 @@ final class Scanners {
 
   final Throughput throughput = new Throughput();
 
+  final Rehearsal rehearsal;
+
   private final Scanner.Setup setup;
   private final ArrayDeque<Scanner> spare = new ArrayDeque<>();
 
@@ -47,6 +49,7 @@ final class Scanners {
 
   Scanners(Scanner.Setup setup) {
     this.setup = setup;
+    rehearsal = new Rehearsal(setup);
     allocation = new Plans(setup.layout(), setup.shards());
   }
 
