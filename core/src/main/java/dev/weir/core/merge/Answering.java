@@ -51,7 +51,7 @@ public final class Answering {
   private final Formula[] formulas;
 
   /** Null if no offset is unread. */
-  private final UnreadBounds unread;
+  private UnreadBounds unread;
 
   // By source.
   private final double[] caps;
@@ -67,7 +67,6 @@ public final class Answering {
     this.ofWindow = ofWindow;
     query = output.query();
     unopened = sums.unopened();
-    unread = sums.coverage().unread() > 0 ? new UnreadBounds(layout, output, sums) : null;
     alone = Confidence.stated(query.confidence());
     paired = Confidence.statedForPair(query.confidence());
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
@@ -114,6 +113,9 @@ public final class Answering {
 
   private Result.Answer answer(Doubts doubts, int number) {
     BitSet tooSmall = doubts.plannedTooSmall().get(number);
+    if (sums.coverage().unread() > 0) {
+      unread = new UnreadBounds(layout, output, sums, doubts.histories().get(number));
+    }
     Optional<SkippedBounds> skipped = Optional.empty();
     if (sums.skipsAny()) {
       skipped =

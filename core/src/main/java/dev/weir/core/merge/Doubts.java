@@ -15,7 +15,7 @@ import java.util.List;
  * @param recentInvalid whether invalid events were seen lately
  * @param plannedTooSmall for each query, the rows, by their places in its answer, whose sample
  *     could meet the target only by luck
- * @param histories for each query; empty if the window skipped nothing
+ * @param histories for each query; empty if the window was read in full
  */
 public record Doubts(boolean recentInvalid, List<BitSet> plannedTooSmall, List<History> histories) {
 

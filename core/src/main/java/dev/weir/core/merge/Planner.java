@@ -69,7 +69,7 @@ public final class Planner {
           output.breakdown()
               ? shares.get(q).tooSmall(sums.breakdown(output))
               : roughness.get(q).tooSmall(sums.groups(output)));
-      if (sums.skipsAny()) {
+      if (sums.skipsAny() || sums.coverage().unread() > 0) {
         List<Group> groups = sums.groups(output);
         histories.add(outliers.recall(q, output, groups, roughness.get(q).newGroups(groups)));
       }

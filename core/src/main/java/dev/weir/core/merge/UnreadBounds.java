@@ -47,11 +47,12 @@ final class UnreadBounds {
   private final double[] typicalEvent;
   private final double[] runs;
   private final int[] mostStrata;
+  private final TailAllowance[] tails;
 
   /** By source and group. */
   private final Allowance[][] allowances;
 
-  UnreadBounds(Layout layout, Layout.Output output, WindowSums sums) {
+  UnreadBounds(Layout layout, Layout.Output output, WindowSums sums, History history) {
     this.output = output;
     this.sums = sums;
     coverage = sums.coverage();
@@ -72,11 +73,13 @@ final class UnreadBounds {
     typicalEvent = new double[sources];
     runs = new double[sources];
     mostStrata = new int[sources];
+    tails = new TailAllowance[sources];
     List<Group> groups = sums.groups(output);
     allowances = new Allowance[sources][groups.size()];
     for (int source = 0; source < sources; source++) {
       double cap = layout.cap(output.sources().get(source).channel());
       worstCases[source] = (double) coverage.unread() * cap;
+      tails[source] = new TailAllowance(history, source, output.query().confidence());
       survey(groups, source, cap);
       runs[source] = last.runLength(groups, source);
       for (Group group : groups) {
@@ -149,7 +152,13 @@ final class UnreadBounds {
     }
     double phantom =
         exposed == 0 ? 0 : Math.max(1, exposed) * Math.max(largest, runs[source] * mean);
-    return new Allowance(expected, most + phantoms * phantom);
+    // Source 0 counts the group's events, and is worked out first.
+    double ofTail =
+        exposed == 0 || source == 0
+            ? 0
+            : tails[source].of(
+                group, group.estimate(0), allowances[0][group.number()].expected() + exposed);
+    return new Allowance(expected, most + Math.max(phantoms * phantom, ofTail));
   }
 
   private Allowance ofStratum(StratumSums stratum, int term, int home, PastRates.Rate past) {

@@ -45,6 +45,12 @@ public final class TailsStudy extends Study {
   @Option(names = "--read", split = ",", description = "In percent. Default: ${DEFAULT-VALUE}.")
   private List<Integer> percentsRead = List.of(5, 20, 60);
 
+  @Option(
+      names = "--unread",
+      paramLabel = "PERCENT",
+      description = "Leave so much of the end of every other partition unread as well.")
+  private int percentUnread;
+
   @Option(names = "--traffic", paramLabel = "REGEX", description = "Only traffic of such a name.")
   private String traffic = ".*";
 
@@ -109,20 +115,31 @@ public final class TailsStudy extends Study {
         Population window = events.next(index, JOB, growth, true);
         for (int nth = 0; nth < cells.size(); nth++) {
           var budgets = Overload.keeping(percentsRead.get(nth) / 100.0, false, window.offsets());
-          judge(pipelines.get(nth).run(window, budgets).result(), window, cells.get(nth));
+          judge(pipelines.get(nth).run(window, cutShort(budgets)).result(), window, cells.get(nth));
         }
       }
     }
     return cells;
   }
 
+  private Pipeline.Budgets cutShort(Pipeline.Budgets budgets) {
+    long stopMs = Jobs.WINDOW_MS * (100 - percentUnread) / 100;
+    return (partition, timeMs) ->
+        partition % 2 == 0 && timeMs % Jobs.WINDOW_MS >= stopMs
+            ? Budget.STOPPED
+            : budgets.at(partition, timeMs);
+  }
+
   private void judge(Result result, Population window, Cell cell) {
-    demand(result.eventsMissing().orElse(1) == 0, "input was missing, which flatters bounds");
+    demand(result.eventsMissing().orElse(-1) == result.eventsUnread(), "input got its worst case");
     for (Result.Answer answer : result.answers()) {
       boolean isSum = answer.query().equals(JOB.queries().get(0));
       for (Result.Row row : answer.rows()) {
-        Totals truth = window.truth().groups(answer.query()).get(row.group());
+        Totals truth = window.truth().groups(answer.query()).getOrDefault(row.group(), Totals.zero(answer.query()));
         double exact = truth.value(answer.query(), 0);
+        if (Double.isNaN(exact)) {
+          continue; // The group was expected, and had no event.
+        }
         Bound bound = row.measures().get(0);
         boolean holds = bound.low() <= exact && exact <= bound.high();
         (isSum ? cell.rows : cell.averages).add(holds, 1);
