@@ -311,7 +311,8 @@ final class Extrapolator {
     } else {
       double limit = poissonLimit(strayShare[source] * skippedShare * events);
       sum.allowForRuns(1, home);
-      sum.allowForUpTo(Math.max(UNSEEN_STRAYS * events, limit), confidence);
+      // A group that is only expected has no events here, and with no arm would get the worst case.
+      sum.allowForUpTo(Math.max(UNSEEN_STRAYS * Math.max(1, events), limit), confidence);
     }
   }
 

@@ -82,6 +82,19 @@ class UnreadBoundsTest {
 
   @ParameterizedTest
   @EnumSource(Keys.class)
+  void aWholeReaderMissingWhileTheOthersSkipGivesNoGroupTheWorstCase(Keys keys) {
+    AdJob job = job(keys, Shape.STEADY, Job.Bounds.LEARNED);
+    job.next(Reading.ALL);
+    Result result = job.next((reader, step) -> reader == 0 ? 0 : 0.2).result();
+
+    assertThat(result.answers().get(0).rows())
+        .extracting(row -> row.measures().get(0))
+        .hasSize(100)
+        .allMatch(spend -> spend.high() < 10 * spend.estimate());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Keys.class)
   void holdWithoutAnyMemoryOfTheMissingPartitions(Keys keys) {
     AdJob job = job(keys, Shape.STEADY, Job.Bounds.LEARNED);
 

@@ -67,6 +67,11 @@ class SimulationIT {
   }
 
   @Test
+  void heavyTailsAreCoveredAmongUnreadOffsetsToo() {
+    passes("tails --traffic extreme.few.alike.spread --read 100 --unread 100 --runs 15");
+  }
+
+  @Test
   void totalsHoldAndStayNarrowThoughManyGroupsHaveNoRow() {
     passes("sparse-totals --traffic prices.one-huge.alike.* --read 10 --runs 7 --windows 90");
   }

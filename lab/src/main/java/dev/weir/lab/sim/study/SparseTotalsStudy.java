@@ -215,8 +215,13 @@ public final class SparseTotalsStudy extends Study {
                 "%s held of %s%s".formatted(held, slice, where)));
     double width = Widths.quantile(cell.widths.overNeed().toArray(), 50);
     row.add("%.1f".formatted(width));
+    // Elsewhere the target is missed, as docs/bounds.md says. Those widths are only printed.
+    boolean isPromised =
+        kind.mix() != Mix.UNLIKE
+            && kind.groups() != SkewedTraffic.Groups.MANY
+            && (kind.spread() || percentRead >= 10);
     demand(
-        kind.shape() != ValueShape.PRICES || !(width > MOST_WIDTH),
+        !isPromised || !(width > MOST_WIDTH),
         "totals are %.1f times as wide as needed%s".formatted(width, where));
     return row.toArray();
   }

@@ -135,7 +135,11 @@ public final class TailsStudy extends Study {
     for (Result.Answer answer : result.answers()) {
       boolean isSum = answer.query().equals(JOB.queries().get(0));
       for (Result.Row row : answer.rows()) {
-        Totals truth = window.truth().groups(answer.query()).getOrDefault(row.group(), Totals.zero(answer.query()));
+        Totals truth =
+            window
+                .truth()
+                .groups(answer.query())
+                .getOrDefault(row.group(), Totals.zero(answer.query()));
         double exact = truth.value(answer.query(), 0);
         if (Double.isNaN(exact)) {
           continue; // The group was expected, and had no event.
