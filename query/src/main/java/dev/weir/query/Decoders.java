@@ -1,7 +1,9 @@
 package dev.weir.query;
 
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
+import dev.weir.query.binary.BinaryValues;
 import dev.weir.query.json.NestedJson;
 import java.util.stream.Stream;
 
@@ -17,11 +19,13 @@ public final class Decoders {
               ? new JsonDecoder(job)
               : new FullDecoder(job, new NestedJson(job.members()));
 
+  private static final Format BINARY = job -> new FullDecoder(job, new BinaryValues(job));
+
   private Decoders() {}
 
   /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
-    Decoder members = JSON.decoder(job);
+    Decoder members = (isJson(job) ? JSON : BINARY).decoder(job);
     if (job.members().size() == job.fields().size()) {
       return members;
     }
@@ -32,7 +36,11 @@ public final class Decoders {
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */
   public static boolean hasCheapPeek(Job job) {
     boolean computes = job.members().size() < job.fields().size();
-    return (JsonDecoder.canRead(job) || computes) && !peekComputes(job);
+    return ((isJson(job) && JsonDecoder.canRead(job)) || computes) && !peekComputes(job);
+  }
+
+  private static boolean isJson(Job job) {
+    return job.encoding().kind() == Encoding.Kind.JSON;
   }
 
   /** Whether an event's stratum or one of its sizes is the value of an expression. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,13 +46,34 @@ public final class JobFile {
     }
   }
 
-  /** The text of a job file. */
+  /**
+   * The text of a job file, with its `schema_file` copied in. Nodes keep this text in a topic, so
+   * replay and recounts need no files.
+   */
   public static String read(Path file) {
     try {
-      return Files.readString(file);
+      String text = Files.readString(file);
+      return text.contains(EncodingSettings.SCHEMA_FILE) ? withSchema(text, file) : text;
     } catch (IOException e) {
       throw new SetupException(
           "Cannot read the job file " + file + ". Check the path in --job.", e);
+    }
+  }
+
+  private static String withSchema(String text, Path jobFile) {
+    Setting file = Setting.parse(text);
+    Optional<Setting> named = file.find(EncodingSettings.SCHEMA_FILE);
+    if (named.isEmpty()) {
+      return text;
+    }
+    if (file.find(EncodingSettings.SCHEMA).isPresent()) {
+      throw named.get().wrong("the job has a `schema` too. Remove one.");
+    }
+    try {
+      String schema = Files.readString(jobFile.resolveSibling(named.get().text()));
+      return file.yamlReplacing(EncodingSettings.SCHEMA_FILE, EncodingSettings.SCHEMA, schema);
+    } catch (IOException | InvalidPathException e) {
+      throw named.get().wrong("cannot read it. Give its path from the job file's folder.");
     }
   }
 
@@ -63,6 +86,11 @@ public final class JobFile {
     Setting file = Setting.parse(yaml);
     file.allowOnly(
         "topic",
+        "format",
+        "schema",
+        "schema_file",
+        "message",
+        "registry",
         "fields",
         "queries",
         "key",
@@ -77,6 +105,7 @@ public final class JobFile {
     String topic = topicName(file.require("topic", "impressions"));
     Schema schema =
         new Schema(topic, FieldSettings.read(file.require("fields", "{region: {type: text}}")));
+    Encoding encoding = EncodingSettings.read(file, schema.fields());
 
     List<Query> queries = new ArrayList<>();
     long windowMs = 0;
@@ -107,7 +136,13 @@ public final class JobFile {
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
             file.find("peek").map(Setting::flag).orElse(true),
             file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL),
-            file.find("bounds").map(JobFile::bounds).orElse(Job.Bounds.LEARNED));
+            file.find("bounds").map(JobFile::bounds).orElse(Job.Bounds.LEARNED),
+            encoding);
+    checkSums(job, file);
+    return job;
+  }
+
+  private static void checkSums(Job job, Setting file) {
     for (int field : job.summedFields()) {
       if (job.strata().contains(field)) {
         throw file.wrong(
@@ -120,7 +155,6 @@ public final class JobFile {
             job.fields().get(field).name());
       }
     }
-    return job;
   }
 
   private static Job.Bounds bounds(Setting setting) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.weir.core.job.SetupException;
@@ -108,6 +109,13 @@ record Setting(String path, String name, JsonNode node) {
       throw expected("true or false");
     }
     return node.booleanValue();
+  }
+
+  /** This mapping as YAML, with one of its settings replaced by another that holds some text. */
+  String yamlReplacing(String old, String name, String text) throws JsonProcessingException {
+    ObjectNode copy = node.deepCopy();
+    copy.remove(old);
+    return YAML.writeValueAsString(copy.put(name, text));
   }
 
   /** A number, in units of its last digit. */

@@ -53,7 +53,7 @@ public final class JobDraft {
     if (draft.objects * 2 < values.size()) {
       throw new SetupException(
           ("Only %d of the last %d events of %s are JSON objects, and init can read no other"
-                  + " format. See docs/job-file.md to write the job by hand.")
+                  + " format. For Avro or Protobuf, see docs/formats.md.")
               .formatted(draft.objects, values.size(), topic));
     }
     String text = draft.write(topic, namespace, values.size());

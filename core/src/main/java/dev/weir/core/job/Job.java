@@ -31,7 +31,40 @@ public record Job(
     int rowsPerStratum,
     boolean peek,
     Recounts recounts,
-    Bounds bounds) {
+    Bounds bounds,
+    Encoding encoding) {
+
+  /** A job that reads JSON. */
+  public Job(
+      String namespace,
+      String topic,
+      List<Field> fields,
+      List<Integer> strata,
+      Optional<Character> keySeparator,
+      long windowMs,
+      List<Query> queries,
+      int shards,
+      int labelsPerStratum,
+      int rowsPerStratum,
+      boolean peek,
+      Recounts recounts,
+      Bounds bounds) {
+    this(
+        namespace,
+        topic,
+        fields,
+        strata,
+        keySeparator,
+        windowMs,
+        queries,
+        shards,
+        labelsPerStratum,
+        rowsPerStratum,
+        peek,
+        recounts,
+        bounds,
+        Encoding.JSON);
+  }
 
   /** What a bound assumes of the offsets that were skipped. */
   public enum Bounds {
@@ -65,7 +98,8 @@ public record Job(
         rowsPerStratum,
         peek,
         recounts,
-        bounds);
+        bounds,
+        encoding);
   }
 
   /** The fields that are read from an event. They come before those that are computed. */

@@ -8,7 +8,7 @@ import java.time.Year;
  * Reads a time in the form of RFC 3339, such as {@code 2027-01-15T08:00:00.25+01:00}. The JDK's
  * parser makes a map and a dozen objects for each, and throws on every bad one.
  */
-final class Timestamps {
+public final class Timestamps {
 
   static final long ILLEGAL = Long.MIN_VALUE;
 
@@ -18,7 +18,7 @@ final class Timestamps {
   private Timestamps() {}
 
   /** Milliseconds since the epoch, with finer digits dropped, or ILLEGAL. */
-  static long epochMs(byte[] text, int start, int end) {
+  public static long epochMs(byte[] text, int start, int end) {
     if (end - start <= SHAPE.length() || !hasShape(SHAPE, text, start)) {
       return ILLEGAL;
     }

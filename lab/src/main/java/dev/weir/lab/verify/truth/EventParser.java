@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import java.io.IOException;
@@ -44,6 +45,10 @@ public final class EventParser {
 
   private final Job job;
   private final int members;
+
+  /** Null for JSON. */
+  private final BinaryEvents binary;
+
   private final Member top = new Member();
 
   /** A member that is some fields' value, or is on the way to them. */
@@ -56,6 +61,7 @@ public final class EventParser {
   public EventParser(Job job) {
     this.job = job;
     members = job.members().size();
+    binary = job.encoding().equals(Encoding.JSON) ? null : new BinaryEvents(job.encoding());
     for (int field = 0; field < members; field++) {
       Member member = top;
       for (String name : job.fields().get(field).path()) {
@@ -69,7 +75,7 @@ public final class EventParser {
   /** Reads a record, whose key and value may each be null. */
   public ParsedEvent parse(byte[] key, byte[] value) {
     Object[] fromKey = readKey(key);
-    Object[] fromValue = readValue(value);
+    Object[] fromValue = binary == null ? readValue(value) : readBinary(value);
     if (fromValue == null || !Sql.compute(job, members, fromValue)) {
       return fromKey == null ? ParsedEvent.NOTHING : new ParsedEvent(Arrays.asList(fromKey), false);
     }
@@ -113,6 +119,25 @@ public final class EventParser {
       return Values.legal(field, Boolean.valueOf(part));
     }
     return Values.legal(field, JSON_NUMBER.matcher(part).matches() ? Values.number(part) : part);
+  }
+
+  private Object[] readBinary(byte[] value) {
+    Object event = binary.parse(value);
+    if (event == null) {
+      return null;
+    }
+    Object[] fields = new Object[job.fields().size()];
+    for (int i = 0; i < members; i++) {
+      Object found = event;
+      for (String name : job.fields().get(i).path()) {
+        found = found instanceof Map<?, ?> object ? object.get(name) : null;
+      }
+      fields[i] = Values.legalBinary(job.fields().get(i), found);
+      if (found != null && fields[i] == null) {
+        return null;
+      }
+    }
+    return hasRequired(fields) ? fields : null;
   }
 
   /** The fields of a value, or null if it is invalid. */

@@ -4,6 +4,7 @@ import dev.weir.core.job.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -43,6 +44,20 @@ final class Values {
       Long units = units(field, value);
       return units != null && units >= field.min() && units <= field.max() ? units : null;
     } catch (ArithmeticException | DateTimeException illegal) {
+      return null;
+    }
+  }
+
+  /** The same for a binary format, which also has times, and whole numbers that look like 3.0. */
+  static Object legalBinary(Field field, Object value) {
+    try {
+      if (value instanceof Instant time && field.type() == Field.Type.TIMESTAMP) {
+        return legal(field, time.toEpochMilli());
+      }
+      boolean wantsWhole = field.type() != Field.Type.DECIMAL;
+      return legal(
+          field, wantsWhole && value instanceof BigDecimal n ? n.toBigIntegerExact() : value);
+    } catch (ArithmeticException illegal) {
       return null;
     }
   }

@@ -1,0 +1,24 @@
+package dev.weir.core.job;
+
+import java.util.Optional;
+
+/**
+ * How a job's events are written. A binary format has either a schema or a registry.
+ *
+ * @param schema the text of the one schema that every event has
+ * @param message which of a Protobuf schema's messages an event is, if not the first
+ * @param registry the address of a schema registry, whose ids the events begin with
+ */
+public record Encoding(
+    Kind kind, Optional<String> schema, Optional<String> message, Optional<String> registry) {
+
+  public static final Encoding JSON =
+      new Encoding(Kind.JSON, Optional.empty(), Optional.empty(), Optional.empty());
+
+  /** The formats, under the names that a registry has for them. */
+  public enum Kind {
+    JSON,
+    AVRO,
+    PROTOBUF
+  }
+}

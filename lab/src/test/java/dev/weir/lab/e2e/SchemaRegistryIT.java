@@ -1,0 +1,103 @@
+package dev.weir.lab.e2e;
+
+import static dev.weir.lab.formats.LocalRegistry.framed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.local.Child;
+import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.lab.formats.Events;
+import dev.weir.lab.formats.LocalRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SchemaRegistryIT {
+
+  private static final String JOB =
+      """
+      topic: impressions
+      format: avro
+      registry: %s
+      fields:
+        price: {type: decimal, scale: 2, min: 0, max: 100}
+        shop: {type: text, optional: true}
+      queries:
+        sales:
+          deadline: 2s
+          sql: SELECT shop, SUM(price) AS total FROM impressions GROUP BY TUMBLE(INTERVAL '10' SECOND), shop
+      """;
+
+  private static final String FIRST =
+      """
+      {"type":"record","name":"Order","fields":[{"name":"price","type":"int"}]}""";
+  private static final String SECOND =
+      """
+      {"type":"record","name":"Order","fields":[
+        {"name":"shop","type":"string"},{"name":"price","type":"double"}]}""";
+
+  @TempDir private Path folder;
+
+  @Test
+  void aNewSchemaDuringAnOutageIsMissingInputUntilItIsRecounted() throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", SharedKafka.get().bootstrap());
+    try (LocalRegistry registry = new LocalRegistry();
+        Site site = new Site(folder, "2s", JOB.formatted(registry.address()));
+        var producer =
+            new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+      registry.register(1, "AVRO", FIRST);
+      registry.register(2, "AVRO", SECOND);
+      site.createInput(2, "LogAppendTime");
+      Child node = site.startNode();
+      // A new node waits for its readers for ten seconds, however late that makes it.
+      long fromMs = site.awaitWindows(windows -> windows.size() > 6).get(0).windowStart();
+      send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":2}")));
+      send(site, producer, framed(99, new byte[] {4}));
+      site.awaitWindows(windows -> any(windows, "invalid_input"));
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      registry.failWith(503);
+      send(site, producer, framed(2, Events.avro(SECOND, "{\"shop\":\"a\",\"price\":0.1}")));
+      long outageMs = System.currentTimeMillis();
+      List<WindowSummary> during = site.awaitWindowsPast(outageMs + 2 * Site.WINDOW_MS);
+      assertThat(during)
+          .filteredOn(window -> window.windowStart() > outageMs)
+          .allMatch(window -> window.reasons().contains("missing_input"));
+      assertThat(node.output()).contains("waits until the schema registry answers");
+
+      registry.failWith(0);
+      long healedMs = System.currentTimeMillis();
+      site.awaitWindows(
+          all -> all.stream().anyMatch(w -> w.windowStart() > healedMs && w.reasons().isEmpty()));
+      assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
+      assertThat(site.run("recount", "--from", fromMs, "--to", healedMs))
+          .contains(",,200\n", ",a,10\n");
+
+      node.stop(Duration.ofSeconds(30));
+      site.run("replay", "--into", site.input() + "_again");
+      assertThat(records(site, site.input() + "_again"))
+          .isEqualTo(records(site, site.topics().results()));
+    }
+  }
+
+  private static void send(Site site, KafkaProducer<byte[], byte[]> producer, byte[] value) {
+    for (int i = 0; i < 100; i++) {
+      var unused = producer.send(new ProducerRecord<>(site.input(), i % 2, null, value));
+    }
+    producer.flush();
+  }
+
+  private static boolean any(List<WindowSummary> windows, String reason) {
+    return windows.stream().anyMatch(window -> window.reasons().contains(reason));
+  }
+
+  private static List<String> records(Site site, String topic) {
+    return site.results(topic).stream().map(Result::text).sorted().toList();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.weir.lab.formats;
+
+import static dev.weir.lab.formats.LocalRegistry.framed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The events are written out in bytes, so that no parser of schemas has a hand in them. */
+class ProtobufTest {
+
+  private static final String ORDER =
+      """
+      syntax = "proto3";
+      package shop;
+      import "google/protobuf/timestamp.proto";
+      import "google/protobuf/wrappers.proto";
+      option java_package = "com.example.shop";
+      enum Kind { SALE = 0; REFUND = 1; }
+      message Shop { string country = 1; }
+      message Order {
+        %s v = 1;
+        map<string, int32> tags = 2;
+        oneof payer { string card = 3; Shop shop = 4; }
+        repeated int32 items = 5 [packed = true];
+        reserved 9;
+      }
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          string                      | 0a02c3a9               | text                    | é
+          string                      | 2801                   | text, optional: true    | null
+          string                      | 0a01ff                 | text                    | malformed Protobuf
+          int32                       | 2801                   | integer                 | 0
+          optional int32              | 2801                   | integer                 | v is missing
+          optional int32              | 0800                   | integer                 | 0
+          sint64                      | 080d                   | integer                 | -7
+          uint32                      | 08ffffffff0f           | integer                 | 4294967295
+          uint64                      | 08ffffffffffffffffff01 | integer                 | v must be an integer that fits in 64 bits: 18446744073709551615
+          double                      | 090000000000002940     | decimal, scale: 2       | 12.50
+          float                       | 0d0000c07f             | decimal, scale: 2, min: 0 | v must be a decimal of scale 2, at least 0.00: NaN
+          bool                        | 0801                   | boolean                 | true
+          Kind                        | 0801                   | text                    | REFUND
+          Kind                        | 0807                   | text                    | 7
+          google.protobuf.Timestamp   | 0a07080210c0843d00     | timestamp               | malformed Protobuf
+          google.protobuf.Timestamp   | 0a06080210c0843d       | timestamp               | 2001
+          google.protobuf.Int64Value  | 0a00                   | integer                 | 0
+          google.protobuf.Int64Value  | 2801                   | integer, optional: true | null
+          Shop                        | 0a040a026e6f           | text, path: v.country   | no
+          repeated string             | 0a0161                 | text                    | v must be text that is not empty: a repeated field
+          """)
+  void aValueIsReadExactlyOrNotAtAll(String protoType, String hex, String type, String expected) {
+    Events events = new Events(settings(protoType, "message: Order"), "v: {type: " + type + "}");
+
+    assertThat(events.read(bytes(hex))).isEqualTo(expected);
+  }
+
+  @Test
+  void garbledEventsAreReadAlike() {
+    Events events =
+        new Events(
+            settings("sint64", "message: shop.Order"),
+            "v: {type: integer}, country: {type: text, path: shop.country, optional: true}");
+    byte[] order = bytes("08c413" + "12050a01611002" + "22040a026e6f" + "2a020102");
+
+    assertThat(events.read(order)).isEqualTo("1250 no");
+    events.readGarbled(order);
+  }
+
+  @Test
+  void aFramedEventNamesItsSchemaAndItsMessage() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      registry.registerSubject(
+          "my/shop.proto", "syntax = 'proto3'; message Shop { string country = 7; }");
+      registry.register(
+          1,
+          "PROTOBUF",
+          """
+          syntax = "proto2";
+          import "my/shop.proto";
+          message First { required int32 cents = 1; }
+          message Second {
+            map<string, string> tags = 9;
+            message Inner { optional Shop shop = 1; optional int64 cents = 2; }
+          }""",
+          "my/shop.proto");
+      Events events =
+          new Events(
+              "format: protobuf\nregistry: " + registry.address(),
+              "cents: {type: integer}, country: {type: text, path: shop.country, optional: true}");
+
+      assertThat(events.read(framed(1, bytes("00" + "0805")))).isEqualTo("5 null");
+      assertThat(events.read(framed(1, bytes("040200" + "0a043a026e6f1006")))).isEqualTo("6 no");
+      assertThat(events.read(framed(1, bytes("00")))).isEqualTo("malformed Protobuf");
+      assertThat(events.read(framed(1, bytes("0208")))).isEqualTo("no such message in the schema");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int32   | peek: true     | v | Say which is an event
+          int32   | message: Ordr  | v | Did you mean 'Order'?
+          int32   | message: Order | w | it has no member w
+          Nothing | message: Order | v | Nothing
+          """)
+  void aMistakeIsExplained(String protoType, String setting, String field, String explanation) {
+    assertThatThrownBy(() -> new Events(settings(protoType, setting), field + ": {type: integer}"))
+        .hasMessageContaining("at schema")
+        .hasMessageContaining(explanation);
+  }
+
+  private static String settings(String type, String more) {
+    return "format: protobuf\n" + more + "\nschema: |\n" + ORDER.formatted(type).indent(2);
+  }
+
+  private static byte[] bytes(String hex) {
+    return HexFormat.of().parseHex(hex);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.weir.query;
+
+import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
+import dev.weir.query.binary.RecordReaders;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads the settings of a job file that say how its events are written. */
+final class EncodingSettings {
+
+  static final String SCHEMA = "schema";
+  static final String SCHEMA_FILE = "schema_file";
+
+  private EncodingSettings() {}
+
+  static Encoding read(Setting file, List<Field> members) {
+    Encoding.Kind kind = file.find("format").map(EncodingSettings::kind).orElse(Encoding.Kind.JSON);
+    Optional<Setting> schema = file.find(SCHEMA);
+    Optional<Setting> registry = file.find("registry");
+    Optional<Setting> message = file.find("message");
+    if (kind == Encoding.Kind.JSON) {
+      Optional<Setting> needless =
+          Stream.of(schema, registry, message).flatMap(Optional::stream).findFirst();
+      if (needless.isPresent()) {
+        throw needless.get().wrong("JSON is read without one. Remove it, or set `format`.");
+      }
+      return Encoding.JSON;
+    }
+    if (schema.isPresent() == registry.isPresent()) {
+      throw file.wrong("this format needs just one of `schema_file`, `schema` and `registry`.");
+    }
+    if (message.isPresent() && (kind != Encoding.Kind.PROTOBUF || registry.isPresent())) {
+      throw message.get().wrong("it is only for Protobuf without a registry. Remove it.");
+    }
+    Encoding encoding =
+        new Encoding(
+            kind,
+            schema.map(Setting::text),
+            message.map(Setting::text),
+            registry.map(EncodingSettings::address));
+    schema.ifPresent(setting -> check(setting, encoding, members));
+    return encoding;
+  }
+
+  private static Encoding.Kind kind(Setting format) {
+    return switch (format.text()) {
+      case "json" -> Encoding.Kind.JSON;
+      case "avro" -> Encoding.Kind.AVRO;
+      case "protobuf" -> Encoding.Kind.PROTOBUF;
+      default -> throw format.wrong("use json, avro or protobuf.");
+    };
+  }
+
+  private static void check(Setting schema, Encoding encoding, List<Field> members) {
+    try {
+      RecordReaders.of(encoding, members);
+    } catch (RuntimeException e) {
+      throw schema.wrong("%s", String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
+    }
+  }
+
+  private static String address(Setting registry) {
+    URI address;
+    try {
+      address = new URI(registry.text());
+    } catch (URISyntaxException e) {
+      throw notAnAddress(registry);
+    }
+    String authority = address.getRawAuthority();
+    if (authority == null || !List.of("http", "https").contains("" + address.getScheme())) {
+      throw notAnAddress(registry);
+    }
+    if (authority.contains("@")) {
+      throw registry.wrong(
+          "a job file is kept in a topic, so give the login in WEIR_REGISTRY_LOGIN instead.");
+    }
+    return registry.text();
+  }
+
+  private static RuntimeException notAnAddress(Setting registry) {
+    return registry.wrong("give an address such as http://localhost:8081.");
+  }
+}

@@ -1,0 +1,177 @@
+package dev.weir.query.binary;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * Reads Avro by the schema that it was written with, and finds members by name.
+ *
+ * <p>It walks the schema itself, on Avro's decoder. The generic reader believes the lengths and
+ * counts in an event, so a few bad bytes could make it ask for gigabytes or loop for years.
+ */
+final class AvroReader implements RecordReader {
+
+  private static final int DEEPEST = 100;
+  private static final int LONGEST_DECIMAL = 64;
+
+  /** Nulls take no bytes, so an event may have this many values beyond a few for each byte. */
+  private static final int SPARE_VALUES = 10_000;
+
+  private static final Member UNWANTED = new Member();
+  private static final Unusable RECORD = new Unusable("a record");
+  private static final Unusable COLLECTION = new Unusable("an array or a map");
+  private static final Unusable BYTES = new Unusable("bytes");
+
+  private final Schema schema;
+  private final Member top;
+
+  // The event in hand.
+  private BinaryDecoder in;
+  private byte[] buffer;
+  private int end;
+  private long valuesLeft;
+  private Object[] values;
+
+  AvroReader(Schema schema, Member top) {
+    this.schema = schema;
+    this.top = top;
+  }
+
+  /** Parses a schema, after those that it refers to. */
+  static Schema parse(Iterable<String> references, String text) {
+    Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
+    references.forEach(parser::parse);
+    return parser.parse(text);
+  }
+
+  static boolean has(Schema schema, List<String> path) {
+    if (path.isEmpty()) {
+      return true;
+    }
+    if (schema.isUnion()) {
+      return schema.getTypes().stream().anyMatch(branch -> has(branch, path));
+    }
+    Schema.Field field =
+        schema.getType() == Schema.Type.RECORD ? schema.getField(path.get(0)) : null;
+    return field != null && has(field.schema(), path.subList(1, path.size()));
+  }
+
+  @Override
+  public String read(byte[] buffer, int start, int length, Object[] into) {
+    this.buffer = buffer;
+    end = start + length;
+    values = into;
+    valuesLeft = SPARE_VALUES + 8L * length;
+    in = DecoderFactory.get().binaryDecoder(buffer, start, length, in);
+    try {
+      visit(schema, top, 0);
+      return in.isEnd() ? null : "more after the Avro record";
+    } catch (IOException | AvroRuntimeException | IndexOutOfBoundsException e) {
+      return "malformed Avro";
+    }
+  }
+
+  private void visit(Schema type, Member member, int depth) throws IOException {
+    if (depth > DEEPEST || --valuesLeft < 0) {
+      throw new IOException("too many values");
+    }
+    switch (type.getType()) {
+      case UNION -> visit(type.getTypes().get(in.readIndex()), member, depth + 1);
+      case RECORD -> {
+        member.set(RECORD, values);
+        for (Schema.Field field : type.getFields()) {
+          visit(field.schema(), member.inner.getOrDefault(field.name(), UNWANTED), depth + 1);
+        }
+      }
+      case ARRAY, MAP -> {
+        member.set(COLLECTION, values);
+        passItems(type, depth);
+      }
+      case STRING, BYTES, FIXED -> {
+        int length = type.getType() == Schema.Type.FIXED ? type.getFixedSize() : in.readInt();
+        int start = pass(length);
+        if (member != UNWANTED) {
+          member.set(ofBytes(type, start, length), values);
+        }
+      }
+      case INT -> member.set((long) in.readInt(), values);
+      case LONG -> member.set(ofLong(type, in.readLong()), values);
+      case FLOAT -> setBinary(member, in.readFloat());
+      case DOUBLE -> setBinary(member, in.readDouble());
+      case BOOLEAN -> member.set(in.readBoolean(), values);
+      case ENUM -> member.set(type.getEnumSymbols().get(in.readEnum()), values);
+      case NULL -> {}
+    }
+  }
+
+  private void setBinary(Member member, Number value) {
+    if (member != UNWANTED) {
+      member.set(Member.decimal(value), values);
+    }
+  }
+
+  /** Items come in blocks. A negative count is followed by the block's size in bytes. */
+  private void passItems(Schema type, int depth) throws IOException {
+    boolean isMap = type.getType() == Schema.Type.MAP;
+    for (long count = in.readLong(); count != 0; count = in.readLong()) {
+      if (count < 0) {
+        pass(in.readInt());
+      }
+      for (long item = 0; item < count; item++) {
+        if (isMap) {
+          pass(in.readInt());
+        }
+        visit(isMap ? type.getValueType() : type.getElementType(), UNWANTED, depth + 1);
+      }
+    }
+  }
+
+  /** Passes some bytes, and says where they start. */
+  private int pass(int length) throws IOException {
+    int left = in.inputStream().available();
+    if (length < 0 || length > left) {
+      throw new IOException("too long");
+    }
+    in.skipFixed(length);
+    return end - left;
+  }
+
+  private Object ofBytes(Schema type, int start, int length) {
+    if (type.getType() == Schema.Type.STRING) {
+      String text = new String(buffer, start, length, UTF_8);
+      boolean intact =
+          text.indexOf('\uFFFD') < 0
+              || Arrays.equals(
+                  text.getBytes(UTF_8), Arrays.copyOfRange(buffer, start, start + length));
+      return intact ? text : BYTES;
+    }
+    return type.getLogicalType() instanceof LogicalTypes.Decimal decimal
+            && length > 0
+            && length <= LONGEST_DECIMAL
+        ? new BigDecimal(new BigInteger(buffer, start, length), decimal.getScale())
+        : BYTES;
+  }
+
+  private static Object ofLong(Schema type, long value) {
+    String logical = type.getLogicalType() == null ? "" : type.getLogicalType().getName();
+    return switch (logical) {
+      case "timestamp-millis", "local-timestamp-millis" -> Instant.ofEpochMilli(value);
+      case "timestamp-micros", "local-timestamp-micros" ->
+          Instant.EPOCH.plus(value, ChronoUnit.MICROS);
+      case "timestamp-nanos", "local-timestamp-nanos" -> Instant.EPOCH.plusNanos(value);
+      default -> Long.valueOf(value);
+    };
+  }
+}

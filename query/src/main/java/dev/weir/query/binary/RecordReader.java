@@ -1,0 +1,22 @@
+package dev.weir.query.binary;
+
+/** Finds a job's members in an event of a binary format. One thread owns an instance. */
+public interface RecordReader {
+
+  /** A member that is there, but is a list, a map, a record or bytes. */
+  record Unusable(String what) {
+    @Override
+    public String toString() {
+      return what;
+    }
+  }
+
+  /**
+   * Reads one event, and never throws on account of its bytes.
+   *
+   * @param into by field, all null at first. A member that is there becomes a {@code String},
+   *     {@code Long}, {@code BigDecimal}, {@code Boolean}, {@code Instant} or {@link Unusable}.
+   * @return null if the event is well formed, and otherwise why not
+   */
+  String read(byte[] buffer, int start, int length, Object[] into);
+}

@@ -1,0 +1,2 @@
+/** Avro and Protobuf, with a schema from the job or from a registry. See docs/formats.md. */
+package dev.weir.query.binary;
