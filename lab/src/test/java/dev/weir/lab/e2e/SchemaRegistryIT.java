@@ -63,11 +63,11 @@ class SchemaRegistryIT {
       site.awaitWindowsPast(System.currentTimeMillis());
 
       registry.failWith(503);
-      send(site, producer, framed(2, Events.avro(SECOND, "{\"shop\":\"a\",\"price\":0.1}")));
       long outageMs = System.currentTimeMillis();
-      List<WindowSummary> during = site.awaitWindowsPast(outageMs + 2 * Site.WINDOW_MS);
-      assertThat(during)
-          .filteredOn(window -> window.windowStart() > outageMs)
+      send(site, producer, framed(2, Events.avro(SECOND, "{\"shop\":\"a\",\"price\":0.1}")));
+      assertThat(site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS))
+          .filteredOn(window -> window.windowEnd() > outageMs && window.events() > 0)
+          .isNotEmpty()
           .allMatch(window -> window.reasons().contains("missing_input"));
       assertThat(node.output()).contains("waits until the schema registry answers");
 
