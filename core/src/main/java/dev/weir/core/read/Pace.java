@@ -57,7 +57,9 @@ final class Pace {
   /** However idle a partition has been, it gets this much of an equal share. */
   private static final double LEAST_SHARE = 0.1;
 
-  /** With hashed keys, the heaviest partitions still get this share of the mean keep probability. */
+  /**
+   * With hashed keys, the heaviest partitions still get this share of the mean keep probability.
+   */
   private static final double FLOOR_OF_MEAN_KEEP = 1 / 3.0;
 
   /** The weight that a cursor's earlier turns keep at each new one. */

@@ -77,7 +77,7 @@ class SchemaRegistryIT {
           all -> all.stream().anyMatch(w -> w.windowStart() > healedMs && w.reasons().isEmpty()));
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
       assertThat(site.run("recount", "--from", fromMs, "--to", healedMs))
-          .contains(",,200\n", ",a,10\n");
+          .contains(",,200\n", ",\"a\",10\n");
 
       node.stop(Duration.ofSeconds(30));
       site.run("replay", "--into", site.input() + "_again");

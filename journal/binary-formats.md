@@ -1,0 +1,23 @@
+# Avro, Protobuf and a registry that does not answer
+
+**Problem.** Replay and recounts decode an event again, perhaps days later, and must get what the
+reader got. With a registry, decoding depends on a server. When an event names a schema that the node
+has not met and the registry is down, the reader can do one of three things.
+
+| Option | What follows |
+|---|---|
+| Call the event invalid | The reader goes on. But the window is published as exact without a valid event, and replay then disagrees with it |
+| Call its batch missing, and go on | Honest, and other schemas' events still flow. It needs a third outcome of a decode, in the reader's loop and in what replay records. This was not built |
+| Wait | The thread's partitions stop. The merger already treats a stalled reader honestly: results come on time with `missing_input`, and are recounted |
+
+**Choice.** Wait, since that keeps every promise with no new state. The price is that one event with
+an unknown id stalls a thread for as long as the registry is down. `SchemaRegistryIT` runs this, and
+then verifies, recounts and replays.
+
+**Avro's generic reader is not used by nodes.** It trusts the lengths and counts in an event, and a
+node exits when its heap runs out. `AvroReader` walks the schema on Avro's own decoder, and checks
+each length against the event's. The verifier does use the generic reader, and the two agree on 5,000
+damaged events.
+
+**Wire parses .proto text,** since Google's library has no parser and registries serve text. Asking
+users for compiled descriptors would have saved that dependency, and cost each of them a step.
