@@ -88,22 +88,28 @@ final class Tables {
     by(measurements, Measurement::name).forEach((name, runs) -> budget(name, runs, out));
     out.println();
     out.println(
-        "Good capacity, events/cpu-s    median      worst       best  x Flink  fewest CPUs that held");
+        "Good capacity, events/cpu-s    median      worst       best  x fastest  x Flink  fewest CPUs that held");
     Map<Engine, List<Measurement>> engines = by(measurements, Measurement::engine);
+    double fastest = goodCapacity(engines.getOrDefault(Engine.FLINK_FASTEST, List.of())).median();
     double flink = goodCapacity(engines.getOrDefault(Engine.FLINK, List.of())).median();
     engines.forEach(
         (engine, runs) -> {
           Spread capacity = goodCapacity(runs);
           out.printf(
               Locale.ROOT,
-              "%-26s %10.0f %10.0f %10.0f %8s  %s%n",
+              "%-26s %10.0f %10.0f %10.0f %10s %8s  %s%n",
               engine.title(),
               capacity.median(),
               capacity.min(),
               capacity.max(),
-              flink > 0 ? String.format(Locale.ROOT, "%.2f", capacity.median() / flink) : "-",
+              ratio(capacity.median(), fastest),
+              ratio(capacity.median(), flink),
               fewestCpus(runs));
         });
+  }
+
+  private static String ratio(double capacity, double rival) {
+    return rival > 0 ? String.format(Locale.ROOT, "%.2f", capacity / rival) : "-";
   }
 
   /** One value for each run of an engine: its best budget that qualified, or 0 if none did. */
