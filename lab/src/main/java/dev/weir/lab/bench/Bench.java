@@ -43,8 +43,8 @@ final class Bench {
       yardsticks.add(Contender.parse("flink").inCpus(cpus));
     }
     Launcher launcher = new Launcher(options);
-    contenders.forEach(contender -> launcher.build(contender.engine()));
-    yardsticks.forEach(contender -> launcher.build(contender.engine()));
+    contenders.forEach(launcher::build);
+    yardsticks.forEach(launcher::build);
 
     double exactCpus = 0;
     double flinkCpus = 0;

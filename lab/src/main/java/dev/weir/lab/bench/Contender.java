@@ -25,8 +25,9 @@ record Contender(String name, Engine engine, double amount, Unit unit) {
   /** Reads {@code exact}, {@code weir:0.8}, {@code weir:60%} or {@code weir:flink}. */
   static Contender parse(String text) {
     String[] parts = text.split(":", -1);
+    String engineName = parts[0].replaceFirst("^checkout/.*", "checkout");
     var engine =
-        Arrays.stream(Engine.values()).filter(e -> e.toString().equals(parts[0])).findAny();
+        Arrays.stream(Engine.values()).filter(e -> e.toString().equals(engineName)).findAny();
     if (engine.isPresent() && parts.length == 1) {
       return new Contender(text, engine.get(), 1, Unit.AMPLE);
     }
@@ -48,6 +49,11 @@ record Contender(String name, Engine engine, double amount, Unit unit) {
   Contender inCpus(double cpusPerUnit) {
     return new Contender(
         name, engine, Math.floor(100 * amount * cpusPerUnit + 1e-9) / 100, Unit.CPUS);
+  }
+
+  /** For {@code checkout/NAME}, the folder's name. Otherwise it is empty. */
+  String subfolder() {
+    return name.replaceFirst("^[^/:]*/?", "").replaceFirst(":.*", "");
   }
 
   double cpus() {

@@ -26,11 +26,12 @@ final class Launcher {
   }
 
   /** Has a launcher build whatever it needs now, and not while a trial is under way. */
-  void build(Engine engine) {
+  void build(Contender contender) {
+    Engine engine = contender.engine();
     if (engine.isFlink() || engine == Engine.CHECKOUT) {
       Path log = options.workDir().resolve("build.log");
       Child help =
-          Child.start(List.of(program(engine), "--help"), Map.of("WEIR_NO_BUILD", "0"), log);
+          Child.start(List.of(program(contender), "--help"), Map.of("WEIR_NO_BUILD", "0"), log);
       if (help.awaitExit(BUILD_TIMEOUT) != 0) {
         throw new SetupException("Cannot build " + engine + ":\n" + help.lastLines(20));
       }
@@ -43,7 +44,7 @@ final class Launcher {
     Engine engine = contender.engine();
     int processes = engine.isFlink() || engine == Engine.UNIFORM ? 1 : options.nodes;
     Path job = Files.createDirectories(folder).resolve("job.yaml");
-    Files.writeString(job, jobText(engine) + "\nnamespace: " + topics.namespace() + "\n");
+    Files.writeString(job, jobText(contender) + "\nnamespace: " + topics.namespace() + "\n");
     // It warms up on the whole machine, but must size itself for the cores that it will be held to.
     int cores = contender.cores() / (options.givesWholeCores(contender, processes) ? processes : 1);
     String jvm = CpuTime.KEEP_COMPILERS + " -XX:ActiveProcessorCount=" + cores;
@@ -57,7 +58,7 @@ final class Launcher {
     for (int i = 0; i < processes; i++) {
       Path data = folder.resolve("data-" + i);
       double cpus = contender.cpus() * options.shareOf(i, processes);
-      List<String> command = new ArrayList<>(List.of(program(engine)));
+      List<String> command = new ArrayList<>(List.of(program(contender)));
       command.addAll(
           switch (engine) {
             case WEIR, CHECKOUT -> node(job, data, cpus);
@@ -75,9 +76,9 @@ final class Launcher {
   }
 
   /** Another version may not know all that this one's example says. */
-  private String jobText(Engine engine) throws IOException {
-    return engine == Engine.CHECKOUT
-        ? Files.readString(options.checkout.resolve("examples/pacing.yaml"))
+  private String jobText(Contender contender) throws IOException {
+    return contender.engine() == Engine.CHECKOUT
+        ? Files.readString(checkout(contender).resolve("examples/pacing.yaml"))
         : JobFile.defaultText();
   }
 
@@ -85,7 +86,7 @@ final class Launcher {
   Child startMerger(Contender contender, String bootstrap, Path folder, Cores cores) {
     List<String> command =
         List.of(
-            program(contender.engine()),
+            program(contender),
             "run",
             "--roles=merger",
             "--job=" + folder.resolve("job.yaml"),
@@ -102,14 +103,19 @@ final class Launcher {
         .formatted(gibibytes, gibibytes);
   }
 
-  private String program(Engine engine) {
-    if (engine != Engine.CHECKOUT) {
-      return Home.path().resolve(engine.isFlink() ? "scripts/flink-baseline" : "weir").toString();
+  private String program(Contender contender) {
+    Engine engine = contender.engine();
+    Path home = engine == Engine.CHECKOUT ? checkout(contender) : Home.path();
+    return home.resolve(engine.isFlink() ? "scripts/flink-baseline" : "weir").toString();
+  }
+
+  private Path checkout(Contender contender) {
+    Path folder = options.checkout == null ? null : options.checkout.resolve(contender.subfolder());
+    if (folder == null || !Files.isExecutable(folder.resolve("weir"))) {
+      throw new SetupException(
+          contender.name() + " needs --checkout DIR, with a Weir in DIR/" + contender.subfolder());
     }
-    if (options.checkout == null || !Files.isExecutable(options.checkout.resolve("weir"))) {
-      throw new SetupException("The engine 'checkout' needs --checkout DIR, with a Weir in DIR.");
-    }
-    return options.checkout.toAbsolutePath().resolve("weir").toString();
+    return folder.toAbsolutePath();
   }
 
   private List<String> node(Path job, Path data, double cpus, String... more) {
