@@ -26,6 +26,7 @@ final class Comparison {
   private final List<Double> ctrWidths = new ArrayList<>();
   private final List<Double> widestWidths = new ArrayList<>();
   private final List<Double> spendErrors = new ArrayList<>();
+  private final List<Double> armsNeeded = new ArrayList<>();
   private final List<String> wrong = new ArrayList<>();
   private int groups;
   private int tightGroups;
@@ -91,6 +92,11 @@ final class Comparison {
     spendWidths.add(spendBound.arm());
     ctrWidths.add(measures.get(CTR).arm());
     spendErrors.add(Math.abs(spendBound.estimate() - trueSpend) / Math.max(1, trueSpend));
+    if (!spendBound.isExact() && !spendBound.isOpen()) {
+      double error = trueSpend - spendBound.estimate();
+      double arm = (error > 0 ? spendBound.high() : spendBound.low()) - spendBound.estimate();
+      armsNeeded.add(error == 0 ? 0 : Math.abs(error / arm));
+    }
     spendWithinTarget += spendBound.arm() <= TARGET ? trueSpend : 0;
     double widest = measures.stream().mapToDouble(Bound::arm).max().orElseThrow();
     widestWidths.add(widest);
@@ -147,6 +153,7 @@ final class Comparison {
         onTime ? (double) tightGroups / groups : 0,
         onTime ? spendOfTightGroups / spend : 0,
         quantile(spendErrors, 0.95),
+        quantile(armsNeeded, 0.95),
         bounds,
         covered,
         unlistedGroups);

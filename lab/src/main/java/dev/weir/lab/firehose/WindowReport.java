@@ -39,7 +39,7 @@ public record WindowReport(
   /** The names of the columns of {@link #toText}. */
   public static final String HEADING =
       "end      job      M ev/s  first/last ms  missing decoded  spend p50/p99      in 1%"
-          + "  good: groups/spend  ctr p50  error p95  covered  verdict";
+          + "  good: groups/spend  ctr p50  error p95  needed  covered  verdict";
 
   /** When the first and the last shard arrived, after the window's end, and if any said "late". */
   public record Timing(long firstMs, long lastMs, boolean markedLate) {}
@@ -52,6 +52,8 @@ public record WindowReport(
    * @param goodGroups the share of groups whose answer was on time, with all four bounds within ±1%
    * @param goodSpend the same by spend
    * @param errorP95 the 95th percentile of the real error in spend
+   * @param armNeeded the share of their arms at which the rows' inexact bounds on spend would still
+   *     have held the truth for 95% of the groups
    * @param bounds how many were not exact, including those of groups that had no row
    * @param covered how many of those held the true value
    * @param unlistedGroups groups that had events but no row
@@ -65,6 +67,7 @@ public record WindowReport(
       double goodGroups,
       double goodSpend,
       double errorP95,
+      double armNeeded,
       long bounds,
       long covered,
       int unlistedGroups) {}
@@ -98,7 +101,7 @@ public record WindowReport(
   public String toText() {
     return String.format(
             Locale.ROOT,
-            "%tT %-8s %6.2f  %6d/%-6d %8s %7s %9s/%-9s %6s %12s/%-6s %8s %10s %8s  %s %s",
+            "%tT %-8s %6.2f  %6d/%-6d %8s %7s %9s/%-9s %6s %12s/%-6s %8s %10s %7s %8s  %s %s",
             endMs,
             job,
             events / (1e3 * WINDOW_MS),
@@ -113,6 +116,7 @@ public record WindowReport(
             percent(accuracy.goodSpend()),
             percent(accuracy.ctrMedian()),
             percent(accuracy.errorP95()),
+            percent(accuracy.armNeeded()),
             percent((double) accuracy.covered() / (double) accuracy.bounds()),
             verdict(),
             String.join("; ", breaches))

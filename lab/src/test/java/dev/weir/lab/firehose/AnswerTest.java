@@ -31,6 +31,7 @@ class AnswerTest {
     assertThat(report.accuracy().goodSpend()).isEqualTo(1);
     assertThat(report.accuracy().bounds()).isEqualTo(1);
     assertThat(report.accuracy().covered()).isEqualTo(1);
+    assertThat(report.accuracy().armNeeded()).isEqualTo(0.5);
   }
 
   @Test

@@ -131,7 +131,7 @@ class VerdictTest {
         look.missing(),
         0.5,
         Double.isInfinite(bound),
-        new WindowReport.Accuracy(bound, bound, bound, bound, 0, 0, 0, 0, 100, 100, 0),
+        new WindowReport.Accuracy(bound, bound, bound, bound, 0, 0, 0, 0, 0, 100, 100, 0),
         List.of());
   }
 
