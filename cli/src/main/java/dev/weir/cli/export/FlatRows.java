@@ -1,6 +1,9 @@
 package dev.weir.cli.export;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -11,6 +14,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.engine.kafka.Json;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +53,8 @@ public final class FlatRows {
   private record Column(String name, Type type, Function<JsonNode, JsonNode> read) {}
 
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final ObjectMapper EXACT =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
   private static final String ID = "id";
   private static final String SOURCE = "source";
 
@@ -68,9 +74,8 @@ public final class FlatRows {
     for (Field field : job.groupFields(query)) {
       Type type =
           switch (field.type()) {
-            case TEXT -> Type.STRING;
+            case TEXT, DECIMAL -> Type.STRING;
             case INTEGER, TIMESTAMP -> Type.INT64;
-            case DECIMAL -> Type.DOUBLE;
             case BOOLEAN -> Type.BOOLEAN;
           };
       add(field.name(), type, record -> record.path("group").path(field.name()));
@@ -138,6 +143,9 @@ public final class FlatRows {
 
   private Row row(Result result, String source) {
     JsonNode record = result.json();
+    if (record.path("group").valueStream().anyMatch(JsonNode::isDouble)) {
+      record = withExactDecimals(result.text());
+    }
     // A group's values can be long and hold any character, and a database's keys cannot.
     Object group =
         result.isRow() ? UUID.nameUUIDFromBytes(Json.write(record.path("group"))) : "window";
@@ -154,13 +162,29 @@ public final class FlatRows {
     return new Row(key, envelope.set("payload", row));
   }
 
+  /** As doubles, two decimals could be equal, and one group would then replace the other. */
+  private static JsonNode withExactDecimals(String record) {
+    try {
+      return EXACT.readTree(record);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Only junk has a huge exponent, which could not be written out. */
+  private static String text(JsonNode value) {
+    return value.isBigDecimal() && Math.abs(value.decimalValue().scale()) < 100
+        ? value.decimalValue().toPlainString()
+        : value.asText();
+  }
+
   /** One value that a database refuses would stop a sink, and PostgreSQL refuses NUL in text. */
   private static JsonNode typed(JsonNode value, Type type) {
     JsonNode nothing = NODES.nullNode();
     return switch (type) {
       case STRING ->
           value.isValueNode() && !value.isNull()
-              ? NODES.textNode(value.asText().replace('\0', '\uFFFD'))
+              ? NODES.textNode(text(value).replace('\0', '\uFFFD'))
               : nothing;
       case INT64 -> value.isIntegralNumber() && value.canConvertToLong() ? value : nothing;
       case DOUBLE -> value.isNumber() ? value : nothing;

@@ -67,6 +67,15 @@ class FlatRowsTest {
   }
 
   @Test
+  void decimalGroupsThatOneDoubleWouldHoldStayApart() {
+    String one = ROW.replace("\"eu\"", "1234567890.123456788");
+    String other = ROW.replace("\"eu\"", "1234567890.123456789");
+
+    assertThat(key(one, Source.RESULT)).isNotEqualTo(key(other, Source.RESULT));
+    assertThat(value(rows, one).get("region").asText()).isEqualTo("1234567890.123456788");
+  }
+
+  @Test
   void junkOtherQueriesAndAbandonedRecountsAreLeftOut() {
     String abandoned = WINDOW.replace("\"rows\":7", "\"unrecountable\":\"input_deleted\"");
 
