@@ -75,14 +75,16 @@ final class Invariants {
             .sorted(Comparator.comparingLong(Span::from).thenComparingLong(Span::to))
             .collect(Collectors.groupingBy(Span::partition));
     long unreported = 0;
+    long safe = 0;
     for (Decision.Used used : decision.used()) {
-      unreported +=
-          checkSpans(result.windowMs(), used, spans.getOrDefault(used.partition(), List.of()));
+      long its = checkSpans(result.windowMs(), used, spans.getOrDefault(used.partition(), List.of()));
+      unreported += its;
+      safe += used.lossy() ? 0 : its;
     }
     require(
         result.eventsMissing().orElse(unreported) == unreported,
         "every offset is read, shed or counted as missing");
-    require(result.eventsUnread() <= unreported, "only a missing offset counts as unread");
+    require(result.eventsUnread() <= safe, "lost input does not count as unread");
     require(allowsForLost(result), "lost input widens a sum by its worst case");
     require(flagsMissing(result), "missing input is flagged, and leaves no tight bound");
     if (cluster.blueprint().keepsLog()) {
