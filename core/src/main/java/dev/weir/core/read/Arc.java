@@ -12,6 +12,7 @@ public final class Arc {
 
   private final long rangeFrom;
   private final long rangeTo;
+  private final long length;
   private long next;
   private long pieceEnd;
   private long otherFrom;
@@ -27,6 +28,7 @@ public final class Arc {
   public Arc(long rangeFrom, long rangeTo, long length, double rank) {
     this.rangeFrom = rangeFrom;
     this.rangeTo = rangeTo;
+    this.length = length;
     long start = Math.min(rangeTo - 1, rangeFrom + (long) (rank * (double) (rangeTo - rangeFrom)));
     long beforeWrap = Math.min(length, rangeTo - start);
     boolean startsAtStart = 2 * beforeWrap >= length;
@@ -71,6 +73,11 @@ public final class Arc {
       pieceEnd = otherFrom + otherLength;
       otherLength = 0;
     }
+  }
+
+  /** Whether ending it now would leave a much thinner sample than was meant. */
+  boolean isBarelyBegun() {
+    return read > 0 && 2 * read < length;
   }
 
   public boolean isComplete() {

@@ -6,7 +6,7 @@ import dev.weir.core.sample.Block;
 /** What a cursor has heard of its partition: where it ends, and how fast it grows. */
 final class Arrivals {
 
-  private static final double RATE_HALF_LIFE_MS = 400;
+  private static final double RATE_HALF_LIFE_MS = 300;
 
   private long visibleEnd = -1;
   private long heardMs;

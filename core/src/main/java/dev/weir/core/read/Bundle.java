@@ -50,6 +50,7 @@ public final class Bundle {
   private final boolean maySkip;
   private final List<Cursor> cursors = new ArrayList<>();
   private final Set<Cursor> members = new HashSet<>();
+  private final List<Runnable> awaitingDrain = new ArrayList<>();
   private final OpenPartials partials;
   private final long periodMs;
 
@@ -132,8 +133,10 @@ public final class Bundle {
       }
     }
     long newestMs = oldestMs;
-    chosen.stream().filter(cursor -> cursor.windowMs() > newestMs).forEach(pace::holdBack);
     chosen.removeIf(cursor -> cursor.windowMs() > newestMs);
+    if (chosen.size() < ready.size()) {
+      ready.stream().filter(cursor -> !chosen.contains(cursor)).forEach(pace::holdBack);
+    }
     ready = chosen;
     if (!ready.isEmpty()) {
       pace.share(ready, scanners.allocation.areKeysHashed(), longestRoundMs, nowMs);
@@ -142,6 +145,10 @@ public final class Bundle {
 
   private static boolean isSilent(Cursor cursor, long nowMs) {
     return nowMs - cursor.arrivals.heardMs() > SILENT_MS;
+  }
+
+  double eventsPerSecond() {
+    return cursors.stream().mapToDouble(Cursor::eventsPerSecond).sum();
   }
 
   public boolean decodesAll() {
@@ -251,14 +258,35 @@ public final class Bundle {
   /** Sends the windows that have closed, and whatever else has been waiting for arcs to end. */
   public void sendDue(long nowMs) {
     partials.sendClosed();
-    boolean isDrained =
-        drainingSinceMs != NEVER
-            && (nowMs - drainingSinceMs > 2 * schedule.roundMs()
-                || cursors.stream().allMatch(c -> c.arc() == null || c.arc().read() == 0));
-    if (isDrained || partials.areTooMany()) {
+    if (isDrained(nowMs) || partials.areTooMany()) {
       partials.sendAll();
       sentMs = nowMs;
       drainingSinceMs = NEVER;
+      runAwaitingDrain();
+    }
+  }
+
+  /** It waits two rounds for arcs to end, and five for one that has barely begun. */
+  private boolean isDrained(long nowMs) {
+    if (drainingSinceMs == NEVER) {
+      return false;
+    }
+    long rounds = (nowMs - drainingSinceMs) / schedule.roundMs();
+    return rounds >= 5
+        || cursors.stream()
+            .map(Cursor::arc)
+            .noneMatch(arc -> arc != null && (rounds < 2 ? arc.read() > 0 : arc.isBarelyBegun()));
+  }
+
+  /** Runs something once the open arcs have ended. One that is cut short is a thin sample. */
+  void whenDrained(Runnable action) {
+    awaitingDrain.add(action);
+    drainingSinceMs = Math.min(drainingSinceMs, tickedMs);
+  }
+
+  void runAwaitingDrain() {
+    while (!awaitingDrain.isEmpty()) {
+      awaitingDrain.remove(0).run();
     }
   }
 
@@ -269,7 +297,7 @@ public final class Bundle {
 
   void tick(long nowMs) {
     if (maySkip && !ready.isEmpty()) {
-      pace.chooseDecoding(ready, nowMs);
+      pace.chooseDecoding(ready, eventsPerSecond() / 1e3, nowMs);
     }
     if (tickedMs == 0) {
       tickedMs = sentMs = nowMs;

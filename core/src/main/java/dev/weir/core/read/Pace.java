@@ -41,6 +41,7 @@ final class Pace {
     private double expected;
 
     private long turnMs;
+    private double idleAtTurnMs;
     private long skippedMs = Long.MIN_VALUE / 2;
     private long lastIntervalMs;
     private boolean wasBehind;
@@ -163,16 +164,14 @@ final class Pace {
   }
 
   /** Chooses between decoding every event and a sample. Call it at each tick. */
-  void chooseDecoding(List<Cursor> ready, long nowMs) {
+  void chooseDecoding(List<Cursor> ready, double arrivingPerMs, long nowMs) {
     double needed = 0;
     boolean isBehind = false;
-    double arriving = 0;
     for (Cursor cursor : ready) {
       needed += cursor.leftOfWindow() / leftMs(cursor, nowMs);
-      arriving += cursor.eventsPerSecond() / 1e3;
       isBehind |= cursor.backlog() > 0 && lagMs(cursor, nowMs) > slackMs() / 2;
     }
-    double load = Math.max(needed, arriving) / throughput.eventsPerMs(true);
+    double load = Math.max(needed, arrivingPerMs) / throughput.eventsPerMs(true);
     decodesAll = decodesAll ? !isBehind || load <= 1 : load < EXACT_FITS_BELOW;
   }
 
@@ -233,7 +232,7 @@ final class Pace {
     double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
     double inTime = speed * soonMs + share * lastingSpeed(cursor) * (leftMs - soonMs);
     double keep = Math.max(quota / 2, inTime) / (1 + cursor.leftOfWindow());
-    if (fixedDueMs != null || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
+    if (fixedDueMs != null || leftMs == soonMs || keep > 1 / WORTH_SKIPPING || !isSkipping(cursor, nowMs)) {
       return keep;
     }
     // After a pause it catches up over a while, at no less than half of what it can sustain.
@@ -252,12 +251,15 @@ final class Pace {
     History history = cursor.pace;
     long intervalMs = nowMs - history.turnMs;
     boolean wasPause = intervalMs > 3 * Math.max(history.lastIntervalMs, schedule.roundMs());
+    // Unless the reader had to wait, a cursor was slow only for others' sake, and its share grows.
+    double idleMs = throughput.idleMs() - history.idleAtTurnMs;
+    boolean tells = isSkipping(cursor, nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
+    double kept = Math.pow(MEMORY, intervalMs / roundMs); // The memory is of rounds, not of turns.
     if (history.wasBehind && !wasPause) {
-      // Short turns count for less, so that the memory is of rounds.
-      double kept = Math.pow(MEMORY, intervalMs / roundMs);
-      history.read = kept * history.read + (double) history.readInTurn;
-      history.expected = kept * history.expected + speedOf(cursor) * (double) intervalMs;
+      history.read = kept * history.read + (tells ? (double) history.readInTurn : 0);
+      history.expected = kept * history.expected + (tells ? speedOf(cursor) * (double) intervalMs : 0);
     }
+    history.idleAtTurnMs = throughput.idleMs();
     history.lastIntervalMs = history.turnMs == 0 ? 0 : intervalMs;
     history.turnMs = nowMs;
     history.readInTurn = 0;

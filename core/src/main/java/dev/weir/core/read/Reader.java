@@ -1,5 +1,6 @@
 package dev.weir.core.read;
 
+import java.util.function.Consumer;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Allocation;
@@ -126,6 +127,8 @@ public final class Reader {
 
   /** Takes on a partition, from where its last owner got to. */
   public void assign(int partition, Checkpoint checkpoint) {
+    // What it is giving up may overlap another reader's partials, and must not share one with this.
+    live.runAwaitingDrain();
     release(List.of(partition));
     live.add(cursor(partition, checkpoint));
     if (checkpoint.owedFromMs() < checkpoint.windowMs()) {
@@ -151,6 +154,15 @@ public final class Reader {
     live.remove(cursor -> partitions.contains(cursor.partition()));
     late.remove(cursor -> partitions.contains(cursor.partition()));
     return next;
+  }
+
+  /** The same, once the ranges that are being sampled have been passed. */
+  public void releaseSoon(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> next) {
+    if (partitions().stream().noneMatch(partitions::contains)) {
+      next.accept(Map.of());
+    } else {
+      live.whenDrained(() -> next.accept(release(partitions)));
+    }
   }
 
   private Map<Integer, Checkpoint> checkpoints() {
@@ -303,7 +315,7 @@ public final class Reader {
       scanners.throughput.tick((double) (nowMs - tickedMs), busyShare);
     }
     tickedMs = nowMs;
-    double spare = scanners.throughput.spareDecodesPerMs(eventsPerSecond() / 1e3);
+    double spare = scanners.throughput.spareDecodesPerMs(live.eventsPerSecond() / 1e3);
     scanners.spareDecodes = spare * (double) schedule.windowMs();
     keepUp(nowMs);
     rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowMs(), nowMs));
@@ -354,14 +366,10 @@ public final class Reader {
         live.isSkipping(tickedMs),
         !late.cursors().isEmpty(),
         throughput.busyShare(),
-        eventsPerSecond(),
+        live.eventsPerSecond(),
         live.cursors().stream().mapToLong(Cursor::backlog).sum(),
         1e6 / throughput.eventsPerMs(true),
         1e6 / throughput.eventsPerMs(false));
-  }
-
-  private double eventsPerSecond() {
-    return live.cursors().stream().mapToDouble(Cursor::eventsPerSecond).sum();
   }
 
   private Cursor cursor(int partition, Checkpoint at) {

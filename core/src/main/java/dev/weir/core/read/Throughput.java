@@ -58,6 +58,7 @@ final class Throughput {
 
   private double decodeScans = USUAL_DECODE_SCANS;
   private double busyShare;
+  private double idleMs;
 
   // In the present tick.
   private long events;
@@ -81,6 +82,7 @@ final class Throughput {
   void tick(double elapsedMs, double shareOfTick) {
     double countedMs = Math.min(elapsedMs, LONGEST_TICK_MS);
     busyShare = Decay.toward(busyShare, shareOfTick, countedMs, HALF_LIFE_MS);
+    idleMs += (1 - shareOfTick) * countedMs;
     if (events > 0) {
       double share = (double) decoded / (double) events;
       double eventMs = Math.max(1e-3, shareOfTick * countedMs) / (double) events;
@@ -136,6 +138,11 @@ final class Throughput {
   private double speedAt(double shareDecoded) {
     double scanMs = recentEventMs.value / (1 + decodeScans * recentlyDecoded.value);
     return 1 / (scanMs * (1 + decodeScans * shareDecoded));
+  }
+
+  /** How long in all the reader has waited for input. */
+  double idleMs() {
+    return idleMs;
   }
 
   /** The share of the last second or so that the reader spent working. */

@@ -1,5 +1,7 @@
 package dev.weir.lab.sim.cluster;
 
+import java.util.List;
+import java.util.TreeMap;
 import dev.weir.core.control.Plans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.read.Checkpoint;
@@ -34,7 +36,7 @@ final class Lane {
   private final Outbox outbox;
   private final SimulatedInputLog log;
   private final InputFeed feed;
-  private final Map<Integer, Checkpoint> saved = new HashMap<>();
+  private final Map<Integer, Checkpoint> saved = new TreeMap<>();
   private long chargedNs;
   private long tickedMs;
   private double waitedMs;
@@ -67,6 +69,11 @@ final class Lane {
     return Map.copyOf(saved);
   }
 
+  /** Those that it has been given and not told to release. */
+  List<Integer> partitions() {
+    return List.copyOf(saved.keySet());
+  }
+
   long cpuNs() {
     return chargedNs + decoder.decodes() * prices.decodeNs();
   }
@@ -92,8 +99,7 @@ final class Lane {
   /** Gives up partitions, and says where to carry on once what it has read is saved. */
   void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
     saved.keySet().removeAll(partitions);
-    Map<Integer, Checkpoint> next = reader.release(partitions);
-    outbox.whenSaved(() -> successor.accept(next));
+    reader.releaseSoon(partitions, next -> outbox.whenSaved(() -> successor.accept(next)));
   }
 
   /** See {@link Reader#rescue}. */

@@ -60,7 +60,7 @@ final class Membership {
   }
 
   private List<Integer> reading() {
-    return node.lane().reader().partitions();
+    return node.lane().partitions();
   }
 
   /** Writes to nothing that is shared. */
@@ -69,7 +69,7 @@ final class Membership {
       node.lane().release(Set.copyOf(toHandOver), this::handedOver);
       toHandOver.clear();
     }
-    if (!applied && node.hears() && (nowMs >= takeAtMs || !awaitedUntilMs.isEmpty())) {
+    if (!applied && node.hears()) {
       applied = true;
       List<Integer> had = reading();
       partitions.stream().filter(p -> !had.contains(p)).forEach(p -> takeIfFree(p, nowMs));
@@ -78,7 +78,11 @@ final class Membership {
 
   private void takeIfFree(int partition, long nowMs) {
     Group.Commit saved = cluster.group().committed(partition);
-    if (!saved.isLast() && nowMs < awaitedUntilMs.getOrDefault(partition, 0L)) {
+    boolean waits =
+        awaitedUntilMs.containsKey(partition)
+            ? !saved.isLast() && nowMs < awaitedUntilMs.get(partition)
+            : nowMs < takeAtMs;
+    if (waits) {
       applied = false;
     } else {
       awaitedUntilMs.remove(partition);
