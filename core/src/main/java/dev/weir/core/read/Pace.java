@@ -41,6 +41,7 @@ final class Pace {
     private double expected;
 
     private long turnMs;
+    private long windowMs;
     private double idleAtTurnMs;
     private long skippedMs = Long.MIN_VALUE / 2;
     private long lastIntervalMs;
@@ -255,13 +256,14 @@ final class Pace {
     double idleMs = throughput.idleMs() - history.idleAtTurnMs;
     boolean tells = isSkipping(cursor, nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
     double kept = Math.pow(MEMORY, intervalMs / roundMs); // The memory is of rounds, not of turns.
-    if (history.wasBehind && !wasPause) {
+    if (history.wasBehind && !wasPause && history.windowMs == cursor.windowMs()) {
       history.read = kept * history.read + (tells ? (double) history.readInTurn : 0);
       history.expected = kept * history.expected + (tells ? speedOf(cursor) * (double) intervalMs : 0);
     }
     history.idleAtTurnMs = throughput.idleMs();
     history.lastIntervalMs = history.turnMs == 0 ? 0 : intervalMs;
     history.turnMs = nowMs;
+    history.windowMs = cursor.windowMs();
     history.readInTurn = 0;
     history.wasBehind = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
     if (cursor.arc() != null) {

@@ -317,6 +317,8 @@ public final class Reader {
     tickedMs = nowMs;
     double spare = scanners.throughput.spareDecodesPerMs(live.eventsPerSecond() / 1e3);
     scanners.spareDecodes = spare * (double) schedule.windowMs();
+    double affordable = 1e3 * scanners.throughput.eventsPerMs(false) / (1 + live.eventsPerSecond());
+    scanners.keptShare = live.isSkipping(nowMs) ? Math.min(1, affordable) : 1;
     keepUp(nowMs);
     rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowMs(), nowMs));
     bundles().forEach(bundle -> bundle.tick(nowMs));

@@ -9,7 +9,7 @@ import dev.weir.core.sample.Stage;
 import java.util.ArrayDeque;
 
 /** Lends scanners to a reader's open windows, and counts what they all read. */
-final class Scanners {
+final class Scanners implements Allocation {
 
   /** Two windows are open at a close. A scanner that is used again still has its strata's names. */
   private static final int MOST_SPARE = 2;
@@ -38,6 +38,9 @@ final class Scanners {
 
   int strata;
 
+  /** About the share of the input that it reads. Rows need be no finer than their sample. */
+  double keptShare = 1;
+
   /** Whether the latest partial has reservoirs that may be far too large. */
   boolean sizedWithoutPlan;
 
@@ -62,11 +65,12 @@ final class Scanners {
 
   void begin(Scanner scanner, long windowMs) {
     sizedWithoutPlan = false;
-    scanner.begin(windowMs, room, this::size);
+    scanner.begin(windowMs, room, this);
   }
 
   /** Follows the latest plan, as far as there is time for its decodes. */
-  private void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
+  @Override
+  public void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
     allocation.size(reservoir, stratum, shard, channel, keyed);
     sizedWithoutPlan |= !allocation.hasPlan(shard);
     double planned = reservoir.capacity();
@@ -76,6 +80,11 @@ final class Scanners {
             (allocation.hasPlan(shard) ? LEAST_OF_A_PLAN : LEAST_OF_A_GUESS) * planned,
             Math.min(planned, affordable));
     reservoir.resize((float) capacity, reservoir.meanSize());
+  }
+
+  @Override
+  public double rowShare() {
+    return keptShare;
   }
 
   void giveBack(Scanner scanner) {

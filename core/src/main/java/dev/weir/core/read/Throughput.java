@@ -22,7 +22,7 @@ final class Throughput {
   /** What a decode is taken to be worth, until the share decoded has had about this variance. */
   private static final double USUAL_DECODE_SCANS = 1.5;
 
-  private static final double TELLING_VARIANCE = 0.002;
+  private static final double TELLING_VARIANCE = 0.01;
 
   /** A weighted mean that forgets. */
   private static final class Mean {

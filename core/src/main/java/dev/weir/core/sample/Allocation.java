@@ -12,6 +12,11 @@ public interface Allocation {
    */
   void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed);
 
+  /** The share of the job's rows for each stratum that a breakdown's reservoirs hold. */
+  default double rowShare() {
+    return 1;
+  }
+
   /** Whether a shard's capacities rest on an earlier window, and are not only a guess. */
   default boolean hasPlan(int shard) {
     return true;

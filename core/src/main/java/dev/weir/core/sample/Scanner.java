@@ -202,7 +202,8 @@ public final class Scanner {
             .map(share -> new Partial(header, counts, sampled, share))
             .toList();
     // Reservoirs decide draws, and the size of an invalid event. Otherwise replay needs none.
-    byte[] reservoirs = sampledAny || sampler.invalid > 0 ? strata.record() : new byte[0];
+    boolean isNeeded = sampledAny || sampler.invalid > 0 || strata.shrankRows();
+    byte[] reservoirs = isNeeded ? strata.record() : new byte[0];
     return new Output(
         new Trail(header, room, List.copyOf(steps), reservoirs, Partial.checksum(partials)),
         partials);

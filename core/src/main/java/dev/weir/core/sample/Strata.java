@@ -72,6 +72,7 @@ final class Strata {
 
   private long windowMs;
   private int roomLeft;
+  private boolean shrankRows;
   private Allocation allocation;
   private In recorded;
   private Out record = new Out();
@@ -102,6 +103,7 @@ final class Strata {
     this.allocation = allocation;
     this.recorded = recorded;
     record.cutTo(0);
+    shrankRows = false;
   }
 
   /** Drops the other cells, if they are enough to be worth rebuilding the tables for. */
@@ -241,9 +243,7 @@ final class Strata {
     }
     for (int division = 0; division < cell.rows.length; division++) {
       cell.rows[division] =
-          new RowReservoir(
-              new RowReservoir.Capacity(
-                  layout.job().labelsPerStratum(), layout.job().rowsPerStratum()));
+          new RowReservoir(new RowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
     }
     cell.windowMs = windowMs;
     cell.home = partition;
@@ -251,6 +251,23 @@ final class Strata {
     cell.entry = entered.size();
     entered.add(cell);
     return cell;
+  }
+
+  private int rowCapacity() {
+    int rows = layout.job().rowsPerStratum();
+    if (recorded == null) {
+      rows = Math.max(RowReservoir.Capacity.LEAST.rows(), (int) (rows * allocation.rowShare()));
+    } else if (recorded.remaining() > 0) {
+      rows = recorded.integer();
+    }
+    shrankRows |= rows != layout.job().rowsPerStratum();
+    record.number(rows);
+    return rows;
+  }
+
+  /** Whether the partial has a reservoir of rows that is not as the job says. */
+  boolean shrankRows() {
+    return shrankRows;
   }
 
   /** Every cell, by number. */

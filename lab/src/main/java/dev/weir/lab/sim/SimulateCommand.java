@@ -1,5 +1,6 @@
 package dev.weir.lab.sim;
 
+import dev.weir.lab.sim.study.UnreadStudy;
 import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.ControllerStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       CoverageStudy.class,
       SkippingStudy.class,
       TailsStudy.class,
+      UnreadStudy.class,
       TotalsStudy.class,
       SparseTotalsStudy.class,
       MutationStudy.class,

@@ -46,6 +46,16 @@ class SimulationIT {
   }
 
   @Test
+  void aDisturbedNodeOrASlowBrokerCostsOnlyItsShareAndMoreCpuIsNeverWorse() {
+    passes("stragglers --disturbances 12");
+  }
+
+  @Test
+  void boundsOverUnreadInputHoldThoughTrafficChangesAtTheLastMoment() {
+    passes("unread --traffic (drift|threefold-surge|new-campaigns).* --windows 8 --rate 40000");
+  }
+
+  @Test
   void boundsHoldWhicheverStagesShed() {
     passes("coverage --scenario broken-dear,clumped --confidence 95 --windows 4");
   }
@@ -78,7 +88,7 @@ class SimulationIT {
 
   @Test
   void theControllerSettlesWhateverBecomesOfThePlan() {
-    passes("controller --readers 40 --phases 5000");
+    passes("controller --readers 40");
   }
 
   @Test

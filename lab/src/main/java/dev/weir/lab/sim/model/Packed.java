@@ -37,7 +37,7 @@ public final class Packed {
     return (int) (event >>> 4) & CAMPAIGN_MASK;
   }
 
-  static int region(long event) {
+  public static int region(long event) {
     return (int) (event >>> 1) & 7;
   }
 

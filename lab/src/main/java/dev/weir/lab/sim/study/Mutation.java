@@ -11,9 +11,9 @@ enum Mutation {
       "",
       "coverage --scenario steady --stages intake --confidence 95 --windows 40"),
   DECODE_WEIGHT_DROPPED(
-      "sample/Stage",
-      "value / (blockKeep * decodeKeep)",
-      "value / blockKeep",
+      "sample/RowSampler",
+      "row.value / decodeKeep",
+      "row.value",
       "coverage --scenario steady --stages decode-merge --confidence 95 --windows 10"),
   MERGE_WEIGHT_DROPPED(
       "sample/Stage",
@@ -21,9 +21,9 @@ enum Mutation {
       "value / weight",
       "coverage --scenario steady --stages merge --confidence 95 --windows 1"),
   PARTIAL_COUNTED_TWICE(
-      "merge/Tiling",
-      "earlier.to() <= later.from()",
-      "earlier.from() <= later.from()",
+      "merge/Packing",
+      "Math.max(one.from(), other.from()) < Math.min(one.to(), other.to())",
+      "false",
       "faults --runs 3"),
   SCALED_UP_OVER_A_LOST_PARTIAL(
       "merge/Answering",
@@ -36,9 +36,9 @@ enum Mutation {
       "2.0 * Math.sqrt(Math.max(0, variance))",
       "coverage --scenario rare-dear --stages decode-no-peek --confidence 95 --windows 6"),
   BLOCK_VARIANCE_UNWEIGHTED(
-      "estimate/PartitionSample",
-      "standsFor[i] * (standsFor[i] + 1) * residual",
-      "standsFor[i] * residual",
+      "estimate/BlockSeries",
+      "Math.max(direct, pooledWeight * squares)",
+      "meanOdds * squares",
       Mutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
   NO_PHANTOM_BLOCK(
       "estimate/Extrapolation",
@@ -50,11 +50,11 @@ enum Mutation {
       "confidence.arm(raised, reach) + skew",
       "confidence.arm(raised, 4 * reach)",
       Mutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
-  NOTHING_FOR_AN_UNSAMPLED_STRETCH(
-      "estimate/PartitionSample",
-      "blocks > 0 ? ofBlocks : total * skipped / lengthRead",
-      "ofBlocks",
-      "skipping --traffic reference --overload last-moment --rate 60000 --windows 3 --draws 3"),
+  UNREAD_INPUT_ALLOWED_ONLY_ITS_MEAN(
+      "merge/UnreadBounds",
+      "MULTIPLE = 3",
+      "MULTIPLE = 1",
+      "unread --traffic drift --gap last-4s --windows 4 --rate 20000"),
   PEERS_IGNORED(
       "merge/SkippedBounds",
       "Math.max(ofPast, ofPeers)",

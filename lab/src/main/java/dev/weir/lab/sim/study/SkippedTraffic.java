@@ -62,7 +62,7 @@ final class SkippedTraffic {
   }
 
   /** Adds a tweak with hashed keys and with spread ones. */
-  private static void addBoth(List<Subject> all, String name, Tweak tweak) {
+  static void addBoth(List<Subject> all, String name, Tweak tweak) {
     all.add(new Subject(name, Set.of(REFERENCE), tweak, false));
     all.add(new Subject(name + "+spread-keys", Set.of(SPREAD_KEYS), tweak, false));
   }
@@ -78,12 +78,12 @@ final class SkippedTraffic {
     return Packed.withCost(event, 900_000);
   }
 
-  private static long times(long event, double factor) {
+  static long times(long event, double factor) {
     return Packed.withCost(event, Math.min(1_000_000, (long) (Packed.cost(event) * factor)));
   }
 
   /** Uniform on [0, 1), and a pure function of its arguments. */
-  private static double chance(long salt, long number) {
+  static double chance(long salt, long number) {
     return (Hashing.komihash5_0().hashLongLongToLong(salt, number) >>> 11) * 0x1p-53;
   }
 
