@@ -41,7 +41,6 @@ final class Pace {
     private double expected;
 
     private long turnMs;
-    private long windowMs;
     private double idleAtTurnMs;
     private long skippedMs = Long.MIN_VALUE / 2;
     private long lastIntervalMs;
@@ -226,20 +225,21 @@ final class Pace {
    */
   private double keep(Cursor cursor, double quota, long nowMs) {
     History history = cursor.pace;
-    double prior = quota(cursor) * (1 - MEMORY);
+    // It takes a few slow rounds to begin skipping.
+    double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 1 - MEMORY : 2);
     double share = history.share * (history.read + prior) / (history.expected + prior);
     double speed = share * throughput.eventsPerMs(decodesAll);
     double leftMs = leftMs(cursor, nowMs);
     double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
     double inTime = speed * soonMs + share * lastingSpeed(cursor) * (leftMs - soonMs);
     double keep = Math.max(quota / 2, inTime) / (1 + cursor.leftOfWindow());
-    if (fixedDueMs != null || leftMs == soonMs || keep > 1 / WORTH_SKIPPING || !isSkipping(cursor, nowMs)) {
+    if (fixedDueMs != null || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
       return keep;
     }
-    // After a pause it catches up over a while, at no less than half of what it can sustain.
-    double backlog =
-        Math.min((double) cursor.backlog(), 2 * soonMs * cursor.eventsPerSecond() / 1e3);
-    return Math.min(keep, 0.8 * speed * soonMs / (1 + backlog));
+    // The older a backlog, the sooner it must go; but after a pause it is not all thinned at once.
+    double ageMs = (double) (nowMs - cursor.readToMs());
+    double withinMs = Math.max(1.6 * soonMs - ageMs, 0.4 * ageMs);
+    return Math.min(keep, speed * withinMs / (1 + (double) cursor.backlog()));
   }
 
   private double lastingSpeed(Cursor cursor) {
@@ -254,16 +254,17 @@ final class Pace {
     boolean wasPause = intervalMs > 3 * Math.max(history.lastIntervalMs, schedule.roundMs());
     // Unless the reader had to wait, a cursor was slow only for others' sake, and its share grows.
     double idleMs = throughput.idleMs() - history.idleAtTurnMs;
-    boolean tells = isSkipping(cursor, nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
+    boolean tells =
+        isSkipping(cursor, nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
     double kept = Math.pow(MEMORY, intervalMs / roundMs); // The memory is of rounds, not of turns.
-    if (history.wasBehind && !wasPause && history.windowMs == cursor.windowMs()) {
+    if (history.wasBehind && !wasPause && (history.readInTurn > 0 || intervalMs > roundMs)) {
       history.read = kept * history.read + (tells ? (double) history.readInTurn : 0);
-      history.expected = kept * history.expected + (tells ? speedOf(cursor) * (double) intervalMs : 0);
+      history.expected =
+          kept * history.expected + (tells ? speedOf(cursor) * (double) intervalMs : 0);
     }
     history.idleAtTurnMs = throughput.idleMs();
     history.lastIntervalMs = history.turnMs == 0 ? 0 : intervalMs;
     history.turnMs = nowMs;
-    history.windowMs = cursor.windowMs();
     history.readInTurn = 0;
     history.wasBehind = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
     if (cursor.arc() != null) {
@@ -300,7 +301,7 @@ final class Pace {
       double latestMs = (double) schedule.readerLagMs();
       double wantedMs = isSkipping(cursor, nowMs) ? lagMs(cursor, nowMs) / 2 : latestMs;
       dueMs =
-          (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(0.4 * latestMs, wantedMs));
+          (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(0.5 * latestMs, wantedMs));
     }
     return Math.max(schedule.roundMs() / 4.0, dueMs - (double) nowMs);
   }

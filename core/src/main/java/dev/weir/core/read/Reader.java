@@ -1,6 +1,5 @@
 package dev.weir.core.read;
 
-import java.util.function.Consumer;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.job.Schedule;
 import dev.weir.core.sample.Allocation;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 

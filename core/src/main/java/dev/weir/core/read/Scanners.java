@@ -17,9 +17,6 @@ final class Scanners implements Allocation {
   /** A reservoir decodes about so many times its capacity in a window. */
   private static final double DECODES_PER_CAPACITY = 4;
 
-  /** A planned reservoir can give up most of its margin, and still meet the target. */
-  private static final double LEAST_OF_A_PLAN = Plans.AIM / 0.96;
-
   /** With no plan at all, a reservoir is sized as if no other reader had any of its stratum. */
   private static final double LEAST_OF_A_GUESS = 0.1;
 
@@ -68,18 +65,18 @@ final class Scanners implements Allocation {
     scanner.begin(windowMs, room, this);
   }
 
-  /** Follows the latest plan, as far as there is time for its decodes. */
+  /** Follows the latest plan. Until there is one, it decodes no more than it has time for. */
   @Override
   public void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
     allocation.size(reservoir, stratum, shard, channel, keyed);
-    sizedWithoutPlan |= !allocation.hasPlan(shard);
-    double planned = reservoir.capacity();
-    double affordable = spareDecodes / (DECODES_PER_CAPACITY * Math.max(1, strata));
-    double capacity =
-        Math.max(
-            (allocation.hasPlan(shard) ? LEAST_OF_A_PLAN : LEAST_OF_A_GUESS) * planned,
-            Math.min(planned, affordable));
-    reservoir.resize((float) capacity, reservoir.meanSize());
+    if (!allocation.hasPlan(shard)) {
+      sizedWithoutPlan = true;
+      double guess = reservoir.capacity();
+      double affordable = spareDecodes / (DECODES_PER_CAPACITY * Math.max(1, strata));
+      reservoir.resize(
+          (float) Math.max(LEAST_OF_A_GUESS * guess, Math.min(guess, affordable)),
+          reservoir.meanSize());
+    }
   }
 
   @Override

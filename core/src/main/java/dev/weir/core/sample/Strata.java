@@ -243,7 +243,8 @@ final class Strata {
     }
     for (int division = 0; division < cell.rows.length; division++) {
       cell.rows[division] =
-          new RowReservoir(new RowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
+          new RowReservoir(
+              new RowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
     }
     cell.windowMs = windowMs;
     cell.home = partition;

@@ -110,7 +110,8 @@ final class Lane implements Worker.Task {
   /** Gives up partitions, and says where to carry on once what it has read is saved. */
   void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
     order(
-() -> reader.releaseSoon(partitions, next -> outbox.whenSaved(() -> successor.accept(next))));
+        () ->
+            reader.releaseSoon(partitions, next -> outbox.whenSaved(() -> successor.accept(next))));
   }
 
   /** See {@link Reader#rescue}. */

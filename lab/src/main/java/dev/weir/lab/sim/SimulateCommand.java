@@ -1,6 +1,5 @@
 package dev.weir.lab.sim;
 
-import dev.weir.lab.sim.study.UnreadStudy;
 import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.ControllerStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
@@ -18,6 +17,7 @@ import dev.weir.lab.sim.study.StragglerStudy;
 import dev.weir.lab.sim.study.TailsStudy;
 import dev.weir.lab.sim.study.ThresholdStudy;
 import dev.weir.lab.sim.study.TotalsStudy;
+import dev.weir.lab.sim.study.UnreadStudy;
 import picocli.CommandLine.Command;
 
 /** The studies. But for {@code processes}, they need no Kafka and no real time. */

@@ -77,7 +77,8 @@ final class Invariants {
     long unreported = 0;
     long safe = 0;
     for (Decision.Used used : decision.used()) {
-      long its = checkSpans(result.windowMs(), used, spans.getOrDefault(used.partition(), List.of()));
+      long its =
+          checkSpans(result.windowMs(), used, spans.getOrDefault(used.partition(), List.of()));
       unreported += its;
       safe += used.lossy() ? 0 : its;
     }

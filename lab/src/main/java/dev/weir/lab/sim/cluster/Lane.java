@@ -1,7 +1,5 @@
 package dev.weir.lab.sim.cluster;
 
-import java.util.List;
-import java.util.TreeMap;
 import dev.weir.core.control.Plans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.read.Checkpoint;
@@ -10,10 +8,11 @@ import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.Scanner;
 import dev.weir.lab.sim.model.PackedDecoder;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**

@@ -67,11 +67,16 @@ public final class Witness {
     for (Trail.Step step : trail.steps()) {
       if (step instanceof Trail.EndOfRange range) {
         ranges.computeIfAbsent(range.partition(), p -> new ArrayList<>()).add(range);
+      } else if (step instanceof Trail.Read read
+          && !read.inRange()
+          && ranges.containsKey(read.partition())) {
+        var whole = new Trail.EndOfRange(read.partition(), read.from(), read.to() - read.from(), 0);
+        ranges.get(read.partition()).add(whole);
       }
     }
   }
 
-  /** For each partition that had any, the ranges of which only an arc was read. */
+  /** For each partition that has skipped offsets, the ranges that it has passed from then on. */
   public Collection<List<Trail.EndOfRange>> sampledRanges() {
     return ranges.values();
   }

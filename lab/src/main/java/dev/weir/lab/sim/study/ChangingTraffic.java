@@ -1,16 +1,16 @@
 package dev.weir.lab.sim.study;
 
-import java.util.Map;
-import java.util.Set;
-import dev.weir.lab.sim.study.UnreadStudy.Gap;
 import static dev.weir.lab.sim.study.SkippedTraffic.addBoth;
 import static dev.weir.lab.sim.study.SkippedTraffic.chance;
 import static dev.weir.lab.sim.study.SkippedTraffic.times;
 
 import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.study.UnreadStudy.Gap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** The traffic of the {@link UnreadStudy}: much of it differs just where it is not read. */
 final class ChangingTraffic {

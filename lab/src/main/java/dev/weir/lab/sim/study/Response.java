@@ -27,7 +27,7 @@ import org.apache.commons.math3.stat.StatUtils;
  * <p>A threshold climbs through each window by design, so the keep probability that should settle
  * is that of offsets. It is taken over the second after each sample.
  *
- * @param unsteadiness how many times the variance of the least steady reader's sampled ranges
+ * @param unsteadiness how many times the variance of the least steady reader's ranges in the burst
  *     exceeds that of a sample with the same size and a level keep probability
  */
 record Response(Bursts bursts, List<List<Reading>> samples, double unsteadiness, Report report) {
@@ -43,19 +43,18 @@ record Response(Bursts bursts, List<List<Reading>> samples, double unsteadiness,
   static Response of(Blueprint blueprint, int windows, Consumer<Cluster> atEachSample) {
     Cluster cluster = new Cluster(blueprint);
     List<List<Reading>> samples = new ArrayList<>();
+    Bursts bursts = blueprint.producers().traffic().bursts();
+    double unsteadiness = 1;
     while (cluster.elapsedMs() < windows * Jobs.WINDOW_MS + 2_000) {
       samples.add(cluster.readers());
       cluster.runUntil(cluster.elapsedMs() + SAMPLE_MS);
       atEachSample.accept(cluster);
+      if (cluster.elapsedMs() == bursts.startMs() + bursts.lengthMs()) {
+        var ranges = cluster.witness().sampledRanges();
+        unsteadiness = ranges.stream().mapToDouble(Response::unsteadiness).max().orElse(1);
+      }
     }
-    return new Response(
-        blueprint.producers().traffic().bursts(),
-        samples,
-        cluster.witness().sampledRanges().stream()
-            .mapToDouble(Response::unsteadiness)
-            .max()
-            .orElse(1),
-        cluster.witness().report(windows));
+    return new Response(bursts, samples, unsteadiness, cluster.witness().report(windows));
   }
 
   Report.Summary summary() {

@@ -132,7 +132,8 @@ public final class UnreadStudy extends Study {
         String name = subjects.get(i).name();
         double worst = trial.rows.worst();
         demand(
-            worst >= STATED || ChangingTraffic.KNOWN_MISSES.getOrDefault(name, Set.of()).contains(trial.gap),
+            worst >= STATED
+                || ChangingTraffic.KNOWN_MISSES.getOrDefault(name, Set.of()).contains(trial.gap),
             "coverage is %s in %s, %s".formatted(percent(worst, 1), name, trial.gap));
       }
     }
@@ -145,7 +146,9 @@ public final class UnreadStudy extends Study {
         new Producers(new Traffic(load, Bursts.NONE, subject.scenarios(), seed), subject.tweak());
     var shape = new Pipeline.Shape(READERS, 50, 10);
     List<Trial> trials =
-        gaps.stream().map(g -> new Trial(g, new Pipeline(JOB, load.partitions(), shape, seed))).toList();
+        gaps.stream()
+            .map(g -> new Trial(g, new Pipeline(JOB, load.partitions(), shape, seed)))
+            .toList();
     Population first = Population.of(producers, 0, JOB);
     trials.forEach(trial -> trial.pipeline.run(first, Budget.EXACT));
     for (int index = 1; index <= windows; index++) {
@@ -181,8 +184,10 @@ public final class UnreadStudy extends Study {
       trial.spendArms.add(arm / truth.value(QUERY, 0));
     }
     if (!truths.isEmpty()) {
-      double spend = truths.values().stream().mapToDouble(t -> t.value(QUERY, 0)).filter(v -> v > 0).sum();
-      trial.unlisted.add(0, spend <= answer.unlisted().get(QUERY.measures().get(0).name()).likely());
+      double spend =
+          truths.values().stream().mapToDouble(t -> t.value(QUERY, 0)).filter(v -> v > 0).sum();
+      trial.unlisted.add(
+          0, spend <= answer.unlisted().get(QUERY.measures().get(0).name()).likely());
     }
   }
 
@@ -209,7 +214,10 @@ public final class UnreadStudy extends Study {
   }
 
   private void print(
-      String title, List<Subject> subjects, List<List<Trial>> trials, Function<Trial, String> cell) {
+      String title,
+      List<Subject> subjects,
+      List<List<Trial>> trials,
+      Function<Trial, String> cell) {
     List<String> header = new ArrayList<>(List.of(title));
     gaps.forEach(gap -> header.add(gap.toString()));
     Table table = new Table(header);
