@@ -229,17 +229,18 @@ final class Pace {
     double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 1 - MEMORY : 2);
     double share = history.share * (history.read + prior) / (history.expected + prior);
     double speed = share * throughput.eventsPerMs(decodesAll);
+    double lasting = share * lastingSpeed(cursor);
     double leftMs = leftMs(cursor, nowMs);
     double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
-    double inTime = speed * soonMs + share * lastingSpeed(cursor) * (leftMs - soonMs);
+    double inTime = speed * soonMs + lasting * (leftMs - soonMs);
     double keep = Math.max(quota / 2, inTime) / (1 + cursor.leftOfWindow());
     if (fixedDueMs != null || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
       return keep;
     }
     // The older a backlog, the sooner it must go; but after a pause it is not all thinned at once.
     double ageMs = (double) (nowMs - cursor.readToMs());
-    double withinMs = Math.max(1.6 * soonMs - ageMs, 0.4 * ageMs);
-    return Math.min(keep, speed * withinMs / (1 + (double) cursor.backlog()));
+    double withinMs = Math.max(1.4 * soonMs - ageMs, 0.4 * ageMs);
+    return Math.min(keep, lasting * withinMs / (1 + (double) cursor.backlog()));
   }
 
   private double lastingSpeed(Cursor cursor) {
@@ -301,7 +302,7 @@ final class Pace {
       double latestMs = (double) schedule.readerLagMs();
       double wantedMs = isSkipping(cursor, nowMs) ? lagMs(cursor, nowMs) / 2 : latestMs;
       dueMs =
-          (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(0.5 * latestMs, wantedMs));
+          (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(0.33 * latestMs, wantedMs));
     }
     return Math.max(schedule.roundMs() / 4.0, dueMs - (double) nowMs);
   }
