@@ -4,6 +4,7 @@ import static dev.weir.engine.kafka.Replies.await;
 
 import dev.weir.engine.kafka.TopicSpec;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.log.KafkaConventions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.utils.Utils;
 
 /** Where the replicas of a job's topics are best put. Only time depends on it, never an answer. */
 final class TopicPlacement {
@@ -73,7 +73,8 @@ final class TopicPlacement {
         List<TopicPartitionInfo> log = partitionsOf(Topics.TRANSACTION_LOG);
         Map<Integer, List<Integer>> homes = new HashMap<>();
         for (int shard = 0; shard < shards; shard++) {
-          int partition = Utils.abs(topics.transactionalId(shard).hashCode()) % log.size();
+          int partition =
+              KafkaConventions.transactionLogPartition(topics.transactionalId(shard), log.size());
           homes.put(shard, replicasOf(log.get(partition)));
         }
         return homes.get(0).size() == replicas ? homes : Map.of();

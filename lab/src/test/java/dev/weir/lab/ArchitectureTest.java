@@ -1,5 +1,7 @@
 package dev.weir.lab;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +24,16 @@ class ArchitectureTest {
       List.of("core", "query", "engine", "gateway", "cli", "lab");
 
   private static final String CORE = "dev.weir.core..";
+
+  private static final String[] KAFKA_PUBLIC_API = {
+    "org.apache.kafka.clients.admin",
+    "org.apache.kafka.clients.consumer",
+    "org.apache.kafka.clients.producer",
+    "org.apache.kafka.common",
+    "org.apache.kafka.common.config",
+    "org.apache.kafka.common.errors",
+    "org.apache.kafka.common.serialization"
+  };
 
   private static final JavaClasses WEIR =
       new ClassFileImporter()
@@ -54,6 +66,18 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(
             "org.apache.kafka..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .check(WEIR);
+  }
+
+  /** The lab is exempt: its load generators write batches themselves, and it is not shipped. */
+  @Test
+  void onlyOnePackageUsesKafkasNonPublicClasses() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("dev.weir.engine.log", "dev.weir.lab..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("org.apache.kafka..").and(resideOutsideOfPackages(KAFKA_PUBLIC_API)))
         .check(WEIR);
   }
 

@@ -1,6 +1,6 @@
 package dev.weir.core.failover;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.In;
@@ -14,6 +14,8 @@ import java.util.Optional;
  * @param leading whether the replica holds the shard's claim, or is taking it
  */
 public record Heartbeat(String node, boolean leading, long sentMs) {
+
+  private static final int VERSION = 1;
 
   private static final long PERIOD_MS = 100;
   private static final long PERIOD_WHEN_LATE_MS = 500;
@@ -36,11 +38,20 @@ public record Heartbeat(String node, boolean leading, long sentMs) {
   }
 
   public byte[] toBytes() {
-    return new Out().text(node).flag(leading).number(sentMs).seal();
+    return new Out()
+        .number(VERSION)
+        .bytes(node.getBytes(UTF_8))
+        .flag(leading)
+        .number(sentMs)
+        .seal();
   }
 
-  /** Empty if it is corrupt. */
+  /** Empty if it is corrupt or of another version. */
   public static Optional<Heartbeat> parse(byte[] bytes) {
-    return In.parse(bytes, in -> new Heartbeat(requireNonNull(in.text()), in.flag(), in.number()));
+    return In.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+  }
+
+  private static Heartbeat read(In in) {
+    return new Heartbeat(new String(in.bytes(), UTF_8), in.flag(), in.number());
   }
 }

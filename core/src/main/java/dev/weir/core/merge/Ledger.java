@@ -24,6 +24,12 @@ public record Ledger(
     OutlierMemory outliers,
     Boundaries boundaries) {
 
+  /**
+   * Written second, where ledgers without a version had the start of the first run. That is always
+   * 0, so those ledgers read as version 0.
+   */
+  private static final int VERSION = 0;
+
   public static Ledger startingAt(long firstWindowMs) {
     return new Ledger(
         new TreeMap<>(Map.of(0L, firstWindowMs)), 0, OutlierMemory.EMPTY, Boundaries.NONE);
@@ -83,8 +89,8 @@ public record Ledger(
   }
 
   public byte[] toBytes() {
-    Out out = new Out().number(published.size());
-    published.forEach((start, end) -> out.number(start).number(end));
+    Out out = new Out().number(published.size()).number(VERSION).number(settledBeforeMs());
+    published.tailMap(0L, false).forEach((start, end) -> out.number(start).number(end));
     out.number(resumeOffset);
     outliers.write(out);
     boundaries.write(out);
@@ -93,12 +99,16 @@ public record Ledger(
 
   /** Empty if it is corrupt. It may have been the latest, so an earlier one will not do instead. */
   public static Optional<Ledger> parse(byte[] bytes) {
-    return In.parse(bytes, Ledger::read).filter(ledger -> ledger.published.containsKey(0L));
+    return In.parse(bytes, Ledger::read);
   }
 
   private static Ledger read(In in) {
-    NavigableMap<Long, Long> runs = new TreeMap<>();
-    for (int left = in.integer(); left > 0; left--) {
+    int count = in.integer();
+    if (count < 1 || in.number() != VERSION) {
+      return null;
+    }
+    NavigableMap<Long, Long> runs = new TreeMap<>(Map.of(0L, in.number()));
+    for (int left = count - 1; left > 0; left--) {
       runs.put(in.number(), in.number());
     }
     long resumeOffset = in.number();

@@ -12,7 +12,6 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Configurable;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.utils.Utils;
 
 /** Carries {@link Placement} through Kafka's group protocol. Kafka makes it, by reflection. */
 public final class Assignor implements ConsumerPartitionAssignor, Configurable {
@@ -73,6 +72,8 @@ public final class Assignor implements ConsumerPartitionAssignor, Configurable {
   }
 
   private static <T> T read(ByteBuffer json, Class<T> type) {
-    return Json.read(Utils.toArray(json), type);
+    byte[] bytes = new byte[json.remaining()];
+    json.duplicate().get(bytes);
+    return Json.read(bytes, type);
   }
 }

@@ -118,6 +118,15 @@ public final class Brokers implements AutoCloseable {
             false);
   }
 
+  /** Sends a broker the cheapest request that it has, and tells the handler whether it answered. */
+  public void ping(Node broker, Consumer<Boolean> handler) {
+    send(
+        broker,
+        new MetadataRequest.Builder(List.of(), false),
+        MetadataResponse.class,
+        answer -> handler.accept(answer.isPresent()));
+  }
+
   public String topic() {
     return topic;
   }

@@ -9,6 +9,7 @@ import dev.weir.core.merge.Result;
 import dev.weir.engine.CloseReport;
 import dev.weir.engine.Context;
 import dev.weir.engine.Worker;
+import dev.weir.engine.log.KafkaConventions;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -17,7 +18,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
-import org.apache.kafka.common.utils.Utils;
 
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {
@@ -125,7 +125,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     }
     broker = leader;
     if (publisher == null) {
-      String address = Utils.formatAddress(leader.host(), leader.port());
+      String address = KafkaConventions.address(leader);
       publisher = Publisher.open(context, context.kafka().at(address), shard);
       publisher.prepare();
     }

@@ -11,6 +11,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.Context;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.log.KafkaConventions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +25,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,7 +111,7 @@ final class ShardConsumer implements AutoCloseable {
           "Reading shard {} afresh, since broker {} leads it", ledger.partition(), leader.id());
       restartedFrom = leader;
       close();
-      connect(Utils.formatAddress(leader.host(), leader.port()));
+      connect(KafkaConventions.address(leader));
     }
   }
 

@@ -18,8 +18,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Asks every broker, once a second, whether it is there. Kafka's metadata alone will not do: a
@@ -112,13 +110,11 @@ public final class KafkaProbe implements AutoCloseable {
     contact.silentRounds++;
     if (contact.address != null && !contact.asking) {
       contact.asking = true;
-      brokers.send(
+      brokers.ping(
           contact.address,
-          new MetadataRequest.Builder(List.of(), false),
-          MetadataResponse.class,
-          answer -> {
+          answered -> {
             contact.asking = false;
-            if (answer.isPresent()) {
+            if (answered) {
               contact.hasAnswered = true;
               contact.silentRounds = 0;
             }

@@ -13,6 +13,9 @@ import dev.weir.gateway.store.ShardSums;
 import dev.weir.gateway.store.Snapshot;
 import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +53,16 @@ class SavedSumsTest {
   void aManifestOfOtherTopicsIsNotUsed() {
     assertThat(Manifest.parse(manifest.toBytes(1), "here", 1)).contains(manifest);
     assertThat(Manifest.parse(manifest.toBytes(1), "elsewhere", 1)).isEmpty();
+  }
+
+  @Test
+  void storedExamplesAreStillRead() throws IOException {
+    assertThat(parse(stored("sums-v3.bin")).orElseThrow().toBytes()).isEqualTo(sums.toBytes());
+    assertThat(Manifest.parse(stored("snapshot-v1.bin"), "here", 1)).contains(manifest);
+  }
+
+  private static byte[] stored(String name) throws IOException {
+    return Files.readAllBytes(Path.of("src/test/resources/stored", name));
   }
 
   @Test
