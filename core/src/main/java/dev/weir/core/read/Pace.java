@@ -252,13 +252,19 @@ final class Pace {
   void beginTurn(Cursor cursor, long nowMs) {
     History history = cursor.pace;
     long intervalMs = nowMs - history.turnMs;
+    if (cursor.arc() != null) {
+      skippedMs = history.skippedMs = nowMs;
+    }
+    if (history.wasBehind && history.readInTurn == 0 && intervalMs < roundMs) {
+      return; // What it last fetched has yet to be scanned, so the two turns count as one.
+    }
     boolean wasPause = intervalMs > 3 * Math.max(history.lastIntervalMs, schedule.roundMs());
     // Unless the reader had to wait, a cursor was slow only for others' sake, and its share grows.
     double idleMs = throughput.idleMs() - history.idleAtTurnMs;
     boolean tells =
         isSkipping(cursor, nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
     double kept = Math.pow(MEMORY, intervalMs / roundMs); // The memory is of rounds, not of turns.
-    if (history.wasBehind && !wasPause && (history.readInTurn > 0 || intervalMs > roundMs)) {
+    if (history.wasBehind && !wasPause) {
       history.read = kept * history.read + (tells ? (double) history.readInTurn : 0);
       history.expected =
           kept * history.expected + (tells ? speedOf(cursor) * (double) intervalMs : 0);
@@ -268,9 +274,6 @@ final class Pace {
     history.turnMs = nowMs;
     history.readInTurn = 0;
     history.wasBehind = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
-    if (cursor.arc() != null) {
-      skippedMs = history.skippedMs = nowMs;
-    }
   }
 
   /** Notes that a cursor must wait for others, which says nothing of its speed. */
