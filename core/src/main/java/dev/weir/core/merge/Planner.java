@@ -27,6 +27,14 @@ public final class Planner {
    */
   private static final double MOST_LEEWAY = 5;
 
+  /**
+   * A reservoir that holds under this share of its stratum's events costs next to nothing. It gets
+   * up to {@link #MOST_SPARE} times its need, which leaves most of the target for skipping.
+   */
+  private static final double CHEAP_SHARE = 0.005;
+
+  private static final double MOST_SPARE = 3;
+
   private static final int INVALID_MEMORY_WINDOWS = 3;
 
   /** What one stratum asks for. */
@@ -85,7 +93,10 @@ public final class Planner {
     // One group's sample may be too small to show a broken producer; all of them together are not.
     double invalidShare = invalid / Math.max(1.0, (double) sums.counts().decoded());
     // One window that skips may be a hiccup, and the plan after it must still meet the target.
-    double mostLeeway = lastSkipped ? MOST_LEEWAY : 1;
+    // So must it while most of a hashed input is read, since any partition may be read in full next.
+    boolean mayBeReadInFull =
+        sums.homes().areKeysHashed() && 2 * sums.counts().eventsRead() > sums.counts().events();
+    double mostLeeway = lastSkipped && !mayBeReadInFull ? MOST_LEEWAY : 1;
     lastSkipped = sums.skipsAny();
     List<Claim> claims = new ArrayList<>(sums.strata().size());
     sums.strata().forEach(stratum -> claims.add(new Claim(stratum, layout.channels())));
@@ -148,6 +159,7 @@ public final class Planner {
     float[] meanSizes = new float[capacities.length];
     for (int channel = 0; channel < capacities.length; channel++) {
       double need = Math.max(1, Math.min(most, claim.capacities[channel]));
+      need = Math.max(need, Math.min(MOST_SPARE * need, CHEAP_SHARE * sums.estimatedEvents()));
       double size = sums.tally(channel).size();
       capacities[channel] = (float) (need * largestShare);
       meanSizes[channel] = size == 0 ? Float.POSITIVE_INFINITY : (float) (size / sums.events());
