@@ -93,7 +93,8 @@ public final class Planner {
     // One group's sample may be too small to show a broken producer; all of them together are not.
     double invalidShare = invalid / Math.max(1.0, (double) sums.counts().decoded());
     // One window that skips may be a hiccup, and the plan after it must still meet the target.
-    // So must it while most of a hashed input is read, since any partition may be read in full next.
+    // So must it while most of a hashed input is read, since any partition may be read in full
+    // next.
     boolean mayBeReadInFull =
         sums.homes().areKeysHashed() && 2 * sums.counts().eventsRead() > sums.counts().events();
     double mostLeeway = lastSkipped && !mayBeReadInFull ? MOST_LEEWAY : 1;
