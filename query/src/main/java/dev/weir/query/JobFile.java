@@ -143,12 +143,15 @@ public final class JobFile {
   }
 
   private static void checkSums(Job job, Setting file) {
-    for (int field : job.summedFields()) {
+    for (int field :
+        job.queries().stream().flatMap(JobFile::aggregates).map(Aggregate::field).toList()) {
       if (job.strata().contains(field)) {
         throw file.wrong(
             "%s is both summed and part of the stratum. Give a `key` or `strata` without it.",
             job.fields().get(field).name());
       }
+    }
+    for (int field : job.summedFields()) {
       if (!job.peek() && !job.fields().get(field).hasMax()) {
         throw file.wrong(
             "with `peek: false` an event's size is its field's max, but %s has none. Give it one.",

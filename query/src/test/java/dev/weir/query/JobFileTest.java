@@ -138,7 +138,6 @@ class JobFileTest {
           type: integer      => type: float                => Use text, integer, decimal
           min: 0             => min: 2000000               => is above max
           min: 0             => min: 0.5                   => a whole number
-          min: 0             => min: -1                    => a min of 0 or more
           min: 0             => values: [a]                => no setting 'values'
           max: 1000000       => max: 0                     => no max or one above 0
           type: integer      => type: decimal              => 'scale' is missing

@@ -6,6 +6,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.signed.SignedAnswer;
 import dev.weir.query.Decoders;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ public final class Explanation {
   }
 
   private void describeQuery(Layout.Output output) {
-    Query query = output.query();
+    Query query = SignedAnswer.stated(job, output.query());
     lines.add("");
     lines.add(
         "Query %s, %s: within %s%% at %s%% confidence, %s s after each window."
@@ -74,7 +75,12 @@ public final class Explanation {
               .formatted(names(outside), job.labelsPerStratum()));
     }
     for (Measure measure : query.measures()) {
-      if (measure.denominator().isEmpty()) {
+      if (job.isSigned(measure)) {
+        lines.add(
+            ("  %s: %s may be negative, so its two signs are sampled and bounded apart. It has no"
+                    + " totals in the API. A min of 0, if true, avoids that and costs less.")
+                .formatted(measure.name(), job.fields().get(measure.numerator().field()).name()));
+      } else if (measure.denominator().isEmpty()) {
         lines.add("  %s: %s".formatted(measure.name(), describe(measure.numerator(), output)));
       } else {
         lines.add(

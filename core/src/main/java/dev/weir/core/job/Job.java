@@ -119,10 +119,19 @@ public record Job(
     return !strata.containsAll(query.groupBy());
   }
 
-  /** The fields that some query sums, in ascending order. These are the ones that have sizes. */
+  /** Whether a measure sums a field that may be negative. A denominator never does. */
+  public boolean isSigned(Measure measure) {
+    int field = measure.numerator().field();
+    return field != Aggregate.COUNT && fields.get(field).min() < 0;
+  }
+
+  /**
+   * The fields that readers sum, in ascending order: for a signed one, its two parts. These are the
+   * ones that have sizes.
+   */
   public List<Integer> summedFields() {
     return queries.stream()
-        .flatMap(query -> query.measures().stream())
+        .flatMap(query -> SignedPart.split(this, query).measures().stream())
         .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
         .map(Aggregate::field)
         .filter(field -> field != Aggregate.COUNT)

@@ -66,7 +66,7 @@ public final class Layout {
     for (int channel = 0; channel < channels(); channel++) {
       terms.add(new Term(channel, Condition.ALWAYS, channel == 0));
     }
-    outputs = job.queries().stream().map(this::compile).toList();
+    outputs = job.queries().stream().map(query -> compile(SignedPart.split(job, query))).toList();
     shardFields =
         job.strata().stream()
             .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))

@@ -49,7 +49,7 @@ final class JsonText {
     if (!Double.isFinite(value)) {
       return raw(NULL);
     }
-    return value == Math.rint(value) && value < 0x1p62
+    return value == Math.rint(value) && Math.abs(value) < 0x1p62
         ? number((long) value)
         : raw(NumberOutput.toString(value, true));
   }

@@ -10,6 +10,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.Obstacle;
+import dev.weir.core.signed.SignedAnswer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
@@ -86,11 +87,13 @@ public final class ResultJson {
   }
 
   private static List<byte[]> records(
-      Job job, int shards, Result result, Result.Answer answer, boolean late) {
+      Job job, int shards, Result result, Result.Answer split, boolean late) {
+    SignedAnswer signed = SignedAnswer.of(job, split);
+    Result.Answer answer = signed.answer();
     ResultJson writer = new ResultJson(job, result, answer.query(), late);
     List<byte[]> records = new ArrayList<>();
     answer.rows().forEach(row -> records.add(writer.row(row)));
-    records.add(writer.end(writer.window(answer, shards), answer.reasons()).take());
+    records.add(writer.end(writer.window(signed, shards), answer.reasons()).take());
     return records;
   }
 
@@ -101,10 +104,13 @@ public final class ResultJson {
 
   /** A window record that promises nothing, and says why there will be no recount. */
   public static byte[] unrecountable(
-      Job job, int shards, long windowMs, int shard, Query query, Obstacle why) {
+      Job job, int shards, long windowMs, int shard, Query asked, Obstacle why) {
+    Query query = SignedAnswer.stated(job, asked);
+    Map<String, Double> least = new LinkedHashMap<>();
     Map<String, Result.Unlisted> open = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
       if (measure.denominator().isEmpty()) {
+        least.put(measure.name(), job.isSigned(measure) ? SignedAnswer.NO_LOW : 0);
         open.put(
             measure.name(),
             new Result.Unlisted(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
@@ -113,7 +119,7 @@ public final class ResultJson {
     var answer = new Result.Answer(query, List.of(), open, Set.of(Result.Reason.MISSING_INPUT));
     var nothing = new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of(answer));
     ResultJson writer = new ResultJson(job, nothing, query, false);
-    writer.window(answer, shards);
+    writer.window(new SignedAnswer(answer, least), shards);
     return writer.end(writer.field("unrecountable").string(why.code()), answer.reasons()).take();
   }
 
@@ -144,7 +150,8 @@ public final class ResultJson {
     return end(new JsonText(), reasons).take();
   }
 
-  private JsonText window(Result.Answer answer, int shards) {
+  private JsonText window(SignedAnswer signed, int shards) {
+    Result.Answer answer = signed.answer();
     boolean first = result.shard() == 0;
     start("window");
     field("shards").number(shards);
@@ -162,7 +169,9 @@ public final class ResultJson {
     String comma = "";
     for (var measure : answer.unlisted().entrySet()) {
       Result.Unlisted most = measure.getValue();
-      json.raw(comma).string(measure.getKey()).raw(":{\"low\":0").raw(HIGH).number(most.together());
+      json.raw(comma).string(measure.getKey()).raw(":{\"low\":");
+      json.number(signed.leastUnlisted().getOrDefault(measure.getKey(), 0.0));
+      json.raw(HIGH).number(most.together());
       if (most.each() < most.together()) {
         field("each").number(most.each());
       }

@@ -240,7 +240,7 @@ final class JsonFormat {
     for (Measure measure : window.query().measures()) {
       if (measure.denominator().isEmpty()) {
         out.writeObjectFieldStart(measure.name());
-        number(out, LOW, "0");
+        number(out, LOW, digits(window.leastUnlisted(measure.name())));
         number(out, HIGH, digits(window.unlisted(measure.name())));
         out.writeEndObject();
       }
@@ -309,7 +309,7 @@ final class JsonFormat {
     if (!Double.isFinite(value)) {
       return "null";
     }
-    boolean whole = value == Math.rint(value) && value < 0x1p63;
+    boolean whole = value == Math.rint(value) && Math.abs(value) < 0x1p63;
     return whole ? Long.toString((long) value) : NumberOutput.toString(value, true);
   }
 

@@ -30,11 +30,12 @@ public record Summary(
   /**
    * The most that the groups without a row can have.
    *
+   * @param low the least, all together; null or 0 unless values may be negative
    * @param high all together; null if there is no such limit
    * @param each any one of them; null if that is no less
    * @param likely what a total should allow for them, at the query's confidence; may be null
    */
-  public record Ceiling(Double high, Double each, Double likely) {}
+  public record Ceiling(Double low, Double high, Double each, Double likely) {}
 
   /** Whether it is whole, and about a window that a shard of this job could have published. */
   public boolean fits(Job job, int expectedShard) {
@@ -55,6 +56,12 @@ public record Summary(
   public double unlisted(String measure) {
     Ceiling ceiling = unlisted.get(measure);
     return ceiling == null || ceiling.high() == null ? Double.POSITIVE_INFINITY : ceiling.high();
+  }
+
+  /** The least that they can add up to. */
+  double leastUnlisted(String measure) {
+    Ceiling ceiling = unlisted.get(measure);
+    return ceiling == null || ceiling.low() == null ? 0 : Math.min(0, ceiling.low());
   }
 
   /** The most that any one of them can have. */

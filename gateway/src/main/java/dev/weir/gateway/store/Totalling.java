@@ -40,6 +40,7 @@ public final class Totalling {
     measureOfSlot =
         IntStream.range(0, query.measures().size())
             .filter(m -> query.measures().get(m).denominator().isEmpty())
+            .filter(m -> !job.isSigned(query.measures().get(m))) // The rule for totals floors at 0.
             .toArray();
     totalled =
         query.measures().stream()

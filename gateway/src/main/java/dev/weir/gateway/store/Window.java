@@ -43,6 +43,11 @@ public record Window(
     return most;
   }
 
+  /** The least that any group without a row can have, which is below 0 only for a signed sum. */
+  public double leastUnlisted(String measure) {
+    return shards.stream().mapToDouble(r -> r.summary().leastUnlisted(measure)).min().orElse(0);
+  }
+
   public long sum(ToLongFunction<Result> count) {
     return shards.stream().mapToLong(count).sum();
   }

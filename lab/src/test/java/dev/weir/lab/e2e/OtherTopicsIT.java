@@ -46,7 +46,8 @@ class OtherTopicsIT {
         taxes:
           sql: >
             SELECT UPPER(country) AS country, HOUR(at), SUM(price * rate) AS tax,
-                   SUM(CAST(1 / rate AS INT)) FILTER (WHERE rate > 0) AS inverse
+                   SUM(CAST(1 / rate AS INT)) FILTER (WHERE rate > 0) AS inverse,
+                   SUM(price - 150) AS surplus, AVG(price - 150) AS mean_surplus
             FROM impressions WHERE REGEXP(country, '[12]$')
             GROUP BY TUMBLE(INTERVAL '10' SECOND), UPPER(country), HOUR(at)
       """;

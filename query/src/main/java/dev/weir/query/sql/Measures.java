@@ -5,6 +5,7 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Scale;
+import dev.weir.core.job.SignedPart;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,11 @@ final class Measures {
     Fraction fraction = fraction(expression);
     if (fraction.above.size() != 1 || fraction.below.size() > 1) {
       throw unsupported(expression);
+    }
+    if (fraction.below.stream().anyMatch(this::isSigned)) {
+      throw new SqlException(
+          "`" + expression + "` divides by a sum that may be negative, so its bound may span 0",
+          "Give what is summed there a min of 0 or more, or select the two sums.");
     }
     double scale = fraction.scale.apply(1, 1);
     if (scale == 0 || Double.isInfinite(scale)) {
@@ -146,6 +152,10 @@ final class Measures {
     }
     Field summed = scope.field(field);
     checkSummable(summed);
+    if (summed.min() < 0) {
+      scope.schema().add(new SignedPart(field, false).of(summed));
+      scope.schema().add(new SignedPart(field, true).of(summed));
+    }
     Scale unit = Scale.of(BigDecimal.ONE.movePointLeft(summed.scale()));
     Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);
@@ -186,11 +196,13 @@ final class Measures {
           field.name() + " is " + field.type().word() + " and cannot be summed",
           "Count it, or declare it an integer or a decimal.");
     }
-    if (field.min() < 0 || field.max() < 1) {
-      throw new SqlException(
-          "Weir bounds only sums without negatives, and " + field.name() + " may have some",
-          "Declare a min of 0 or more, and no max or one above 0; or sum GREATEST(..., 0).");
+    if (field.min() == 0 && field.max() == 0) {
+      throw new SqlException(field.name() + " is always 0", "Give it no max or one above 0.");
     }
+  }
+
+  private boolean isSigned(Aggregate sum) {
+    return sum.field() != Aggregate.COUNT && scope.field(sum.field()).min() < 0;
   }
 
   private static SqlException notPositive(Expression expression) {

@@ -10,6 +10,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Result;
+import dev.weir.core.signed.SignedAnswer;
 import dev.weir.query.Decoders;
 import dev.weir.query.scan.RandomSql.Sql;
 import java.math.BigDecimal;
@@ -33,7 +34,8 @@ class DuckDbTest {
   private static final long SEED = Long.getLong("weir.seed", 1);
   private static final int ROUNDS = Integer.getInteger("weir.rounds", 3);
   private static final String WINDOW = " GROUP BY TUMBLE(INTERVAL '10' SECOND), ";
-  private static final List<String> KINDS = List.of("count", "sum", "decimal sum", "mean", "ratio");
+  private static final List<String> KINDS =
+      List.of("count", "sum", "decimal sum", "signed sum", "mean", "signed mean", "ratio");
 
   @TempDir private Path folder;
 
@@ -162,12 +164,13 @@ class DuckDbTest {
       sql.any('b', 1),
       sql.fill("ABS(#d)", 1),
       sql.fill("ABS(#i)", 1),
-      sql.fill(sql.pick(List.of("(#b OR #b)", "qty > 0 AND 20 / qty < 9 ==> qty > 2", "TRUE")), 1)
+      sql.fill(sql.pick(List.of("(#b OR #b)", "qty > 0 AND 20 / qty < 9 ==> qty > 2", "TRUE")), 1),
+      sql.fill(sql.pick(List.of("(#i * delta)", "(#d - #i)", "rate")), 1)
     };
     String select =
         """
         SELECT %1$s AS g, COUNT(*) FILTER (WHERE %2$s), SUM(%3$s), SUM(%4$s) FILTER (WHERE %5$s), \
-        AVG(%6$s), 100 * SUM(%7$s) / NULLIF(SUM(price), 0) FROM orders o WHERE %8$s""";
+        SUM(%9$s), AVG(%6$s), AVG(%9$s), 100 * SUM(%7$s) / NULLIF(SUM(price), 0) FROM orders o WHERE %8$s""";
     return new Sql(
         select.formatted(Stream.of(parts).map(Sql::weir).toArray()) + WINDOW + "g",
         select.formatted(Stream.of(parts).map(Sql::duck).toArray()) + " GROUP BY 1");
@@ -179,7 +182,7 @@ class DuckDbTest {
     Map<String, List<Bound>> rows = new HashMap<>();
     for (Result result : pipeline.window(orders.events(), () -> budget)) {
       assertThat(result.eventsInvalid()).isZero();
-      for (Result.Row row : result.answers().get(0).rows()) {
+      for (Result.Row row : SignedAnswer.of(job, result.answers().get(0)).answer().rows()) {
         assertThat(rows.put(spelt(group, row.group().get(0)), row.measures())).isNull();
       }
     }

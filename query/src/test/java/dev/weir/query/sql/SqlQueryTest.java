@@ -144,6 +144,7 @@ class SqlQueryTest {
           *                                            | Replace * with measures
           -1 * SUM(n) m                                | positive number
           SUM(n) / 0 m                                 | positive number
+          COUNT(*) / SUM(n - 5) m                      | may span 0
           SUM(SUM(n)) m                                | not inside each other
           SUM(n * 1e0) m                               | CAST(... AS DECIMAL(18, 4))
           SUM(n + m) m                                 | no field 'm' is declared

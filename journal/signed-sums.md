@@ -1,0 +1,17 @@
+# Sums of values that may be negative
+
+**Problem.** Sampling in proportion to size, a bound's hard limits and the worst case of missing input
+all assume that an event can only add. Refunds break that, and so does any field without a `min`.
+
+| Option | Why not, or why |
+|---|---|
+| Make every estimator signed | It would change the code that every job depends on |
+| Treat negative values as invalid | An exact sum would leave refunds out |
+| Sum the two signs apart, and subtract | Each part is an ordinary sum, so no estimator changes |
+
+**Choice.** The last. Each part is bounded at 97.5% for a stated 95%, so the difference holds whenever
+both do. That is cautious: in `DuckDbTest` signed sums missed 1 of 880 times, and signed means 0 of
+888. Under skipping, a rare large refund is as hard to foresee as a rare large sale.
+
+The gateway's rule for totals floors at zero, so signed sums are left out of totals, where they would
+otherwise be wrong.
