@@ -160,7 +160,8 @@ final class ResultsApi {
     List<Measure> measures = new Totalling(job, query).measures();
     if (measures.isEmpty()) {
       throw Problem.badRequest(
-          "Ratios cannot be added up. Add their numerators and denominators to the query.");
+          "Ratios cannot be added up, nor can sums that may be negative. Add numerators and"
+              + " denominators to the query, and give what they sum a min of 0.");
     }
     return measures;
   }
