@@ -73,6 +73,7 @@ public final class Merger {
   private long bytesHeld;
   private long nextOffset;
   private long progressMs;
+  private long resumedMs;
   private long ledgerMovedMs;
   private long learnedWindowMs = -1;
   private Plan plan;
@@ -132,6 +133,7 @@ public final class Merger {
       inputHas(partial.header().partitions());
     }
     boolean isNew = pending(windowMs).add(partial, offset, partitions);
+    pending(windowMs).heardMs = nowMs;
     bytesHeld += isNew ? partial.bytes() : 0;
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
@@ -148,7 +150,7 @@ public final class Merger {
 
   /** Tells it that it was cut off from the log, so that silence until now means nothing. */
   public void wasInterrupted(long nowMs) {
-    progressMs = nowMs;
+    progressMs = resumedMs = nowMs;
   }
 
   /**
@@ -175,7 +177,10 @@ public final class Merger {
       }
     }
     long oldest = ledger.settledBeforeMs();
-    long quietMs = readToMs - Math.max(progressMs, schedule.cutoffMs(oldest));
+    // Once readers have moved on from it, progress in other windows will not fill its gaps.
+    PendingWindow window = pending(oldest);
+    long heardMs = window.isClosed(partitions) ? Math.max(window.heardMs, resumedMs) : progressMs;
+    long quietMs = readToMs - Math.max(heardMs, schedule.cutoffMs(oldest));
     boolean givesUp = quietMs > PATIENCE_MS || isFull();
     return givesUp && schedule.isLate(oldest, nowMs)
         ? Optional.of(markDue(oldest, nowMs))

@@ -40,6 +40,9 @@ final class PendingWindow {
   /** When its edges were first asked for; 0 if they never were. */
   long askedMs;
 
+  /** When its last partial came. */
+  long heardMs;
+
   Merger.Draft draft;
 
   /** Says whether it keeps the partial. A finished window takes only news of a loss. */
@@ -57,6 +60,11 @@ final class PendingWindow {
     finishedFor = -1;
     draft = null;
     return true;
+  }
+
+  /** Whether readers have reached its end in every partition, and so have moved on. */
+  boolean isClosed(int partitions) {
+    return closed.nextClearBit(0) >= partitions;
   }
 
   void hear(Map<Integer, Edges> found) {

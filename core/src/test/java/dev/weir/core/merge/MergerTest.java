@@ -167,6 +167,17 @@ class MergerTest {
   }
 
   @Test
+  void aGapThatReadersHaveLeftBehindDoesNotWaitForOtherWindows() {
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 5, 10, false, true);
+    long nowMs = window(9) - 5000;
+    Span trickle = new Span(0, 10, 11, true, false, false);
+    merger.accept(Toy.partial(99, window(1), trickle), topic.size(), nowMs);
+
+    assertThat(due(nowMs)).contains(window(0));
+  }
+
+  @Test
   void aWindowThatCanBeOnTimeGoesBeforeABacklog() {
     IntStream.of(1, 0, 5).forEach(this::sendWhole);
 

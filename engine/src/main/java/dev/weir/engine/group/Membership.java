@@ -51,8 +51,24 @@ public final class Membership implements Worker.Task {
   private static final long POLL_IN_HANDOVER_MS = 40;
   private static final long HANDOVER_PATIENCE_MS = 2000;
 
-  /** Follows a checkpoint after which its writer reads no more of the partition. */
+  /** An overlap costs input, which a node that never sheds would rather wait for. */
+  private static final long EXACT_HANDOVER_PATIENCE_MS = 8000;
+
+  /**
+   * Follows a checkpoint after which its writer reads no more of the partition. The group's
+   * generation comes after it, so that it is not taken for the mark of a later handover.
+   */
   private static final String LAST = " last";
+
+  /** A partition that was given to this node in a generation, and that another must let go of. */
+  private record Awaited(int generation, long untilMs) {
+    boolean isOver(String committed, long nowMs) {
+      int at = committed.indexOf(LAST);
+      String marked = at < 0 ? "" : committed.substring(at + LAST.length());
+      return nowMs >= untilMs
+          || (marked.matches("\\d{1,9}") && Integer.parseInt(marked) >= generation);
+    }
+  }
 
   /** What this node offers. */
   public record Offer(double cpus, boolean reads, boolean merges, int sessionTimeoutMs) {}
@@ -68,7 +84,7 @@ public final class Membership implements Worker.Task {
   /** The partitions that it must hand over, and until when it waits for each of the others. */
   private final Set<Integer> toHandOver = new HashSet<>();
 
-  private final Map<Integer, Long> awaitedUntilMs = new HashMap<>();
+  private final Map<Integer, Awaited> awaited = new HashMap<>();
 
   /** Tells this job's checkpoints from those of an earlier one with the same names. */
   private final String stamp;
@@ -181,7 +197,8 @@ public final class Membership implements Worker.Task {
     stale.removeAll(toHandOver);
     toHandOver.addAll(share.given());
     toHandOver.removeAll(share.partitions());
-    share.awaited().forEach(p -> awaitedUntilMs.put(p, releaseAtMs + HANDOVER_PATIENCE_MS));
+    long patienceMs = context.exact() ? EXACT_HANDOVER_PATIENCE_MS : HANDOVER_PATIENCE_MS;
+    share.awaited().forEach(p -> awaited.put(p, new Awaited(generation, releaseAtMs + patienceMs)));
     dropStale(stale);
     boolean mayWait = !context.exact() && !lanes.partitions().isEmpty();
     takeAtMs =
@@ -199,7 +216,7 @@ public final class Membership implements Worker.Task {
     stale.retainAll(lanes.partitions());
     lanes.drop(stale);
     uncommitted.keySet().removeAll(stale);
-    awaitedUntilMs.keySet().retainAll(share.partitions());
+    awaited.keySet().retainAll(share.partitions());
   }
 
   public long assignments() {
@@ -249,19 +266,18 @@ public final class Membership implements Worker.Task {
     Set<Integer> gained = new HashSet<>(share.partitions());
     gained.removeAll(lanes.partitions());
     // Near a close, a dead node's partitions are left to rescuers.
-    boolean someWait =
-        context.clock().nowMs() < takeAtMs && gained.retainAll(awaitedUntilMs.keySet());
+    boolean someWait = context.clock().nowMs() < takeAtMs && gained.retainAll(awaited.keySet());
     Set<TopicPartition> asked =
         gained.stream().map(p -> new TopicPartition(topic(), p)).collect(Collectors.toSet());
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
     applied = !someWait;
     for (TopicPartition partition : asked) {
       String text = Optional.ofNullable(saved.get(partition)).map(at -> at.metadata()).orElse("");
-      long untilMs = awaitedUntilMs.getOrDefault(partition.partition(), 0L);
-      if (!text.endsWith(LAST) && context.clock().nowMs() < untilMs) {
+      Awaited handover = awaited.get(partition.partition());
+      if (handover != null && !handover.isOver(text, context.clock().nowMs())) {
         applied = false;
       } else {
-        awaitedUntilMs.remove(partition.partition());
+        awaited.remove(partition.partition());
         lanes.assign(partition.partition(), checkpointIn(text));
       }
     }
@@ -270,7 +286,8 @@ public final class Membership implements Worker.Task {
   private Checkpoint checkpointIn(String text) {
     return Optional.of(text)
         .filter(any -> any.startsWith(stamp))
-        .flatMap(own -> Checkpoint.parse(own.substring(stamp.length()).replace(LAST, "")))
+        .flatMap(
+            own -> Checkpoint.parse(own.substring(stamp.length()).replaceFirst(LAST + ".*", "")))
         .orElse(Checkpoint.startOf(context.charter().firstWindowMs()));
   }
 
@@ -301,7 +318,7 @@ public final class Membership implements Worker.Task {
   }
 
   private void collectCheckpoints() {
-    lanes.takeHandedOver().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST)));
+    lanes.takeHandedOver().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST + generation)));
     lanes.takeCheckpoints().forEach((p, at) -> uncommitted.put(p, offsetOf(at, "")));
   }
 
@@ -340,7 +357,7 @@ public final class Membership implements Worker.Task {
   public void finish() {
     try {
       collectCheckpoints();
-      lanes.saved().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST)));
+      lanes.saved().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST + generation)));
       consumer.commitSync(offsets(), Duration.ofMillis(500));
     } catch (KafkaException e) {
       LOG.debug("The last checkpoints were not saved", e);
