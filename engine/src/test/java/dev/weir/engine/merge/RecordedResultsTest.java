@@ -75,8 +75,9 @@ class RecordedResultsTest {
   @Test
   void theRecordedInputGivesTheRecordedResults() throws IOException {
     List<String> results = new ArrayList<>();
+    int window = 0;
     for (Reading reading : Reading.values()) {
-      publish(reading).forEach(record -> results.add(new String(record, UTF_8)));
+      publish(window++, reading).forEach(record -> results.add(new String(record, UTF_8)));
     }
     assertThat(String.join("", results))
         .contains("\"exact\"", "\"sampled\"", "\"extrapolated\"", "invalid_input", "missing_input");
@@ -90,12 +91,12 @@ class RecordedResultsTest {
         .containsExactlyElementsOf(Files.readAllLines(recorded));
   }
 
-  private List<byte[]> publish(Reading reading) {
-    long windowMs = FIRST_WINDOW_MS + reading.ordinal() * job.windowMs();
+  private List<byte[]> publish(int window, Reading reading) {
+    long windowMs = FIRST_WINDOW_MS + window * job.windowMs();
     long nowMs = windowMs + job.windowMs();
-    long from = (long) reading.ordinal() * PARTITION_EVENTS;
+    long from = (long) window * PARTITION_EVENTS;
     Partial partial = read(reading, windowMs, from);
-    merger.accept(Partial.parse(partial.toBytes()).orElseThrow(), reading.ordinal(), nowMs);
+    merger.accept(Partial.parse(partial.toBytes()).orElseThrow(), window, nowMs);
     if (reading == Reading.END_UNREAD) {
       merger.hear(windowMs, Map.of(0, new Edges(from, from + PARTITION_EVENTS, 0, true)));
     }
