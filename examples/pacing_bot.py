@@ -24,6 +24,7 @@ import urllib.request
 TIMEOUT_S = 3
 RETRY_S = 1
 CLOSE_ENOUGH = 0.999  # This share of the budget counts as all of it.
+MARGIN = 0.01  # When it must go by the estimate, it leaves this share of the budget for error.
 
 
 def arguments():
@@ -40,6 +41,8 @@ def arguments():
                         help="allow for demand to jump this many times at any moment; default: 5")
     parser.add_argument("--risk", type=float, default=0,
                         help="0 paces on the upper bound (the default) and 1 on the estimate")
+    parser.add_argument("--patience", type=float, default=120, metavar="SECONDS",
+                        help="go by the estimate once no recount has come for this long; default: 120")
     return parser.parse_args()
 
 
@@ -91,6 +94,7 @@ class Pacer:
         self.shares = collections.deque([(0, 1)], maxlen=1000)  # When each share began, and its size.
         self.previous = None
         self.recent_demand = 0
+        self.doubt = None  # The windows recounted, the gap above the estimate, and since when.
 
     def take(self, share):
         if share != self.shares[-1][1]:
@@ -110,6 +114,14 @@ class Pacer:
         self.previous = spent, end
         return max(self.recent_demand, spent / max(1, end - start))
 
+    def has_waited_enough(self, totals, gap):
+        """Whether a total's range has stood still, as it does if Weir has no CPU left for recounts."""
+        recounted, end = totals["recounted_windows"], totals["to"] / 1000
+        if (not self.doubt or totals["open_windows"] or recounted != self.doubt[0]
+                or abs(gap - self.doubt[1]) > MARGIN * self.options.budget):
+            self.doubt = recounted, gap, end
+        return not totals["open_windows"] and end - self.doubt[2] >= self.options.patience
+
     def decide(self, totals):
         """Returns the share, and the line that announces it."""
         options, budget, row = self.options, self.options.budget, totals["rows"][0]
@@ -127,7 +139,11 @@ class Pacer:
             state += f": {options.field} {options.group} has nothing today, so check its spelling"
         if low >= CLOSE_ENOUGH * budget:
             return 0, f"STOP {state}"
-        left = budget - (most - options.risk * (most - estimate))
+        reserve = (1 - options.risk) * (most - estimate)
+        if self.has_waited_enough(totals, most - estimate) and reserve > MARGIN * budget:
+            reserve = MARGIN * budget
+            state += f", going by the estimate of {estimate:.0f} since no recount has come"
+        left = budget - estimate - reserve
         if left <= (1 - CLOSE_ENOUGH) * budget:
             return 0, f"HOLD until a recount: {state}"
         # Look ahead. What is left must cover the bids since the total ended and those until the next

@@ -74,6 +74,22 @@ class PacingBotTest {
   }
 
   @Test
+  void itGoesByTheEstimateOnlyOnceNoRecountHasComeForItsPatience() throws Exception {
+    served.add(log.window(1, 0).row("c1", "west", bound(300, 50, 650), 1, 0, "accuracy").commit());
+    start(served.gateway.url(), "c1", "1000", "--patience", "20");
+    assertThat(says.readLine()).isEqualTo("HOLD until a recount: 450 to 1050 of 1000 spent");
+
+    served.add(log.window(2, 0).commit());
+    assertThat(says.readLine()).startsWith("HOLD until a recount");
+
+    served.add(log.window(3, 0).commit());
+    assertThat(says.readLine()).startsWith("BID").contains("going by the estimate of 700");
+
+    served.add(log.window(4, 0).row("c1", "east", 290).commit());
+    assertThat(says.readLine()).as("with a hundredth left for error").startsWith("HOLD");
+  }
+
+  @Test
   void itHoldsWhenResultsStopThoughTheStreamStaysOpenAndBidsWhenTheyResume() throws Exception {
     start(served.gateway.url(), "c1", "1000000");
     assertThat(says.readLine()).isEqualTo("BID 100% 400 of 1000000 spent");
