@@ -33,6 +33,7 @@ enum Incident {
       "Kafka broker 1 is down",
       "weir_kafka_broker_up{broker=\"1\"} 0",
       "kafka-1:9092",
+      "last answered at",
       "Restart broker 1"),
   TWO_BROKERS_DEAD(
       "alarm",
@@ -58,6 +59,7 @@ enum Incident {
       "warning",
       "malformed events: cost_micros",
       "subject=\"field cost_micros\"} 1",
+      "--bootstrap-server kafka-0:9092",
       "--partition 2 --offset 77");
 
   /** Each is staged long after the one before, so that nothing of that one is remembered. */
@@ -131,7 +133,7 @@ enum Incident {
             .mapToObj(
                 id ->
                     new KafkaState.Broker(
-                        id, "kafka-" + id + ":9092", id == 0 || id > dead, List.of()))
+                        id, "kafka-" + id + ":9092", id == 0 || id > dead, nowMs - 9000, List.of()))
             .toList(),
         false,
         dead == 2 ? List.of("impressions", "weir.results") : List.of(),

@@ -1,5 +1,7 @@
 package dev.weir.gateway;
 
+import java.util.stream.IntStream;
+import dev.weir.gateway.health.KafkaState;
 import static dev.weir.gateway.Log.bound;
 import static dev.weir.gateway.Log.exact;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -25,6 +27,9 @@ final class Scene implements AutoCloseable {
   static final String HOSTILE = "<img src=x onerror=\"document.title='owned'\">&#x";
 
   private static final List<String> REGIONS = List.of("us-east", "us-west", "eu-west", "ap-south");
+
+  private static final List<List<Integer>> LEADS =
+      List.of(List.of(0, 2, 5), List.of(1, 3), List.of(4));
 
   final List<String> pressed = new CopyOnWriteArrayList<>();
   final long startedMs = System.currentTimeMillis();
@@ -55,6 +60,13 @@ final class Scene implements AutoCloseable {
       publish(served, nth);
     }
     long nowMs = System.currentTimeMillis();
+    var brokers =
+        IntStream.range(0, 3)
+            .mapToObj(
+                id ->
+                    new KafkaState.Broker(id, "kafka-" + id + ":9092", true, nowMs, LEADS.get(id)))
+            .toList();
+    served.cluster.saw(new KafkaState(brokers, false, List.of(), 0, KafkaState.Input.UNKNOWN));
     for (int ago = 120; ago >= 0; ago--) {
       for (int node = 0; node < (ago < 10 ? 1 : 2); node++) {
         served.cluster.add(status(node, nowMs - 2000L * ago, ago > 30 && ago < 70));

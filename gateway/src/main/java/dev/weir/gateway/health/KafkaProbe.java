@@ -36,7 +36,7 @@ public final class KafkaProbe implements AutoCloseable {
     Node address;
     boolean listed;
     boolean asking;
-    boolean hasAnswered;
+    long heardMs;
     int silentRounds;
 
     boolean isUp() {
@@ -90,7 +90,7 @@ public final class KafkaProbe implements AutoCloseable {
   }
 
   private boolean hasHeardAll() {
-    return contacts.values().stream().allMatch(each -> each.hasAnswered || !each.listed)
+    return contacts.values().stream().allMatch(each -> each.heardMs > 0 || !each.listed)
         && (contacts.isEmpty() || input.map(InputProbe::isInformed).orElse(true));
   }
 
@@ -115,7 +115,7 @@ public final class KafkaProbe implements AutoCloseable {
           answered -> {
             contact.asking = false;
             if (answered) {
-              contact.hasAnswered = true;
+              contact.heardMs = clock.getAsLong();
               contact.silentRounds = 0;
             }
           });
@@ -179,6 +179,7 @@ public final class KafkaProbe implements AutoCloseable {
         id,
         address == null ? "" : address.host() + ":" + address.port(),
         isUp(id),
+        contacts.get(id).heardMs,
         input.map(probe -> partitionsOf(probe.topic())).orElse(List.of()).stream()
             .filter(partition -> partition.leader() != null && partition.leader().id() == id)
             .map(PartitionInfo::partition)

@@ -22,9 +22,10 @@ public record KafkaState(
    *
    * @param address empty if it has been down for as long as the probe has run
    * @param up whether it is in the cluster and answers
+   * @param heardMs when it last answered; 0 if it never has
    * @param leads the input partitions that Kafka says it leads
    */
-  public record Broker(int id, String address, boolean up, List<Integer> leads) {}
+  public record Broker(int id, String address, boolean up, long heardMs, List<Integer> leads) {}
 
   /**
    * The input topic.

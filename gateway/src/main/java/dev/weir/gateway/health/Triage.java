@@ -117,10 +117,7 @@ public final class Triage {
     String seen =
         "%d of %d brokers answer."
                 .formatted(kafka.brokers().size() - down.size(), kafka.brokers().size())
-            + down.stream()
-                .filter(broker -> !broker.address().isEmpty())
-                .map(broker -> " Broker %d was at %s.".formatted(broker.id(), broker.address()))
-                .collect(Collectors.joining());
+            + down.stream().map(Triage::whereAndWhen).collect(Collectors.joining());
     String advice =
         (down.isEmpty()
                 ? "Look for brokers that are starting or slow."
@@ -144,6 +141,23 @@ public final class Triage {
             what + ", and writes are failing",
             seen + effect,
             advice));
+  }
+
+  private static String whereAndWhen(KafkaState.Broker broker) {
+    if (broker.address().isEmpty()) {
+      return "";
+    }
+    String when = broker.heardMs() == 0 ? "" : ", and last answered at " + clock(broker.heardMs());
+    return " Broker %d was at %s%s.".formatted(broker.id(), broker.address(), when);
+  }
+
+  /** The start of a command for one of Kafka's tools. */
+  private String command(String tool) {
+    return evidence.kafka().brokers().stream()
+        .filter(KafkaState.Broker::up)
+        .findFirst()
+        .map(broker -> tool + " --bootstrap-server " + broker.address())
+        .orElse(tool);
   }
 
   private static Trouble recovering(KafkaState kafka) {
@@ -185,8 +199,8 @@ public final class Triage {
           where,
           "A producer's open transaction holds back " + where,
           "Nothing behind it can be read, so windows are missing input until it ends.",
-          "Find the producer with: kafka-transactions.sh describe-producers --topic %s --partition %d"
-              .formatted(job.topic(), input.heldBack().get(0)));
+          "Find the producer with: %s describe-producers --topic %s --partition %d"
+              .formatted(command("kafka-transactions.sh"), job.topic(), input.heldBack().get(0)));
     }
   }
 
@@ -220,12 +234,12 @@ public final class Triage {
                   Cause.BAD_INPUT,
                   Severity.WARNING,
                   fieldIn(letter.reason()),
-                  "A producer is sending malformed events: " + letter.reason(),
-                  "At least %s since %s. They add nothing to sums. Other events are not affected."
-                      .formatted(whole((double) entry.count()), clock(entry.firstMs())),
-                  ("Tell the producer's owner. See the latest with: kafka-console-consumer.sh"
-                          + " --topic %s --partition %d --offset %d --max-messages 1")
-                      .formatted(job.topic(), letter.partition(), letter.offset()));
+                  "A producer has sent malformed events: " + letter.reason(),
+                  "At least %s, the latest %s ago. They add nothing to sums. Other events are not affected."
+                      .formatted(whole((double) entry.count()), duration(Math.max(0, nowMs - entry.lastMs()))),
+                  ("Tell the producer's owner. See the latest, and its key, with: %s --topic %s"
+                          + " --partition %d --offset %d --max-messages 1 --property print.key=true")
+                      .formatted(command("kafka-console-consumer.sh"), job.topic(), letter.partition(), letter.offset()));
             });
   }
 
@@ -259,7 +273,7 @@ public final class Triage {
     }
     detail.append(
         sampling
-            ? ". To stay on time, the nodes read %s of it in full.".formatted(percent(read / rate))
+            ? ". To stay on time the nodes decode only a sample, lately about %s.".formatted(percent(read / rate))
             : ". The nodes sampled the latest window, and have now caught up.");
     window
         .filter(w -> w.rows() > 0)
@@ -301,7 +315,7 @@ public final class Triage {
       WindowHealth window = latest.get();
       String which = "The window that ended at " + clock(window.windowEnd());
       if (window.reasons().contains("missing_input")) {
-        addResults("Input is missing", which + " has wider bounds, until it is recounted.", advice);
+        addResults("Input is missing", which + " has wider bounds, unless it can be recounted.", advice);
       }
       if (window.late()) {
         addResults(

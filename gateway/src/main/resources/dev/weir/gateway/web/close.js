@@ -94,7 +94,7 @@ const shardRow = commit => ({
 });
 
 function whoWasLast({ unheard }, [reader], [commit]) {
-  const sentences = unheard.slice(0, 3).map(({ node }) => `${node} has not reported this close.`);
+  const sentences = unheard.slice(0, 3).map(({ node }) => `${node} has not reported this close, so any of its work that was done fell to other nodes.`);
   if (reader) {
     const read = lastRead(reader);
     const what = `partition ${read.last_partition} from ${brokerName(read.broker)}`;

@@ -96,6 +96,7 @@ function tilesOf(cluster, job) {
   const expected = cluster.nodes.filter(node => !node.replaced).length;
   const up = cluster.nodes.filter(node => !node.silent).length;
   const idle = has(cluster, 'no_input');
+  const overdue = window && cluster.now > window.window_end + job.window_ms + cluster.deadline_ms + REFRESH_MS;
   return [
     tile('Brokers up', answering < cluster.brokers.length && has(cluster, 'kafka')?.severity, `${answering} of ${cluster.brokers.length}`, 'Kafka'),
     cluster.nodes.some(node => isUnheard(cluster, node))
@@ -104,18 +105,19 @@ function tilesOf(cluster, job) {
     tile('Events a second', idle?.severity, idle ? '0' : sample ? rate(sample.events_per_second) : '–',
       sample?.exact_capacity > 0 && `exact up to about ${rate(sample.exact_capacity)}`),
     tile('Decoded', null, sample && !idle ? percent(sample.decoded_share) : '–', 'of all events'),
-    tile('Latest delay', window?.late ? 'alarm' : late > 0 && 'warning', window ? seconds(window.delay_ms) : '–',
+    tile('Latest delay', (overdue || window?.late) && 'alarm', overdue ? 'Overdue' : window ? seconds(window.delay_ms) : '–',
       `${late} of ${cluster.windows.length} windows past ${seconds(cluster.deadline_ms)}`),
-    tile('Groups on target', null, window?.rows ? percent(onTarget(window)) : '–', window && `${window.rows_on_target} of ${window.rows}`),
-    backlogTile(cluster.recounts, job),
+    tile('Groups on target', null, window?.rows && !overdue ? percent(onTarget(window)) : '–', window && !overdue && `${window.rows_on_target} of ${window.rows}`),
+    backlogTile(cluster, job),
   ];
 }
 
-function backlogTile(recounts, job) {
+function backlogTile({ recounts, troubles }, job) {
   if (job.recounts === 'off' || !recounts) return tile('Awaiting a recount', null, '–', job.recounts === 'off' && 'recounts are off');
+  const exactBy = !troubles.some(trouble => trouble.severity === 'alarm') && recounts.exact_by;
   const waiting = recounts.estimated + recounts.open;
   return tile(job.recounts === 'all' ? 'Awaiting a recount' : 'Not recounted', recounts.open > 0 && 'warning', whole(waiting),
-    [waiting === 1 ? 'window' : 'windows', recounts.open && `${recounts.open} open`, recounts.exact_by && `done by about ${clock(recounts.exact_by)}`]
+    [waiting === 1 ? 'window' : 'windows', recounts.open && `${recounts.open} short of input`, exactBy && `done by about ${clock(exactBy)}`]
       .filter(Boolean).join(', '));
 }
 
@@ -164,7 +166,8 @@ function nodeTable(cluster) {
 
 const brokerTable = cluster =>
   tableOr('None is known yet.', ['Broker', 'State', 'Address', 'Leads input partitions'], cluster.brokers.map(broker =>
-    [String(broker.id), broker.up ? state('exact', 'Up') : state('late', 'Down'), broker.address || '–', runs(broker.leads)]));
+    [String(broker.id), broker.up ? state('exact', 'Up') : state('late', 'Down'), broker.address || '–',
+      `${runs(broker.leads)}${!broker.up && broker.leads.length ? ', not taken over' : ''}`]));
 
 const errorTable = cluster =>
   tableOr('None.', ['Last', 'Times', 'Node', 'Message'], cluster.errors.slice(0, 12).map(({ latest, count, last_ms: lastMs }) =>
