@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * time since its last report.
  *
  * @param node a name that is unique to the process
+ * @param process its process id and host, for whoever must find it; null from an older version
  * @param shards the shards that it merges, as publisher or as standby
  * @param publishing those of them that it publishes
  * @param exactCapacity the events a second that it could decode in full; 0 until measured
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  */
 public record NodeStatus(
     String node,
+    String process,
     long timeMs,
     List<String> roles,
     List<Integer> partitions,

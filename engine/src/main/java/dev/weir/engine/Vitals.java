@@ -8,7 +8,10 @@ import dev.weir.engine.read.CapacityProbe;
 import dev.weir.engine.read.Lanes;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -26,6 +29,7 @@ final class Vitals implements Worker.Task {
   private static final int STEPS_PER_REPORT = 2;
   private static final int STEPS_PER_RECHECK = 3;
 
+  private final String process = "pid " + ProcessHandle.current().pid() + " on " + host();
   private final Context context;
   private final List<String> roles;
   private final CpuLimit cpu;
@@ -85,6 +89,15 @@ final class Vitals implements Worker.Task {
     gauge("weir.shards.publishing", "Shards being published", v -> replicas.publishing().size());
   }
 
+  /** Without asking DNS, which may take seconds. */
+  private static String host() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    } catch (IOException notLinux) {
+      return System.getenv().getOrDefault("HOSTNAME", "an unnamed host");
+    }
+  }
+
   private void counter(String name, String description, ToDoubleFunction<Vitals> value) {
     FunctionCounter.builder(name, this, value).description(description).register(context.meters());
   }
@@ -133,6 +146,7 @@ final class Vitals implements Worker.Task {
     openedShare = newEvents == 0 ? 1 : Math.min(1, newOpened / newEvents);
     return new NodeStatus(
         context.node(),
+        process,
         context.clock().nowMs(),
         roles,
         lanes.partitions().stream().sorted().toList(),

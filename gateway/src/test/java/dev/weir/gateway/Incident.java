@@ -21,6 +21,7 @@ enum Incident {
       "alarm",
       "Weir node node-1 is down",
       "subject=\"node node-1\"} 1",
+      "pid 71 on host-1",
       "Kafka works",
       "restart or replace"),
   NODE_STOPPED("good", "On time and on target", "cause=\"node\",severity=\"none\"", "are well"),

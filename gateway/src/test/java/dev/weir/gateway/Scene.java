@@ -1,7 +1,5 @@
 package dev.weir.gateway;
 
-import java.util.stream.IntStream;
-import dev.weir.gateway.health.KafkaState;
 import static dev.weir.gateway.Log.bound;
 import static dev.weir.gateway.Log.exact;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +9,7 @@ import dev.weir.engine.CloseReport;
 import dev.weir.engine.CloseReport.Commit;
 import dev.weir.engine.CloseReport.Read;
 import dev.weir.engine.NodeStatus;
+import dev.weir.gateway.health.KafkaState;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 
 /** The last few minutes of a made-up job, with every kind of window in them, and a fake demo. */
 final class Scene implements AutoCloseable {
@@ -130,6 +130,7 @@ final class Scene implements AutoCloseable {
       int node, long timeMs, double eventsPerSecond, double readShare, double cpusUsed) {
     return new NodeStatus(
         "node-" + node,
+        "pid 71 on host-" + node,
         timeMs,
         List.of("reader", "merger"),
         node == 0 ? List.of(0, 1, 2, 5) : List.of(3, 4),

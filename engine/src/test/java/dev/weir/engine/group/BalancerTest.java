@@ -144,6 +144,7 @@ class BalancerTest {
     boolean sampling = rate > exact;
     return new NodeStatus(
         member.node(),
+        "",
         0,
         List.of(),
         member.partitions(),

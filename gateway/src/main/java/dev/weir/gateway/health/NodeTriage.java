@@ -82,7 +82,9 @@ final class NodeTriage {
         behind
             ? "It is %s behind the log".formatted(duration(status.backlogMs()))
             : "It reads only %s of its input".formatted(percent(node.readShare()));
-    String where = " This affects %s.".formatted(named("partition", status.partitions()));
+    String where =
+        " This affects %s, on %s."
+            .formatted(named("partition", status.partitions()), located(node));
     if ((behind || skipping) && used < STARVED_BELOW * Math.min(1, usable)) {
       return Optional.of(
           new Trouble(
@@ -109,7 +111,15 @@ final class NodeTriage {
   private static String lastHeard(List<Member> lost, long nowMs) {
     long lastMs = lost.stream().mapToLong(node -> node.status().timeMs()).max().orElseThrow();
     return "The last report from %s came at %s, %s ago."
-        .formatted(Phrases.list(names(lost)), clock(lastMs), duration(nowMs - lastMs));
+        .formatted(
+            Phrases.list(lost.stream().map(NodeTriage::located).toList()),
+            clock(lastMs),
+            duration(nowMs - lastMs));
+  }
+
+  private static String located(Member node) {
+    NodeStatus status = node.status();
+    return status.node() + (status.process() == null ? "" : " (" + status.process() + ")");
   }
 
   private static List<String> names(List<Member> nodes) {

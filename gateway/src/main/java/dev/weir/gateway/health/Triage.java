@@ -236,10 +236,16 @@ public final class Triage {
                   fieldIn(letter.reason()),
                   "A producer has sent malformed events: " + letter.reason(),
                   "At least %s, the latest %s ago. They add nothing to sums. Other events are not affected."
-                      .formatted(whole((double) entry.count()), duration(Math.max(0, nowMs - entry.lastMs()))),
+                      .formatted(
+                          whole((double) entry.count()),
+                          duration(Math.max(0, nowMs - entry.lastMs()))),
                   ("Tell the producer's owner. See the latest, and its key, with: %s --topic %s"
                           + " --partition %d --offset %d --max-messages 1 --property print.key=true")
-                      .formatted(command("kafka-console-consumer.sh"), job.topic(), letter.partition(), letter.offset()));
+                      .formatted(
+                          command("kafka-console-consumer.sh"),
+                          job.topic(),
+                          letter.partition(),
+                          letter.offset()));
             });
   }
 
@@ -273,7 +279,8 @@ public final class Triage {
     }
     detail.append(
         sampling
-            ? ". To stay on time the nodes decode only a sample, lately about %s.".formatted(percent(read / rate))
+            ? ". To stay on time the nodes decode only a sample, lately about %s."
+                .formatted(percent(read / rate))
             : ". The nodes sampled the latest window, and have now caught up.");
     window
         .filter(w -> w.rows() > 0)
@@ -315,7 +322,8 @@ public final class Triage {
       WindowHealth window = latest.get();
       String which = "The window that ended at " + clock(window.windowEnd());
       if (window.reasons().contains("missing_input")) {
-        addResults("Input is missing", which + " has wider bounds, unless it can be recounted.", advice);
+        addResults(
+            "Input is missing", which + " has wider bounds, unless it can be recounted.", advice);
       }
       if (window.late()) {
         addResults(

@@ -150,7 +150,7 @@ function nodeTable(cluster) {
     : isUnheard(cluster, node) ? state('unheard', 'Unknown') : state('late', 'Silent'));
   return tableOr('None is reporting.', ['Node', 'State', 'Events/s', 'Decoded', 'CPU', 'Behind', 'Partitions', 'Publishes', 'Stands by for'],
     cluster.nodes.map(node => [
-      node.status.node,
+      element('span', { title: node.status.process }, node.status.node),
       stateOf(node),
       ...[
         rate(node.status.events_per_second),
