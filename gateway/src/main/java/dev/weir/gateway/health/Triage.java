@@ -240,7 +240,7 @@ public final class Triage {
                           whole((double) entry.count()),
                           duration(Math.max(0, nowMs - entry.lastMs()))),
                   ("Tell the producer's owner. See the latest, and its key, with: %s --topic %s"
-                          + " --partition %d --offset %d --max-messages 1 --property print.key=true")
+                          + " --partition %d --offset %d --max-messages 1 --formatter-property print.key=true")
                       .formatted(
                           command("kafka-console-consumer.sh"),
                           job.topic(),
