@@ -225,9 +225,10 @@ final class Pace {
    */
   private double keep(Cursor cursor, double quota, long nowMs) {
     History history = cursor.pace;
+    double prior = quota(cursor) * (1 - MEMORY);
     // It takes a few slow rounds to begin skipping.
-    double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 1 - MEMORY : 2);
-    double share = history.share * (history.read + prior) / (history.expected + prior);
+    boolean isKnown = isSkipping(nowMs) || history.expected > 2 * quota(cursor);
+    double share = history.share * (isKnown ? (history.read + prior) / (history.expected + prior) : 1);
     double speed = share * throughput.eventsPerMs(decodesAll);
     double lasting = share * lastingSpeed(cursor);
     double leftMs = leftMs(cursor, nowMs);
@@ -261,8 +262,7 @@ final class Pace {
     boolean wasPause = intervalMs > 3 * Math.max(history.lastIntervalMs, schedule.roundMs());
     // Unless the reader had to wait, a cursor was slow only for others' sake, and its share grows.
     double idleMs = throughput.idleMs() - history.idleAtTurnMs;
-    boolean tells =
-        isSkipping(cursor, nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
+    boolean tells = isSkipping(nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
     double kept = Math.pow(MEMORY, intervalMs / roundMs); // The memory is of rounds, not of turns.
     if (history.wasBehind && !wasPause) {
       history.read = kept * history.read + (tells ? (double) history.readInTurn : 0);

@@ -67,9 +67,9 @@ enum Mutation {
       Mutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
   OUTLIERS_FORGOTTEN(
       "merge/SkippedBounds",
-      "Math.max(ofPast, ofPeers)",
-      "ofPeers",
-      "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 10000 --windows 30 --draws 4");
+      "history.outlier(group.number(), source)",
+      "0",
+      "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 40000 --windows 30 --draws 4");
 
   private static final String SKIPPING = "skipping --windows 2 --draws 6 --rate 20000 ";
 

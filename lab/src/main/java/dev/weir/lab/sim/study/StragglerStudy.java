@@ -53,6 +53,9 @@ public final class StragglerStudy extends Study {
   /** Readers' CPU, as multiples of what exact answers need. */
   private static final List<Double> LADDER = List.of(0.25, 0.35, 0.5, 0.7, 1.0, 1.4, 2.0);
 
+  /** Two readers that both meet the target have the same bounds but for chance. */
+  private static final double SAME_WITHIN = 1.01;
+
   private static final int LADDER_WINDOWS = 5;
   private static final long PATIENCE_MS = 60_000;
 
@@ -218,7 +221,7 @@ public final class StragglerStudy extends Study {
       String where = " at %s of exact's CPU, with %s keys".formatted(LADDER.get(i), model.keys());
       demandWhole(outcome, where);
       demand(
-          i == 0 || outcome.medianArm() <= outcomes.get(i - 1).medianArm(),
+          i == 0 || outcome.medianArm() <= SAME_WITHIN * outcomes.get(i - 1).medianArm(),
           "more CPU gave a wider bound" + where);
     }
     print(table);
