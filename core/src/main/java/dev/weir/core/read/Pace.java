@@ -225,10 +225,10 @@ final class Pace {
    */
   private double keep(Cursor cursor, double quota, long nowMs) {
     History history = cursor.pace;
-    double prior = quota(cursor) * (1 - MEMORY);
     // It takes a few slow rounds to begin skipping.
-    boolean isKnown = isSkipping(nowMs) || history.expected > 2 * quota(cursor);
-    double share = history.share * (isKnown ? (history.read + prior) / (history.expected + prior) : 1);
+    double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 1 - MEMORY : 2);
+    double efficiency = (history.read + prior) / (history.expected + prior);
+    double share = history.share * (history.expected > prior ? efficiency : 1);
     double speed = share * throughput.eventsPerMs(decodesAll);
     double lasting = share * lastingSpeed(cursor);
     double leftMs = leftMs(cursor, nowMs);
@@ -240,7 +240,7 @@ final class Pace {
     }
     // The older a backlog, the sooner it must go; but after a pause it is not all thinned at once.
     double ageMs = (double) (nowMs - cursor.readToMs());
-    double withinMs = Math.max(1.4 * soonMs - ageMs, 0.4 * ageMs);
+    double withinMs = Math.max(1.38 * soonMs - ageMs, 0.4 * ageMs);
     return Math.min(keep, lasting * withinMs / (1 + (double) cursor.backlog()));
   }
 
