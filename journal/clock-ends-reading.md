@@ -18,7 +18,7 @@ a seeded start, and both send what they have a second after the close.
 still read before its window is due, at the speed that it has been getting, over what is left. The
 arc's length is fixed before it is fetched.
 
-**A seeded order, read until the clock stops** (online aggregation; commit @ANY@). A range gets a
+**A seeded order, read until the clock stops** (online aggregation; commit e52f6de). A range gets a
 slice of time. It is read in circular order from the seeded start, in small fetches, and the rank
 reached when time is up is the keep probability. It needs no estimate of speed for each partition.
 
@@ -31,7 +31,11 @@ Median spend bounds from `weir simulate stragglers --disturbances 48`, with seed
 | Spread keys, a broker serves half | 2.9% | 8.9% |
 | Spread keys, a reader is disturbed | 1.0%; 41 of 48 near the usual | 2.2%; 37 of 48 |
 | Late windows, and windows with missing input | 0 and 1 of 96 | 0 and 1 of 96 |
-@REAL@
+
+On a real one-core reader with 2.3 to 3.5M events/s of spread keys and 82 campaigns, one run each, the
+seeded order skipped 8 to 11% and gave ±1.3%. The measured pace, a few commits later, skipped nothing
+and gave ±0.75%.
+
 Both are on time, so the clock is what matters for that. The seeded order loses on width. Variance
 is ruled by the lowest keep probabilities, and under that design they are an outcome: a range that
 meets a collection, a slow response or a window's dear start gets a tiny one. Feedback spreads the
@@ -52,6 +56,10 @@ other, so the gap is probably smaller than the table shows.
 - **Shrinking planned reservoirs to 78% looked free in the simulator, and was not.** At full size only
   4% of events are decoded, so it saved almost nothing, and bounds that sat at 0.95% tipped over the
   target: 54 to 81% of spend was within it, against 83 to 87%.
+- **Skipping pushed large groups just over the target.** Their reservoirs were sized to use three
+  quarters of it, and skipping added its own error to that. A large stratum now gets up to three times
+  its planned reservoir, which costs under 1% more decodes. Spend within the target went from 83-89% to
+  86-89%.
 - **A window's start looks like a slow CPU**, because empty reservoirs decode every event. Taken at
   face value, that made light partitions skip in every window's first seconds. `Throughput` therefore
   regresses time on the share decoded. That is the one piece of a cost model that came back.

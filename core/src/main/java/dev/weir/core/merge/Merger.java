@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * One shard's merger: holds partials, says when a window is due, and drafts its result. Publisher
@@ -40,8 +41,11 @@ public final class Merger {
   /** A merger that was held up until the cutoff gives leaders this long to say what is missing. */
   private static final long EDGES_WAIT_MS = 150;
 
-  /** Edges are looked up for the live window, and for so many of the oldest. */
-  private static final int OLD_WINDOWS_COUNTED = 4;
+  /** The same for a window that is late already, and so in no hurry. */
+  private static final long LATE_EDGES_WAIT_MS = 500;
+
+  /** Edges are looked up for the live window, and for so many of the oldest that are owed. */
+  private static final int OLD_WINDOWS_COUNTED = 16;
 
   // For a publisher that is alive and stuck. A dead one is found sooner, by its silence.
   private static final long STANDBY_WAIT_MS = 1000;
@@ -181,7 +185,8 @@ public final class Merger {
     PendingWindow window = pending(oldest);
     long heardMs = window.isClosed(partitions) ? Math.max(window.heardMs, resumedMs) : progressMs;
     long quietMs = readToMs - Math.max(heardMs, schedule.cutoffMs(oldest));
-    boolean givesUp = quietMs > PATIENCE_MS || isFull();
+    boolean isCounted = nowMs >= window.askedMs + LATE_EDGES_WAIT_MS;
+    boolean givesUp = (quietMs > PATIENCE_MS && isCounted) || isFull();
     return givesUp && schedule.isLate(oldest, nowMs)
         ? Optional.of(markDue(oldest, nowMs))
         : Optional.empty();
@@ -214,9 +219,10 @@ public final class Merger {
   /** What the host should ask of the input's leaders now, and answer with {@link #hear}. */
   public List<Edges.Request> edgesWanted(long nowMs) {
     SortedSet<Long> windows = new TreeSet<>(List.of(schedule.liveWindow(nowMs)));
-    for (int n = 0; n < OLD_WINDOWS_COUNTED; n++) {
-      windows.add(ledger.settledBeforeMs() + n * schedule.windowMs());
-    }
+    LongStream.iterate(ledger.settledBeforeMs(), schedule::endMs)
+        .filter(windowMs -> !ledger.has(windowMs))
+        .limit(OLD_WINDOWS_COUNTED)
+        .forEach(windows::add);
     List<Edges.Request> requests = new ArrayList<>();
     for (long windowMs : windows) {
       boolean isOwed = !ledger.has(windowMs) && windowMs > replacedMs;

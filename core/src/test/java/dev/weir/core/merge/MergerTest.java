@@ -178,6 +178,18 @@ class MergerTest {
   }
 
   @Test
+  void owedWindowsAreCountedHoweverFarApartTheyAre() {
+    for (int n = 1; n < 30; n++) {
+      sendWhole(n);
+      publish(window(n));
+    }
+
+    assertThat(merger.edgesWanted(window(40)))
+        .extracting(Edges.Request::windowMs)
+        .contains(window(0), window(30));
+  }
+
+  @Test
   void aWindowThatCanBeOnTimeGoesBeforeABacklog() {
     IntStream.of(1, 0, 5).forEach(this::sendWhole);
 
