@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -127,7 +128,7 @@ class LostInputIT {
   }
 
   @Test
-  void eventsStampedInPublishedWindowsAreFlaggedAndBilled() throws IOException {
+  void stragglersInANewPartitionOrDuringARestartAreFlaggedAndBilled() throws IOException {
     assumeThat(FakeClock.isPossible()).as("libfaketime is installed").isTrue();
     start(List.of(0, 1), true, 0);
     rig.brokers().get(2).clock().shift(-2.5 * WINDOW_MS / 1e3);
@@ -141,16 +142,35 @@ class LostInputIT {
     long stampedMs = windowOf(send(1, 300));
     assertThat(isExact(results.get(stampedMs))).as("their window was already final").isTrue();
     rig.brokers().get(2).clock().shift(0);
-    long lastMs = awaitExactWindowAfter(System.currentTimeMillis());
-    await()
-        .atMost(PATIENCE)
-        .until(
-            () ->
-                results.headMap(lastMs).entrySet().stream()
-                    .allMatch(r -> isExact(r.getValue()) || recounts.containsKey(r.getKey())));
+    assertStragglersShow(stampedMs);
 
-    assertThat(recounts.values()).as("a total stays open").anyMatch(r -> r.has("unrecountable"));
+    awaitExactWindowAfter(System.currentTimeMillis() + WINDOW_MS);
+    node.stop();
+    long stoppedMs = System.currentTimeMillis();
+    rig.brokers().get(0).clock().shift(-2.5 * WINDOW_MS / 1e3);
+    Wait.millis(2000); // The broker looks at its clock's setting once a second.
+    assertThat(isExact(results.get(windowOf(send(0, 100))))).isTrue();
+    rig.brokers().get(0).clock().shift(0);
+    node.start();
+    assertStragglersShow(stoppedMs - WINDOW_MS);
+  }
+
+  /**
+   * Some window since a time is flagged for good, which leaves totals open, and the bill is whole.
+   */
+  private void assertStragglersShow(long sinceMs) {
+    long lastMs = awaitExactWindowAfter(System.currentTimeMillis());
+    await().atMost(PATIENCE).until(() -> isSettled(sinceMs, lastMs));
+
+    assertThat(recounts.tailMap(sinceMs).values()).anyMatch(each -> each.has("unrecountable"));
     assertThat(billed()).isEqualTo(acknowledged);
+  }
+
+  /** Whether every window between two times has an exact result or a recount. */
+  private boolean isSettled(long fromMs, long toMs) {
+    return LongStream.iterate(windowOf(fromMs), w -> w < toMs, w -> w + WINDOW_MS)
+        .allMatch(
+            w -> recounts.containsKey(w) || (results.containsKey(w) && isExact(results.get(w))));
   }
 
   @Test
