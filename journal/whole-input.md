@@ -55,7 +55,8 @@ recount there would close a total that lacks them.
 
 Bills went through the readers' partials, which hold names of 1,024 bytes and sums below 2⁵³. One
 longer name, or one batch of 20,000 values near 10¹², refused the whole day. Raising the limits would
-only have moved them, so bills now add decoded events directly.
+only have moved them, so bills now add decoded events directly. On 8 million events the output was
+identical, and took 9.7 to 11.9 s of user CPU against 8.9 to 10.4 s, in three runs each on a busy machine.
 
 ## An outage after a power cut
 
@@ -64,6 +65,14 @@ as it was watched. It looked as if its readers had stopped, but only their parti
 producer was idempotent and retried for ever. A broker that has lost its producer state accepts
 whichever batch comes first, and then refuses the earlier one at each retry, with every later partial
 queued behind it. Mergers tolerate repeats anyway, so that producer is no longer idempotent.
+
+| `weir faults power-cuts`, seed 1 | Exact within three windows | Time to an exact answer |
+|---|---|---|
+| Before | 14 of 20 | 11 to 18 s, or none in 80 s |
+| After | 20 of 20 | 10.5 to 19.8 s |
+
+In the second run no result was lost or repeated. All 20 bills across a cut were refused, and all 20
+for the next exact window agreed with the producer.
 
 ## Smaller decisions
 
