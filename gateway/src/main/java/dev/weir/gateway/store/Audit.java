@@ -53,8 +53,8 @@ public record Audit(
     AMOUNT,
     /** The rows that were not degraded, which are the ones that people act on without looking. */
     UNFLAGGED,
-    /** The rows of windows whose input was not all read. */
-    MISSING_INPUT
+    /** The rows of windows with unread input. Those of lost input would flatter any slice. */
+    UNREAD
   }
 
   /**

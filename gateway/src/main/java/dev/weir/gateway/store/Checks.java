@@ -89,7 +89,7 @@ final class Checks {
     boolean held = holds(claim, actual);
     count(cell(result.basis(row)), 1, held);
     if (result.summary().reasons().contains(Totalling.MISSING_INPUT)) {
-      count(cell(measure, Slice.MISSING_INPUT), 1, held);
+      count(cell(measure, Slice.UNREAD), result.summary().missesOnlyUnread() ? 1 : 0, held);
       return;
     }
     count(cell(measure, Slice.ROWS), 1, held);

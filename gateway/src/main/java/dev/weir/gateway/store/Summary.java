@@ -11,6 +11,8 @@ import java.util.OptionalDouble;
  * A {@code window} record of the results topic: what one shard says about one query's window.
  *
  * @param eventsUnopened the events in blocks that were skipped
+ * @param eventsMissing null if their number is unknown
+ * @param eventsUnread those of the missing events that have a learned allowance
  */
 public record Summary(
     String query,
@@ -20,6 +22,8 @@ public record Summary(
     int rows,
     long events,
     long eventsUnopened,
+    Long eventsMissing,
+    long eventsUnread,
     Map<String, Ceiling> unlisted,
     List<String> reasons,
     boolean late) {
@@ -75,6 +79,11 @@ public record Summary(
     return ceiling == null || ceiling.likely() == null
         ? OptionalDouble.empty()
         : OptionalDouble.of(ceiling.likely());
+  }
+
+  /** Whether it misses input, and none of that was given its worst case. */
+  boolean missesOnlyUnread() {
+    return eventsUnread > 0 && eventsMissing != null && eventsMissing == eventsUnread;
   }
 
   /** Whether some of the window's events were skipped, or are missing. */

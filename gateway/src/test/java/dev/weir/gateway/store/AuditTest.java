@@ -109,13 +109,17 @@ class AuditTest {
   }
 
   @Test
-  void rowsOfWindowsThatLackedInputAreCountedApart() {
-    Log.Draft result = log.window(0, 0).basis("extrapolated").missingInput();
-    store.add(result.row("c1", "east", bound(100, 90, 110), 1000, 10, "missing_input").commit());
-    store.addRecount(log.window(0, 0).row("c1", "east", 111).recount());
+  void rowsOverUnreadInputAreCountedApartAndThoseOverLostInputCannotFlatterThem() {
+    for (int nth = 0; nth < 2; nth++) {
+      Log.Draft result = log.window(nth, 0).basis("extrapolated").missingInput();
+      result.with("events_missing", 5 + nth).with("events_unread", 5);
+      result.row("c1", "east", bound(100, 90, nth == 0 ? 110 : 1e6), 1000, 10, "missing_input");
+      store.add(result.commit());
+      store.addRecount(log.window(nth, 0).row("c1", "east", 111).recount());
+    }
     var spend = store.audit(PACING, START, Long.MAX_VALUE).byMeasure().get("spend");
 
-    assertThat(spend.get(Slice.MISSING_INPUT)).isEqualTo(new Audit.Score(1, 0, false));
+    assertThat(spend.get(Slice.UNREAD)).isEqualTo(new Audit.Score(1, 0, false));
     assertThat(spend.get(Slice.ROWS).checked()).isZero();
   }
 }

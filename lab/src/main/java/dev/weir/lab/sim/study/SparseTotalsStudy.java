@@ -218,7 +218,6 @@ public final class SparseTotalsStudy extends Study {
     // Elsewhere the target is missed, as docs/bounds.md says. Those widths are only printed.
     boolean isPromised =
         kind.mix() != Mix.UNLIKE
-            && kind.groups() != SkewedTraffic.Groups.MANY
             && (kind.spread() || percentRead >= 10);
     demand(
         !isPromised || !(width > MOST_WIDTH),
