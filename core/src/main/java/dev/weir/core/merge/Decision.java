@@ -36,7 +36,7 @@ public record Decision(
    * The version of the way from partials to a result. Raise it with any change that could move a
    * digit, so that replay declines older windows instead of giving other rows for them.
    */
-  public static final int METHOD = 15;
+  public static final int METHOD = 16;
 
   private static final int FIRST_METHOD_WITH_EXTENTS = 7;
 

@@ -235,8 +235,10 @@ final class SkippedBounds {
     double excess =
         Math.max(
             group.tally(top).largest() - mean, LEAST_EXCESS * Math.max(mean, sum.eventWorth()));
+    // An outlier of the past or of peers is taken to be a dear event, unless counts had them too.
     double ofSum = reaches[top][group.number()];
-    double ofBlock = Math.max(ofValues * ofSum, ofSum - mean * reaches[bottom][group.number()]);
+    boolean isDear = ofSum > sum.reach() && reaches[bottom][group.number()] <= count.reach();
+    double ofBlock = isDear ? ofSum : ofValues * ofSum;
     double reachAbove =
         Math.max(Math.max(diluted * excess, ofBlock), tailReaches[top][group.number()]);
 

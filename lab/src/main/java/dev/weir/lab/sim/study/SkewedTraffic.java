@@ -97,7 +97,7 @@ final class SkewedTraffic {
   /**
    * The next window.
    *
-   * @param growth its events over those of a calm window
+   * @param growth its events over the usual number
    */
   Population next(int index, Job job, double growth, boolean overloaded) {
     List<List<EventBlock>> log = new ArrayList<>();

@@ -39,7 +39,10 @@ public final class TailsStudy extends Study {
   @Option(names = "--windows", description = "Windows that skip. Default: ${DEFAULT-VALUE}.")
   private int windows = 4;
 
-  @Option(names = "--growth", description = "Of the events in those. Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--scale", description = "Of the events in all. Default: ${DEFAULT-VALUE}.")
+  private double scale = 1;
+
+  @Option(names = "--growth", description = "Of the events in those that skip. Default: ${DEFAULT-VALUE}.")
   private double growth = 1;
 
   @Option(names = "--read", split = ",", description = "In percent. Default: ${DEFAULT-VALUE}.")
@@ -108,11 +111,11 @@ public final class TailsStudy extends Study {
               .map(cell -> new Pipeline(JOB, events.partitions(), random.nextLong()))
               .toList();
       for (int index = 0; index < calm; index++) {
-        Population window = events.next(index, JOB, 1, false);
+        Population window = events.next(index, JOB, scale, false);
         pipelines.forEach(pipeline -> pipeline.run(window, Budget.EXACT));
       }
       for (int index = calm; index < calm + windows; index++) {
-        Population window = events.next(index, JOB, growth, true);
+        Population window = events.next(index, JOB, scale * growth, true);
         for (int nth = 0; nth < cells.size(); nth++) {
           var budgets = Overload.keeping(percentsRead.get(nth) / 100.0, false, window.offsets());
           judge(pipelines.get(nth).run(window, cutShort(budgets)).result(), window, cells.get(nth));
