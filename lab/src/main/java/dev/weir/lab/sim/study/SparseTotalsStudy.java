@@ -216,9 +216,7 @@ public final class SparseTotalsStudy extends Study {
     double width = Widths.quantile(cell.widths.overNeed().toArray(), 50);
     row.add("%.1f".formatted(width));
     // Elsewhere the target is missed, as docs/bounds.md says. Those widths are only printed.
-    boolean isPromised =
-        kind.mix() != Mix.UNLIKE
-            && (kind.spread() || percentRead >= 10);
+    boolean isPromised = kind.mix() != Mix.UNLIKE && (kind.spread() || percentRead >= 10);
     demand(
         !isPromised || !(width > MOST_WIDTH),
         "totals are %.1f times as wide as needed%s".formatted(width, where));

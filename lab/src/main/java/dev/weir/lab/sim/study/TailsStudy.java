@@ -42,7 +42,9 @@ public final class TailsStudy extends Study {
   @Option(names = "--scale", description = "Of the events in all. Default: ${DEFAULT-VALUE}.")
   private double scale = 1;
 
-  @Option(names = "--growth", description = "Of the events in those that skip. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--growth",
+      description = "Of the events in those that skip. Default: ${DEFAULT-VALUE}.")
   private double growth = 1;
 
   @Option(names = "--read", split = ",", description = "In percent. Default: ${DEFAULT-VALUE}.")
