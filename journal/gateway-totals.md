@@ -55,6 +55,36 @@ hostile traffic, though, and the last rule is the one that sampled rows already 
 to a sixth as wide as the linear one. It is still far too wide for a sum over everything, which a
 bound on each window's own total would cure; mergers publish none.
 
+## Groups without a row
+
+A total used to drop a window's `unlisted` whenever it had a row from that window, since an
+extrapolated row stands for skipped groups. But a row whose partition was read in full stands for
+nothing. With one huge campaign, hashed keys and 98% skipped, totals by campaign held 59 to 64% of the
+time on real processes, unflagged and too low. And where `unlisted` was added it was a worst case, so
+one window without a row made a total useless. The study above saw neither, because it left such totals out.
+
+`./weir simulate sparse-totals` judges every key that truly has events. Widths are for the median
+group over 30 windows, over what its errors need, on log-normal prices with spread keys and one huge campaign.
+
+| Rule | 1% read | 10% | 50% | Lowest coverage on any prices |
+|---|---|---|---|---|
+| One learned allowance for a total (`likely`); whole arms in squares, and a tenth linearly | 5.2 | 3.0 | 2.9 | 97.5% |
+| Only each row's standard error in squares, the rest in fourth powers; `likely` from the mean small group and not the ninth decile | 2.7 | 2.3 | 2.3 | 97.2% |
+| **The same, with a twentieth linearly** | 2.6 | 1.9 | 1.8 | 97.1% |
+
+The first two lines were measured with the earlier reader. An arm of a small group is mostly phantom,
+and thirty phantoms in squares allow for five times what one does, although a longer total is no more
+likely to hide a part of a given size. Rows now state their standard error for this reason. On the
+traffic of `simulate totals`, a group's total went from ±15% to ±10%, and held 99.7% of the time (99.6% with `--hostile`).
+
+The target was three times the need. It is **missed** with hashed keys and 99% skipped (34 times with
+one huge campaign, 3.3 with 1,500 groups), with unlike prices at 99% skipped (6.4), and on the heaviest
+tail (150 to 1,400). For the first, I considered letting a group's rows in other windows vouch for its
+partition. That fails just as the old rule did when a second node begins to skip, so it was not built.
+
+Exactness used to be read off the rounded ends, so a row with a width of 10⁻¹⁰ made an exact total.
+`Sums` now counts the terms that are not exact.
+
 ## What to pace on
 
 One open window used to stop the example bot until midnight. Recounts close it in minutes, but a bot
@@ -73,8 +103,8 @@ not help a client that reads JSON numbers as doubles. Such a total is widened by
 
 The first version added every shard's `unlisted` to every total. But the engine's `unlisted` is a
 pure worst case (every unopened event at the cap), and a row's upper bound already allows for those
-events. So it is added only in windows where the total has no row. Missing input is still counted
-shard by shard.
+events. So it was added only in windows where the total had no row, which
+[proved wrong](#groups-without-a-row). Missing input is still counted shard by shard.
 
 A sampled breakdown's `unlisted` is nearly the whole shard's spend, so it cannot be used at all. A part with
 no row is bounded instead by its whole group, and by the narrowest bound among its siblings. My first

@@ -100,5 +100,4 @@ skipping that give those were run again after it, with no new short cell.
 
 - With spread keys and one slow node, the other partitions could stand in for the slow one's rate,
   which would narrow bounds by up to 1.8 times. It would assume that partitions are alike.
-- An average over runs is bounded as if its sum and its count could each hide a run alone. That is
-  honest, and 10 to 90 times too wide.
+- Heavy tails, aborted offsets and averages were taken up [later](heavy-tails.md).

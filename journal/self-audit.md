@@ -55,8 +55,19 @@ A real Prometheus scraped both, with `deploy/prometheus/alerts.yaml`.
 
 Both gateways' totals then equalled `./weir recount` to the unit.
 
+## Each measure apart
+
+On real heavy-tailed logs the audit published 97.7% while the sum alone held 94.9% of the time, and 77%
+by amount: good counts hid a bad sum. So each measure now has its own scores, by row, by amount, among
+unflagged rows and over unread input, and each again for the last 12 windows. Rows over lost input are
+in none of them, since a worst case always holds and would hide the learned allowance's misses.
+
+The amount may miss twice the stated share. A large sum is often large by surprise, so even honest
+bounds miss more of the amount than of the rows.
+
 ## What it cannot see
 
 - A fault in a few groups. One campaign in 820 can miss in every window without moving the share.
+- Totals. `./weir verify` checks those.
 - Exact windows, which are never recounted. `./weir verify` checks those.
 - A fault that a recount shares, since both use the same decoder.

@@ -8,9 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.Child;
 import dev.weir.cli.local.Home;
 import dev.weir.cli.watch.Result;
+import dev.weir.core.merge.LargestEvents;
+import dev.weir.engine.kafka.Topics;
 import dev.weir.query.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +44,7 @@ class RecountsIT {
       site.awaitWindows(windows -> !windows.isEmpty());
       generate(site);
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
+      awaitLargestEventsForTheMergers(site);
 
       nodes.forEach(Child::kill);
       admin.deleteTopics(List.of(site.topics().recountLedger())).all().get();
@@ -47,6 +52,22 @@ class RecountsIT {
       generate(site);
 
       assertThat(site.verify("--wait-for-recounts", 100)).contains("0 awaited, 0 unrecountable");
+    }
+  }
+
+  private static void awaitLargestEventsForTheMergers(Site site) {
+    try (var consumer = site.kafka().consumer(Map.of())) {
+      var partials = List.of(new TopicPartition(site.topics().partials(), 0));
+      consumer.assign(partials);
+      consumer.seekToBeginning(partials);
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInSameThread()
+          .until(
+              () ->
+                  consumer.poll(Duration.ofMillis(200)).records(partials.get(0)).stream()
+                      .filter(record -> Arrays.equals(record.key(), Topics.largestEventsKey()))
+                      .anyMatch(record -> LargestEvents.parse(record.value()).isPresent()));
     }
   }
 

@@ -55,6 +55,9 @@ class AbortedOffsetsTest {
       Bound count = result.answers().get(0).rows().get(0).measures().get(IMPRESSIONS);
       double truth = (BATCHES - 1) * BATCH_EVENTS;
       assertThat(count.high() - count.low()).as("no sliver").isGreaterThan(1);
+      if (job.bounds() == Job.Bounds.LEARNED) {
+        assertThat(count.low()).as("no worst case").isGreaterThan(truth / 2);
+      }
       held += count.low() <= truth && truth <= count.high() ? 1 : 0;
     }
     return held;
