@@ -60,3 +60,23 @@ campaign that no reader saw at all has no row, so it counts as covered by `unlis
 On real processes, a job's only reader was paused six times across a close, for 1.5 to 13 s, leaving 3
 to 90% of a window unread. Every result came 1.31 to 1.32 s after its window's end, with the exact
 count. All 1,728 bounds held, `verify` passed, and `replay` gave the same bytes.
+
+## On the generator's traffic
+
+`./weir simulate unread` asks the same with other traffic and another rig: 328 groups, 20 partitions,
+four readers, and 20 windows for each of 19 kinds of traffic and 6 gaps. The worst measure held in at
+least 95% of all rows in 107 of those 114 cells, and in at least 99% with steady, heavy-tailed or
+drifting traffic. The other seven:
+
+| Traffic | Unread | All rows | Rows that had unread events |
+|---|---|---|---|
+| Long runs, hashed keys | One reader's last 4 s | 90.8% | 61% |
+| The same | All of one reader | 87.8% | 68% |
+| Campaigns come and go, hashed keys | All of one reader | 90.6% | 73% |
+| A fifth bid tenfold in the last second, hashed keys | One reader's last second | 94.8% | 87% |
+| The same, while all read a quarter | The same | 94.7% | 87% |
+| The same, with either kind of keys | Every reader's last second | 80.6% | 81% |
+
+The last column picks rows by their outcome, so no rate is promised for it. It is also under 95% for
+long runs in other gaps (57 to 82%), and for new campaigns with hashed keys (92 to 94%). The allowance
+for all groups without a row held in every window that had any.

@@ -14,8 +14,12 @@ import java.util.Optional;
 /** The consumer group: sessions, rebalances by the real {@link Placement}, and checkpoints. */
 final class Group {
 
-  /** A checkpoint is marked as the last if its writer will read no more of the partition. */
-  record Commit(Checkpoint checkpoint, boolean isLast) {}
+  /**
+   * A checkpoint in the group.
+   *
+   * @param lastIn the generation in which its writer let go of the partition, or 0 if it has not
+   */
+  record Commit(Checkpoint checkpoint, int lastIn) {}
 
   private static final long SESSION_MS = 1500;
 
@@ -108,7 +112,7 @@ final class Group {
   Commit committed(int partition) {
     List<Commit> all = checkpoints.getOrDefault(partition, List.of());
     return all.isEmpty()
-        ? new Commit(Checkpoint.startOf(Jobs.START_MS), false)
+        ? new Commit(Checkpoint.startOf(Jobs.START_MS), 0)
         : all.get(all.size() - 1);
   }
 

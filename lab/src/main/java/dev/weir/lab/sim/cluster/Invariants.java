@@ -87,7 +87,9 @@ final class Invariants {
         "every offset is read, shed or counted as missing");
     require(result.eventsUnread() <= safe, "lost input does not count as unread");
     require(allowsForLost(result), "lost input widens a sum by its worst case");
-    require(flagsMissing(result), "missing input is flagged, and leaves no tight bound");
+    require(flagsMissing(result), "missing input is flagged");
+    require(
+        leavesNoTightBound(result), "over missing input, only a worst case is within the target");
     if (cluster.blueprint().keepsLog()) {
       require(replay(decision).equals(result), "the recorded decisions reproduce the result");
       cluster.mark(Mark.RESULT_REPLAYED);
@@ -106,14 +108,24 @@ final class Invariants {
             .allMatch(sum -> sum.high() >= sum.low() + worstCase);
   }
 
+  /** Of the first measure. At the end of a run, the audit asks the same of every sum and count. */
+  private boolean leavesNoTightBound(Result result) {
+    double worstCase =
+        (double) result.eventsMissing().orElse(Long.MAX_VALUE) * cluster.layout().cap(1);
+    return result.answers().stream()
+        .allMatch(
+            answer ->
+                answer.rows().stream()
+                    .map(row -> row.measures().get(0))
+                    .filter(sum -> sum.isWithin(answer.query().target()))
+                    .allMatch(sum -> sum.high() >= sum.low() + worstCase));
+  }
+
   private static boolean flagsMissing(Result result) {
     return result.eventsMissing().orElse(1) == 0
         || result.answers().stream()
             .flatMap(answer -> answer.rows().stream())
-            .allMatch(
-                row ->
-                    row.reasons().contains(Result.Reason.MISSING_INPUT)
-                        && row.measures().get(0).high() > row.measures().get(0).low());
+            .allMatch(row -> row.reasons().contains(Result.Reason.MISSING_INPUT));
   }
 
   void held(long mergerBytes) {

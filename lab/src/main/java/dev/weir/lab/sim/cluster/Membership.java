@@ -16,16 +16,19 @@ import java.util.TreeMap;
  */
 final class Membership {
 
+  private record Awaited(int generation, long untilMs) {}
+
   private static final long HANDOVER_PATIENCE_MS = 2000;
 
   private final Cluster cluster;
   private final Node node;
   private final RescueSchedule times;
   private final Set<Integer> toHandOver = new HashSet<>();
-  private final Map<Integer, Long> awaitedUntilMs = new HashMap<>();
+  private final Map<Integer, Awaited> awaited = new HashMap<>();
   private final Map<Integer, Group.Commit> uncommitted = new TreeMap<>();
   private List<Integer> partitions = List.of();
   private boolean applied = true;
+  private int generation;
   private long takeAtMs;
   private long releaseAtMs;
 
@@ -40,7 +43,8 @@ final class Membership {
     return partitions;
   }
 
-  void given(Placement.Share share, long nowMs) {
+  void given(Placement.Share share, int newGeneration, long nowMs) {
+    generation = newGeneration;
     partitions = share.partitions();
     applied = false;
     releaseAtMs = times.schedule().handoverMs(nowMs);
@@ -48,8 +52,10 @@ final class Membership {
     stale.removeAll(toHandOver);
     toHandOver.addAll(share.given());
     partitions.forEach(toHandOver::remove);
-    share.awaited().forEach(p -> awaitedUntilMs.put(p, releaseAtMs + HANDOVER_PATIENCE_MS));
-    awaitedUntilMs.keySet().retainAll(partitions);
+    share
+        .awaited()
+        .forEach(p -> awaited.put(p, new Awaited(generation, releaseAtMs + HANDOVER_PATIENCE_MS)));
+    awaited.keySet().retainAll(partitions);
     reading().stream()
         .filter(p -> !partitions.contains(p) && !toHandOver.contains(p))
         .forEach(stale::add);
@@ -78,14 +84,15 @@ final class Membership {
 
   private void takeIfFree(int partition, long nowMs) {
     Group.Commit saved = cluster.group().committed(partition);
+    Awaited handover = awaited.get(partition);
     boolean waits =
-        awaitedUntilMs.containsKey(partition)
-            ? !saved.isLast() && nowMs < awaitedUntilMs.get(partition)
-            : nowMs < takeAtMs;
+        handover == null
+            ? nowMs < takeAtMs
+            : saved.lastIn() < handover.generation() && nowMs < handover.untilMs();
     if (waits) {
       applied = false;
     } else {
-      awaitedUntilMs.remove(partition);
+      awaited.remove(partition);
       node.lane().assign(partition, saved.checkpoint());
       reached(partition, saved.checkpoint());
     }
@@ -95,13 +102,13 @@ final class Membership {
     next.forEach(
         (partition, at) -> {
           if (!reading().contains(partition)) {
-            uncommitted.put(partition, new Group.Commit(at, true));
+            uncommitted.put(partition, new Group.Commit(at, generation));
           }
         });
   }
 
   void reached(int partition, Checkpoint checkpoint) {
-    uncommitted.put(partition, new Group.Commit(checkpoint, false));
+    uncommitted.put(partition, new Group.Commit(checkpoint, 0));
   }
 
   /** Call only while the group would accept a commit from this node. */

@@ -101,7 +101,7 @@ final class Node {
 
   private void take(Placement.Share share) {
     generation = cluster.group().generation();
-    membership.given(share, cluster.nowMs());
+    membership.given(share, generation, cluster.nowMs());
     replicas.keySet().retainAll(share.seats().keySet());
     share
         .seats()

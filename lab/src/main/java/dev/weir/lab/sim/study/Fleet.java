@@ -29,7 +29,10 @@ record Fleet(double busy, boolean spread, Prices prices) {
   static final Fleet SIZED = new Fleet(0.35, false, Prices.MEASURED);
 
   /** Sampling that burst on target takes about 97% of the CPU. */
-  static final Fleet TIGHT = new Fleet(0.42, false, Prices.MEASURED);
+  static final Fleet NEARLY_FULL = new Fleet(0.42, false, Prices.MEASURED);
+
+  /** That takes about 106%. It took 97% before partials were charged for by the byte. */
+  static final Fleet TIGHT = new Fleet(0.46, false, Prices.MEASURED);
 
   /** It cannot even be scanned, so blocks must go. */
   static final Fleet UNDERSIZED = new Fleet(0.7, false, Prices.MEASURED);

@@ -12,7 +12,6 @@ import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.verify.audit.Report;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
@@ -25,7 +24,7 @@ import org.apache.commons.math3.stat.StatUtils;
  * What a fleet of readers did through a burst, sampled ten times a second.
  *
  * <p>A threshold climbs through each window by design, so the keep probability that should settle
- * is that of offsets. It is taken over the second after each sample.
+ * is that of offsets. It is taken over the second up to each sample.
  *
  * @param unsteadiness how many times the variance of the least steady reader's ranges in the burst
  *     exceeds that of a sample with the same size and a level keep probability
@@ -49,7 +48,7 @@ record Response(Bursts bursts, List<List<Reading>> samples, double unsteadiness,
       samples.add(cluster.readers());
       cluster.runUntil(cluster.elapsedMs() + SAMPLE_MS);
       atEachSample.accept(cluster);
-      if (cluster.elapsedMs() == bursts.startMs() + bursts.lengthMs()) {
+      if (cluster.elapsedMs() <= bursts.startMs() + bursts.lengthMs()) {
         var ranges = cluster.witness().sampledRanges();
         unsteadiness = ranges.stream().mapToDouble(Response::unsteadiness).max().orElse(1);
       }
@@ -101,13 +100,6 @@ record Response(Bursts bursts, List<List<Reading>> samples, double unsteadiness,
     return read * weighted / (offsets * offsets);
   }
 
-  /** For each of a reader's samples but those of the last second. */
-  private static double[] blockKeeps(List<Reading> readings) {
-    return IntStream.range(0, readings.size() - SAMPLES_PER_SECOND)
-        .mapToDouble(s -> blockKeep(readings.get(s), readings.get(s + SAMPLES_PER_SECOND)))
-        .toArray();
-  }
-
   private static double blockKeep(Reading before, Reading after) {
     long events = after.stats().events() - before.stats().events();
     return events == 0 ? 1 : (double) (after.stats().opened() - before.stats().opened()) / events;
@@ -123,8 +115,12 @@ record Response(Bursts bursts, List<List<Reading>> samples, double unsteadiness,
   }
 
   private static double settlingS(List<Reading> readings) {
-    double[] keeps = blockKeeps(readings);
-    Arrays.setAll(keeps, s -> isExact(readings.get(s)) ? EXACT_KEEP : keeps[s]);
+    double[] keeps = new double[readings.size()];
+    for (int s = 0; s < keeps.length; s++) {
+      Reading now = readings.get(s);
+      double kept = blockKeep(readings.get(Math.max(0, s - SAMPLES_PER_SECOND)), now);
+      keeps[s] = isExact(now) ? EXACT_KEEP : now.stats().skips() ? kept : 1;
+    }
     return unsettled(keeps) * SAMPLE_MS / 1e3;
   }
 

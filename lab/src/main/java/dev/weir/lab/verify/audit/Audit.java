@@ -189,6 +189,7 @@ public final class Audit {
     if (truth.mayHoldUnplaced() && answer.admitsMissingInput()) {
       return; // Nobody can know the truth, and the answer says so.
     }
+    MissingInputCheck.check(job, answer, findings);
     new ValueChecks(answer, findings, coverage).check(truth.groups(answer.query()));
     if (scope == Scope.EVERYTHING) {
       new ShardChecks(answer, findings).checkCounts(truth);

@@ -20,6 +20,8 @@ public enum Breach {
   DEGRADED_FLAG("'degraded' and 'reasons' do not agree."),
   UNFLAGGED_WIDTH("A bound is wider than the target, and not flagged 'accuracy'."),
   MISSING_FLAG("'missing_input' and 'events_missing' do not agree."),
+  TIGHT_OVER_MISSING(
+      "A bound is within the target, and has no room for the input that is missing."),
   UNFLAGGED_LOSS("A window lacks events that the log acknowledged, and does not say so."),
   UNFLAGGED_STAMPS("Records have no broker's stamp, and no window that could hold them says so."),
   UNFLAGGED_INVALID("Invalid events were seen, and not flagged 'invalid_input'."),

@@ -204,6 +204,13 @@ class AuditTest {
             Breach.MISSING_FLAG,
             run -> flag(second(run), "missing_input").putNull("events_missing")),
         new Lie(
+            "tight bounds over missing input, though it is flagged",
+            Breach.TIGHT_OVER_MISSING,
+            run -> {
+              run.first().records.forEach(record -> flag(record, "missing_input"));
+              run.first().closing().putNull("events_missing");
+            }),
+        new Lie(
             "invalid events",
             Breach.UNFLAGGED_INVALID,
             run -> addInvalid(run).put("events_invalid", 1)),
@@ -278,11 +285,11 @@ class AuditTest {
   @Test
   void passesAnHonestAdmissionOfMissingInput() {
     allowUnlisted(dropRow(run.first()), 1_000);
-    run.first().records.forEach(record -> flag(record, "missing_input"));
-    run.first().closing().putNull("events_missing").put("events", 400).put("events_decoded", 400);
+    admitMissingInput(run.first()).put("events", 400).put("events_decoded", 400);
 
     assertThat(run.audit().violations()).isEmpty();
-    assertThat(run.audit().windows().get(0).goodByGroup()).isEqualTo(0.99);
+    assertThat(run.audit().windows().get(0).goodByGroup())
+        .isEqualTo((double) (run.commits.get(1).records.size() - 1) / Run.CAMPAIGNS);
   }
 
   @Test
@@ -381,7 +388,13 @@ class AuditTest {
   }
 
   private static ObjectNode admitMissingInput(Commit commit) {
-    commit.records.forEach(record -> flag(record, "missing_input"));
+    for (ObjectNode record : commit.records) {
+      flag(record, "missing_input").withArray("reasons").add("accuracy");
+      if (record.has("measures")) {
+        record.put("basis", "extrapolated");
+        record.get("measures").forEach(bound -> ((ObjectNode) bound).putNull("high"));
+      }
+    }
     return commit.closing().putNull("events_missing");
   }
 
