@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -218,7 +218,7 @@ public final class Merger {
 
   /** What the host should ask of the input's leaders now, and answer with {@link #hear}. */
   public List<Edges.Request> edgesWanted(long nowMs) {
-    SortedSet<Long> windows = new TreeSet<>(List.of(schedule.liveWindow(nowMs)));
+    NavigableSet<Long> windows = new TreeSet<>(List.of(schedule.liveWindow(nowMs)));
     LongStream.iterate(ledger.settledBeforeMs(), schedule::endMs)
         .filter(windowMs -> !ledger.has(windowMs))
         .limit(OLD_WINDOWS_COUNTED)
