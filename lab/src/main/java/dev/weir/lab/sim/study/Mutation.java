@@ -70,11 +70,10 @@ enum Mutation {
       "Math.max(reaches[source][group.number()], tailReaches[source][group.number()])",
       "reaches[source][group.number()]",
       "tails --traffic heavy.few.alike.spread --read 5 --runs 10"),
-  // Either memory, of blocks or of single events, covers these spikes by itself.
   OUTLIERS_FORGOTTEN(
-      "merge/Planner",
-      "outliers.recall(",
-      "OutlierMemory.EMPTY.recall(",
+      "merge/SkippedBounds",
+      "history.outlier(group.number(), source)",
+      "0",
       "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 40000 --windows 30 --draws 4");
 
   private static final String SKIPPING = "skipping --windows 2 --draws 6 --rate 20000 ";
