@@ -75,7 +75,7 @@ An average was bounded as if its sum and its count could each hide a phantom alo
 divided by the least possible count. On log-normal prices with 5, 20 and 60% read it was 34, 4.7 and
 2.7 times too wide. Bounding sum − mean · count gives 1.8, 1.7 and 1.5, and holds 98.6% or more. Without a term
 for skew it was 1.5, 1.4 and 1.4, but held only 90.6% in a first window of rare dear events; it now
-holds 94.0% there, beside 93.3% for the sum. When events come in runs it is still 3 to 8 times too wide.
+holds 94.0% there, beside 93.3% for the sum. When events come in runs it is still 3 to 12 times too wide.
 
 ## Wrong guesses
 
