@@ -35,6 +35,20 @@ turn. This was before the reader was rewritten to finish by the clock:
 | 0 | 0.04 | 16K | 1,363K |
 | 2,000,000, of which it read 1,352K | 0.94 | 1,436K | 1,363K |
 
+After the rewrite, with 820 campaigns spread over all partitions:
+
+| Offered, events/s | CPU used | Probe |
+|---|---|---|
+| 4,000 | 0.09 | 1,381K |
+| 160,000 | 0.19 | 1,381K |
+| 600,000 | 0.50 | 1,496K |
+| 0 | 0.04 | 1,496K |
+| 4,000 | 0.07 | 1,286K |
+| 1,800,000, of which it read 1,031K | 0.89 | 1,286K |
+
+So the figure stays within 8% of its middle at any load. With many groups it is a quarter to nearly a
+half above what the node really read, which is why operators are told to provide twice the normal load.
+
 ## What it leaves out
 
 It counts CPU time, so it does not see a neighbour that takes the node's core. Partitions are still
