@@ -14,7 +14,7 @@ useless. The cost model could not see any of this, and each cause would have nee
 Both drop the cost model and the forecast. Both pass a range of offsets by reading one arc of it from
 a seeded start, and both send what they have a second after the close.
 
-**Feedback on the measured pace** (`Pace`, kept). Each partition's keep probability is what it can
+**Feedback on the measured pace** (`LoadShedder`, kept). Each partition's keep probability is what it can
 still read before its window is due, at the speed that it has been getting, over what is left. The
 arc's length is fixed before it is fetched.
 
@@ -61,7 +61,7 @@ other, so the gap is probably smaller than the table shows.
   its planned reservoir, which costs under 1% more decodes. Spend within the target went from 83-89% to
   86-89%.
 - **A window's start looks like a slow CPU**, because empty reservoirs decode every event. Taken at
-  face value, that made light partitions skip in every window's first seconds. `Throughput` therefore
+  face value, that made light partitions skip in every window's first seconds. `ThroughputEstimator` therefore
   regresses time on the share decoded. That is the one piece of a cost model that came back.
 - **A rebalance undid a rescue.** When a reader died just before a close, its partitions' new owners
   began at once if they were also waiting for a live node's handover, and their partials overlapped

@@ -32,7 +32,7 @@ but it runs as partitions close, while the slowest reader is awaited.
   The time was in cache misses and in the interpreter.
 - **A method for each loop's body.** Kept. A loop in a method that runs once a window is compiled only
   after 60,000 turns, which is five to ten windows. The interpreter headed the merger's profile.
-- **Remembering each stratum's group** (`Roster`), and letting a source with one stratum share its
+- **Remembering each stratum's group** (`GroupMappingCache`), and letting a source with one stratum share its
   tally. Kept. Each window used to decode every name, test every filter and hash lists of strings.
 - **Rows from a template** (`ResultJson`) and not a generator. Kept: it halves the JSON.
 - **Drafting one open window for nothing**, so that the first real close meets compiled code and known

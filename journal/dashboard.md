@@ -14,13 +14,13 @@ stream would still cost seconds of CPU for each window. Having the browser add e
 total would put the rule for adding bounds in two languages, and would not feed the table. Neither
 was built.
 
-Tabs differ in what they pick, but hardly in where their periods start. So `Summaries` keeps one set
+Tabs differ in what they pick, but hardly in where their periods start. So `DashboardSummaries` keeps one set
 of running totals by campaign for each start, adds each window to it once, and cuts every tab's event
 from it. Rolling periods start on a quarter of an hour so that they can be shared too, and the next
 one is added up before it is needed. The price is that a recount reaches a tab late, by up to about
 a minute.
 
-A bot's answer may not be stale. `EarlyTotals` remembers its total up to an hour or two ago, and uses
+A bot's answer may not be stale. `PrefixTotalsCache` remembers its total up to an hour or two ago, and uses
 that while none of those quarters of an hour has changed. While older windows are being recounted it
 saves nothing, and the benchmark does not cover that case.
 

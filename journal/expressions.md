@@ -30,7 +30,7 @@ without expressions loads none of Calcite.
 |---|---|
 | With Flink's limit of 38 digits, Calcite rounded `CASE ... THEN price * qty ELSE 1.5 END` to fewer digits after the point | The limit is 1,000; only the final value must fit 64 bits |
 | `CONCAT_WS` leaves a separator before a final null | It is not offered |
-| `CASE WHEN HOUR(a) > 5 THEN HOUR(b) END` does not compile | `DistinctFlags` |
+| `CASE WHEN HOUR(a) > 5 THEN HOUR(b) END` does not compile | `CalciteFlagWorkaround` |
 
 Two guesses at that last fault were wrong. Giving literals a block of their own changed nothing.
 Calcite 1.41 has the same fault, and failed 202 of the 6,000 in all, some by rounding where it should

@@ -83,7 +83,7 @@ tail (150 to 1,400). For the first, I considered letting a group's rows in other
 partition. That fails just as the old rule did when a second node begins to skip, so it was not built.
 
 Exactness used to be read off the rounded ends, so a row with a width of 10⁻¹⁰ made an exact total.
-`Sums` now counts the terms that are not exact.
+`BoundAccumulator` now counts the terms that are not exact.
 
 ## What to pace on
 

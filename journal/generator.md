@@ -27,7 +27,7 @@ With the final event writer, 8M events each, alternating, cold start included:
 | `--stock-producer` | 400,000 and 389,000 | 5.1 and 5.0 µs |
 | Whole batches | 436,000 and 413,000 | 3.3 and 3.3 µs |
 
-Whole batches are the default, for the third less CPU. The price is our own retry logic (`Outbox`).
+Whole batches are the default, for the third less CPU. The price is our own retry logic (`UnackedBatches`).
 With three brokers, one frozen for 6 s and then another killed, all 5,280,000 events were in the log
 exactly once. Transactions still use the stock producer. lz4 itself, at about 1 µs, is now the largest
 part, so there is little more to gain, and threads are planned at 300,000 events/s each.

@@ -21,7 +21,7 @@ Reading the code and the lanes' traces gave five causes:
 |---|---|
 | One fetching thread, and a pool that scans | Not built. It balances perfectly, but one thread would copy all of a node's bytes, and every step would wait for its hottest partition |
 | Lanes that are ahead wait for those behind | Not built. With two lanes on 1.3 CPUs, each wait leaves 0.3 unused |
-| One governor over the sum of the lanes (`Pool`), and partitions moved between them (`Balance`) | Kept |
+| One governor over the sum of the lanes (`BatchPool`), and partitions moved between them (`ThreadBalancer`) | Kept |
 | Moving for a 4% gain | 16 and 24 moves in a minute, each of which empties reservoirs. At 6% on a longer average: 1 to 4 |
 | Three lanes on two cores | Two shared a core for seconds and fell 0.5 s behind the third. Now each core has one lane, or two if there is no slack |
 

@@ -39,7 +39,7 @@ had one such result while their JVMs were starting, 133 and 184 ms late.
 It was not the cause, and was found by reading. The time was the median of each broker's last
 reading, however old. If one broker was wrong in one window and another in the next, the two could
 outvote the third until the first answered again. Now a reading older than 2 s votes for no change
-(`ClockReadings`).
+(`ClockOffsetEstimator`).
 
 A suspended machine, whose monotonic clock stands still, is caught by the log's stamp on the result.
-`PublisherTest` now holds that, with a clock that stands still; a real suspension is still untested.
+`TransactionalPublisherTest` now holds that, with a clock that stands still; a real suspension is still untested.

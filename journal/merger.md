@@ -76,7 +76,7 @@ The phase matters. This is the worse of the two faults at each, in ms:
   While all the JVMs were starting, both designs were fenced with no fault.
 - On the stock Kafka the Streams job that was killed **failed `verify`**: an heir wrote one result
   3 ms after its deadline without the late mark. Streams has no hook between flush and commit, where
-  `Publisher` looks at the clock again and aborts. The marks are now checked again after rendering,
+  `TransactionalPublisher` looks at the clock again and aborts. The marks are now checked again after rendering,
   which narrows the gap and cannot close it. The stock run was not repeated. The other 15
   jobs passed.
 - We expected shedding readers to finish later and push Streams past the deadline. They finished no
@@ -89,6 +89,6 @@ Streams merger also uses its own clock and a cached partition count, which a pro
 
 The fencing standby. It was on time for all 120 faults, never above 850 ms, on 30-40% of the CPU,
 and it needs no broker settings, which matters because Weir runs against any Kafka 4.x. The price is
-a claim protocol of our own, `Seat`, `Publisher` and `ShardLog`, and that most of a takeover is a
+a claim protocol of our own, `Seat`, `TransactionalPublisher` and `ShardLog`, and that most of a takeover is a
 fixed wait: the claim itself took a median of 38 ms. That wait has since given way to
 [pulses](takeover.md), which tell a dead publisher from a slow one.

@@ -15,12 +15,12 @@ rescue, spoils all twenty.
 | Fix bundles of partitions for a window, and move only whole bundles. Choosing is then a chain, as before | Not built. A dead reader's backlog could not be shared out among rescuers, and placement would be coarser |
 | Keep whichever partials came first | It is what the old merger did, and a rescuer's thin sample displaced the owner's full one |
 | Solve the set packing exactly | Not built. It is exponential in the contested partials, at the moment when time is shortest |
-| **Order the readers, take what fits, and improve the order by moving one reader at a time** | Chosen (`Cover`) |
+| **Order the readers, take what fits, and improve the order by moving one reader at a time** | Chosen (`PartialSelection`) |
 
 One reader's partials never clash, so the search is over the few readers that are contested. It
 compares offsets covered, then edges proven, then offsets read, and never looks at a sum. It is not
 always optimal. What it leaves out is counted as [unread](unread-input.md), so a poor choice costs
-width and not honesty. `CoverTest` checks on random cases that no offset is used twice, and that a
+width and not honesty. `PartialSelectionTest` checks on random cases that no offset is used twice, and that a
 reader which has everything is found among any others.
 
 ## Adding them

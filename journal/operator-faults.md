@@ -55,7 +55,7 @@ the input and, in further runs, during each of the four actions on the clock top
 - **A topic that was re-created narrower and then grown was never read in its new partitions.** Every
   window missed input from then on. Kafka's client keeps the leader epochs of the old topic's
   partitions, and discards metadata with lower ones as stale. `TopicMetadata` now forgets a topic whose
-  id changes, and `Membership` joins again with a new consumer. It takes three actions in order (one
+  id changes, and `GroupMembership` joins again with a new consumer. It takes three actions in order (one
   that moves leaders comes first), which no single test would have had.
 - **Replay waited a minute and then threw**, on a partition that the new topic did not have, and on a
   log that ended inside a span. It now says that the input is gone.

@@ -202,7 +202,7 @@ were stopped, 13 s after the burst, and `verify` failed that run for it.
 
 **One connection carries about 100 MB/s here.** With hashed keys and five brokers, the node with
 the hot partitions fell 1-2 s behind at 600k events/s with its process at 0.3 cores, and every burst
-window was missing input. Round trips under load were 5-20 ms. `Feed` opened more connections only at
+window was missing input. Round trips under load were 5-20 ms. `TopicFeed` opened more connections only at
 900k events/s from one broker, which was tuned on loopback. Steps A to F use spread keys, mainly
 because hot partitions would overfill 24 GB disks.
 
@@ -227,7 +227,7 @@ Besides those above:
 
 ### What was changed
 
-**Partitions go by measured speed** (`Speeds`, `Balancer`). The group's leader reads the nodes' own
+**Partitions go by measured speed** (`NodeSpeedEstimator`, `RebalancePlanner`). The group's leader reads the nodes' own
 capacity figures. In step F a node's exact capacity before the burst foretold its capacity in the
 burst to about 12%, with differences exaggerated (2.2 times before, 1.8 during), so placement can be
 right before a burst comes. Nodes are compared only with each other, and only a difference of a
@@ -251,7 +251,7 @@ then 40-210 ms. With spread keys at 10M/s it was still 200-550 ms, and the parti
 300-500 ms to be written. More shards should help there, and were not tried.
 
 **Fetching suits many brokers.** A connection passes partitions to another at 250,000 events/s or
-when it falls behind (`Routes`); a node with many brokers asks each less often; and responses share
+when it falls behind (`ConnectionBalancer`); a node with many brokers asks each less often; and responses share
 pages of direct memory, where six whole buffers had sent the rest to the heap. None of the three was
 measured alone, nor on a broker with stock buffers.
 

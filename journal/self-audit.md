@@ -16,7 +16,7 @@ These figures are arithmetic, for 95% bounds and a false alarm in 10,000.
 
 The Chernoff bound is weak because it guards against windows that miss all or nothing, whatever it
 sees. A bettor guards against those too, but gains from seeing that every window misses a fifth.
-Betting also stays valid however often a growing range is looked at. `Audit` has the formula. One rule serves both
+Betting also stays valid however often a growing range is looked at. `CoverageAudit` has the formula. One rule serves both
 bases, since four more windows for `sampled` rows did not seem worth a second.
 
 It does assume that windows do not all go wrong together by luck. A change in traffic that defeats a
@@ -45,7 +45,7 @@ runs (least share 98.2%), and both narrow ones raised it in all 80. Nor did the 
 360 windows. The four halved runs without an alarm had still held over 80%.
 
 On real processes, two jobs read one topic (20,000 events/s, sixfold for 100 s) on `--cpus 0.1`, and were
-then restarted with a whole core to recount. One was built with `Confidence.arm` multiplied by 0.4.
+then restarted with a whole core to recount. One was built with `ConfidenceConstants.arm` multiplied by 0.4.
 A real Prometheus scraped both, with `deploy/prometheus/alerts.yaml`.
 
 | Build | Windows recounted | Extrapolated bounds held | `WeirBoundsTooNarrow` |

@@ -16,7 +16,7 @@ The last leaves the API with one way to authenticate and gateways with no state.
 Connect SDK, whose JWT library Weir already had.
 
 **Keys are not read through Nimbus's cache.** That fetches on the thread of the request whose key is
-unknown. The API has three such threads, and anyone can make up a key id. `Keys` has one thread of its
+unknown. The API has three such threads, and anyone can make up a key id. `IssuerKeys` has one thread of its
 own, and the request waits without one. `SignInTest` hangs the provider under 50 forged tokens, and a
 valid token is still answered.
 

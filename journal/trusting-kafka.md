@@ -18,7 +18,7 @@ A search by time is misled in both directions. It passes over records stamped lo
 now starts one record early and sees what came before its window. And it stops at a record stamped in
 the future, whatever time is asked for. Reading on from there is right, and was my first version, but
 on a long log a live cursor is abandoned before it arrives, and its successor starts at the same
-record. `Locator` steps back from the log's end instead. The setting is still watched, for the sake of
+record. `WindowStartLocator` steps back from the log's end instead. The setting is still watched, for the sake of
 offsets that are shed without being fetched.
 
 ## A log that is not the one that was read

@@ -10,7 +10,7 @@ errors were under 0.4%. Often the count was not even known, because it came from
 |---|---|
 | The straggler or a rescuer reports the window's edges | As it was. The report queued behind the very data that was late |
 | Mergers look up every edge of every window | Not built. It is 400 searches for each merger, nearly all wasted |
-| **Mergers ask the leaders about unfinished partitions, from halfway to the cutoff** | Chosen (`EdgeFinder`) |
+| **Mergers ask the leaders about unfinished partitions, from halfway to the cutoff** | Chosen (`WindowOffsetFinder`) |
 
 Readers used to fetch the batch at each edge, to see that a broker had stamped it. For mergers that
 would be megabytes from the broker that is most likely to be the slow one. A false stamp can only make
@@ -35,7 +35,7 @@ had covered 98.6% of rows on real series. It needed four additions.
 
 ## Results
 
-The rig is that of [the variance of skipping](variance-of-skipping.md), and `UnreadBoundsTest` repeats
+The rig is that of [the variance of skipping](variance-of-skipping.md), and `UnreadInputBoundsTest` repeats
 such cases. Each cell has the coverage of the worst measure with hashed keys, spread keys and runs. In
 the last two columns a fifth of the campaigns change in the last 5% of the window, a different fifth
 each time.

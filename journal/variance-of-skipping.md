@@ -10,7 +10,7 @@ of the close.
 |---|---|
 | Send each stratum's sum of squares | Not built. It loses the correlation between a group's strata, and counts every trend as noise |
 | Add all readers' ranges into a few dozen random groups | Not built. The close would not grow with readers, but a phantom would be the size of a whole group of ranges. By calculation, bounds from 20 readers would be 15% wider |
-| **One number for each stratum and block**, a block being all the ranges that a reader drew in about 0.4 s | Chosen (`BlockSeries`) |
+| **One number for each stratum and block**, a block being all the ranges that a reader drew in about 0.4 s | Chosen (`BlockVarianceEstimator`) |
 
 With hashed keys a reader's block mixes partitions of very different odds, but a stratum is in only one
 of them. So a cell says which partition it came from, and a stratum that has a home is judged by that
@@ -20,7 +20,7 @@ partition's ranges alone. [The formulas](../docs/bounds.md#in-formulas) are in t
 
 Real scanners and a real merger, with 100 campaigns of 2,000 events, log-normal prices, 16 partitions
 and four readers; 20 windows for each figure. Coverage is that of the worst of four measures, and width
-is the median of the spend bound's longer arm. `SkippedBoundsTest` has the rig, and repeats such cases.
+is the median of the spend bound's longer arm. `SkippedRangeBoundsTest` has the rig, and repeats such cases.
 
 | Reading | Hashed | Spread | Spread, in runs of 40 |
 |---|--:|--:|--:|

@@ -11,7 +11,7 @@ two sampled windows. Neither obvious test will do; this is arithmetic, not measu
 It uses both: the second for everything, and the first for answers that cannot have come from
 skipped blocks (unflagged, or with an exact measure). The first also runs on each window alone,
 because one window with a lost partial disappears in the average of 500. The chance of a false alarm,
-0.0001, is divided among tests and slices. `MissRateTest` checks both kinds of error.
+0.0001, is divided among tests and slices. `MissRateCheckTest` checks both kinds of error.
 
 **Commit time.** A consumer never sees commit markers, and the records' own stamps are from before
 the commit. Reading markers through the internal fetch API would have tied the verifier to the

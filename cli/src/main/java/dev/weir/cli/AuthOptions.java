@@ -2,7 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.gateway.auth.SignIn;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -65,7 +65,7 @@ final class AuthOptions {
       description = "Scopes to ask for beside openid, with spaces between.")
   private String scope = "";
 
-  Optional<Tokens> tokens() {
+  Optional<TokenVerifier> tokens() {
     Path secretFile = token.secretFile().orElse(null);
     require(
         Stream.of(secretFile, jwksFile, jwksUrl, issuer).filter(Objects::nonNull).count() <= 1,
@@ -78,16 +78,18 @@ final class AuthOptions {
     require(
         issuer == null || token.parties().issuer().isEmpty(),
         "Leave out --jwt-issuer, since --oidc-issuer names the issuer.");
-    Tokens.Parties parties = token.parties().withRolesIn(Optional.ofNullable(rolesClaim));
+    TokenVerifier.Parties parties = token.parties().withRolesIn(Optional.ofNullable(rolesClaim));
     if (issuer != null) {
       var secret = Optional.ofNullable(clientSecretFile);
       var client = signsIn ? new SignIn.Client(clientId, secret, redirectUrl, scope) : null;
-      return Optional.of(Tokens.issuedBy(issuer, parties, Optional.ofNullable(client)));
+      return Optional.of(TokenVerifier.issuedBy(issuer, parties, Optional.ofNullable(client)));
     }
     return Optional.ofNullable(secretFile)
-        .map(file -> Tokens.signedWith(file, parties))
-        .or(() -> Optional.ofNullable(jwksFile).map(file -> Tokens.verifiedBy(file, parties)))
-        .or(() -> Optional.ofNullable(jwksUrl).map(url -> Tokens.verifiedBy(url, parties)));
+        .map(file -> TokenVerifier.signedWith(file, parties))
+        .or(
+            () ->
+                Optional.ofNullable(jwksFile).map(file -> TokenVerifier.verifiedBy(file, parties)))
+        .or(() -> Optional.ofNullable(jwksUrl).map(url -> TokenVerifier.verifiedBy(url, parties)));
   }
 
   private static void require(boolean holds, String advice) {

@@ -1,6 +1,6 @@
 package dev.weir.cli;
 
-import dev.weir.cli.author.Explanation;
+import dev.weir.cli.author.JobExplanation;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -22,7 +22,7 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     String text = job == null ? JobFile.defaultText() : JobFile.read(job);
-    command.commandLine().getOut().println(Explanation.of(JobFile.parse(text)));
+    command.commandLine().getOut().println(JobExplanation.of(JobFile.parse(text)));
     return 0;
   }
 }

@@ -1,7 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.cli.demo.Demo;
-import dev.weir.cli.demo.Size;
+import dev.weir.cli.demo.DemoSize;
 import dev.weir.core.job.SetupException;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -41,7 +41,7 @@ final class DemoCommand implements Callable<Integer> {
     if (nodes < 2 || !(scale > 0) || !(cpus > 0) || (duration != null && duration <= 0)) {
       throw new SetupException("--nodes must be at least 2, and every other number above 0.");
     }
-    try (Demo demo = new Demo(new Size(scale, nodes, cpus))) {
+    try (Demo demo = new Demo(new DemoSize(scale, nodes, cpus))) {
       Runtime.getRuntime().addShutdownHook(new Thread(demo::close));
       return demo.run(duration == null ? OptionalLong.empty() : OptionalLong.of(duration));
     }

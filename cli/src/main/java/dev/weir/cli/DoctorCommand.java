@@ -1,13 +1,13 @@
 package dev.weir.cli;
 
+import dev.weir.cli.doctor.ClusterFacts;
 import dev.weir.cli.doctor.Diagnosis;
 import dev.weir.cli.doctor.Finding;
-import dev.weir.cli.doctor.Survey;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.kafka.TopicSpec;
-import dev.weir.engine.kafka.Topics;
 import dev.weir.gateway.health.KafkaProbe;
 import dev.weir.gateway.health.KafkaState;
 import dev.weir.gateway.health.Triage;
@@ -43,7 +43,7 @@ final class DoctorCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     KafkaSettings kafka = kafkaOptions.connect();
-    Topics topics = jobOptions.topics();
+    TopicNames topics = jobOptions.topics();
     String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
     KafkaState state = KafkaProbe.look(kafka, topics, Optional.of(likelyInput));
     List<Finding> findings = new ArrayList<>();
@@ -54,14 +54,15 @@ final class DoctorCommand implements Callable<Integer> {
       print(findings, "Settings were not checked. Run this again when Kafka is back.");
       return 1;
     }
-    Optional<Charter> charter = Charter.read(kafka, topics);
-    String input = topic == null && charter.isPresent() ? charter.get().job().topic() : likelyInput;
-    List<TopicSpec> own = TopicSpec.all(topics, charter.map(Charter::shards).orElse(1));
-    List<String> names = new ArrayList<>(List.of(input, Topics.TRANSACTION_LOG));
+    Optional<JobManifest> manifest = JobManifest.read(kafka, topics);
+    String input =
+        topic == null && manifest.isPresent() ? manifest.get().job().topic() : likelyInput;
+    List<TopicSpec> own = TopicSpec.all(topics, manifest.map(JobManifest::shards).orElse(1));
+    List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));
     own.forEach(spec -> names.add(spec.name()));
-    Survey survey;
+    ClusterFacts survey;
     try (Admin admin = kafka.admin()) {
-      survey = Survey.take(admin, names);
+      survey = ClusterFacts.take(admin, names);
     }
     findings.addAll(Diagnosis.of(survey, input, own));
     String survival =
@@ -79,7 +80,7 @@ final class DoctorCommand implements Callable<Integer> {
 
   private void print(List<Finding> findings, String summary) {
     if (json) {
-      System.out.writeBytes(Json.write(findings));
+      System.out.writeBytes(JsonRecords.write(findings));
       System.out.println();
     } else {
       findings.forEach(finding -> System.out.println(finding.text() + "\n"));

@@ -5,11 +5,11 @@ import dev.weir.cli.export.FlatRows;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
-import dev.weir.engine.Worker;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.kafka.KafkaFutures;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Replies;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -55,9 +55,9 @@ final class ExportCommand implements Runnable {
   @Override
   public void run() {
     KafkaSettings kafka = kafkaOptions.connect();
-    Charter charter = jobOptions.charter(kafka);
-    Topics topics = jobOptions.topics();
-    Job job = charter.job();
+    JobManifest manifest = jobOptions.manifest(kafka);
+    TopicNames topics = jobOptions.topics();
+    Job job = manifest.job();
     Query query = JobOptions.query(job, queryName);
     if (into == null) {
       into = topics.namespace() + ".rows." + query.name();
@@ -67,20 +67,21 @@ final class ExportCommand implements Runnable {
     }
     FlatRows rows = new FlatRows(job, query, withSchema);
     while (true) {
-      try (Exporter exporter = new Exporter(kafka, topics, rows, into, id(kafka, charter, query))) {
-        exporter.run(charter.shards());
+      try (Exporter exporter =
+          new Exporter(kafka, topics, rows, into, id(kafka, manifest, query))) {
+        exporter.run(manifest.shards());
       } catch (KafkaException e) {
         requirePassing(e);
         LOG.warn("Starting again from the last commit, after {}", e.toString());
-        Worker.rest(RETRY_MS);
+        WorkerThread.rest(RETRY_MS);
       }
     }
   }
 
   /** A topic that is deleted and made again has a new id, and so is filled from the start. */
-  private String id(KafkaSettings kafka, Charter charter, Query query) {
+  private String id(KafkaSettings kafka, JobManifest manifest, Query query) {
     try (Admin admin = kafka.admin()) {
-      Uuid topicId = create(admin, charter.shards());
+      Uuid topicId = create(admin, manifest.shards());
       return "%s.export-%s-%s".formatted(jobOptions.topics().namespace(), query.name(), topicId);
     }
   }
@@ -90,7 +91,7 @@ final class ExportCommand implements Runnable {
         describe(admin, jobOptions.topics().results()).partitions().get(0).replicas().size();
     try {
       NewTopic topic = new NewTopic(into, shards, (short) replicas);
-      return Replies.await(admin.createTopics(List.of(topic)).topicId(into));
+      return KafkaFutures.await(admin.createTopics(List.of(topic)).topicId(into));
     } catch (TopicExistsException | AuthorizationException mayExist) {
       return describe(admin, into).topicId();
     } catch (RetriableException e) {
@@ -101,7 +102,7 @@ final class ExportCommand implements Runnable {
   }
 
   private static TopicDescription describe(Admin admin, String topic) {
-    return Replies.await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic);
+    return KafkaFutures.await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic);
   }
 
   /** Ends the command on a failure that trying again would not mend. */

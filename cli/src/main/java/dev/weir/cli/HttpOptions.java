@@ -2,7 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.gateway.Gateway;
-import dev.weir.gateway.http.Listener;
+import dev.weir.gateway.http.HttpListener;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.nio.file.Path;
@@ -99,7 +99,7 @@ public final class HttpOptions {
     return new Gateway.Options(
         host,
         port == null ? OptionalInt.empty() : OptionalInt.of(port),
-        Optional.ofNullable(keystore).map(file -> new Listener.Tls(file, passwordFile)),
+        Optional.ofNullable(keystore).map(file -> new HttpListener.Tls(file, passwordFile)),
         auth.tokens(),
         Optional.ofNullable(demoControl),
         Optional.ofNullable(currency),

@@ -1,10 +1,10 @@
 package dev.weir.cli;
 
-import static dev.weir.engine.kafka.Replies.await;
+import static dev.weir.engine.kafka.KafkaFutures.await;
 
 import dev.weir.cli.author.JobDraft;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.InputWatch;
+import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,7 +108,7 @@ final class InitCommand implements Callable<Integer> {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try (Admin admin = settings.admin()) {
       Config config = await(admin.describeConfigs(List.of(resource)).values().get(resource));
-      return InputWatch.faultOf(config, topic, settings);
+      return InputSettingsWatcher.faultOf(config, topic, settings);
     }
   }
 }

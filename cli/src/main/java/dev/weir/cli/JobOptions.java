@@ -3,10 +3,10 @@ package dev.weir.cli;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
-import dev.weir.engine.Worker;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.WorkerThread;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +32,12 @@ final class JobOptions {
     return job.queries().get(name == null ? 0 : names.indexOf(name));
   }
 
-  Topics topics() {
-    return new Topics(namespace);
+  TopicNames topics() {
+    return new TopicNames(namespace);
   }
 
   /** Gives a node that was started at the same time a while to begin the job. */
-  Charter awaitCharter(KafkaSettings kafka) {
+  JobManifest awaitManifest(KafkaSettings kafka) {
     long startNs = System.nanoTime();
     for (int tries = 0;
         !hasBegun(kafka) && System.nanoTime() - startNs < PATIENCE.toNanos();
@@ -45,9 +45,9 @@ final class JobOptions {
       if (tries == 0) {
         System.err.printf("Waiting for a job to begin in the namespace '%s'.%n", namespace);
       }
-      Worker.rest(500);
+      WorkerThread.rest(500);
     }
-    return charter(kafka);
+    return manifest(kafka);
   }
 
   /** The results topic is made after the job's definition is written. */
@@ -57,8 +57,8 @@ final class JobOptions {
     }
   }
 
-  Charter charter(KafkaSettings kafka) {
-    return Charter.read(kafka, topics())
+  JobManifest manifest(KafkaSettings kafka) {
+    return JobManifest.read(kafka, topics())
         .orElseThrow(
             () ->
                 new SetupException(

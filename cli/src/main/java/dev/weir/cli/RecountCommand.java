@@ -7,7 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.recount.RangeRecount;
 import dev.weir.gateway.http.CsvFormat;
@@ -50,18 +50,18 @@ final class RecountCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    long askedFromMs = Times.parseMs("--from", from);
-    long askedToMs = Times.parseMs("--to", to);
+    long askedFromMs = TimeArguments.parseMs("--from", from);
+    long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
-    Charter charter = jobOptions.charter(settings);
-    Job job = charter.job();
+    JobManifest manifest = jobOptions.manifest(settings);
+    Job job = manifest.job();
     Query query = query(job);
-    long fromMs = job.windowOf(askedFromMs + job.windowMs() - 1);
-    long toMs = job.windowOf(askedToMs + job.windowMs() - 1);
+    long fromMs = job.windowOf(askedFromMs + job.windowLengthMs() - 1);
+    long toMs = job.windowOf(askedToMs + job.windowLengthMs() - 1);
     if (toMs <= fromMs) {
       throw new SetupException("No window starts between --from and --to. Give a longer range.");
     }
-    ExactTotals totals = new RangeRecount(settings, charter, job, query, fromMs, toMs).run();
+    ExactTotals totals = new RangeRecount(settings, manifest, job, query, fromMs, toMs).run();
     String range = Instant.ofEpochMilli(fromMs) + "," + Instant.ofEpochMilli(toMs);
     boolean printed = print(job, query, range, totals);
     if (totals.invalid() > 0) {

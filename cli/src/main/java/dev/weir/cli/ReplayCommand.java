@@ -1,10 +1,10 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.KafkaFutures;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Replies;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.replay.Replay;
 import java.time.Instant;
 import java.util.List;
@@ -48,17 +48,17 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
   @Override
   public Integer call() {
     KafkaSettings settings = kafka.connect();
-    Charter charter = job.charter(settings);
-    Topics topics = job.topics();
-    if (topics.all().contains(into) || into.equals(charter.job().topic())) {
+    JobManifest manifest = job.manifest(settings);
+    TopicNames topics = job.topics();
+    if (topics.all().contains(into) || into.equals(manifest.job().topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
-    long fromMs = from == null ? 0 : Times.parseMs("--from", from);
-    long toMs = to == null ? Long.MAX_VALUE : Times.parseMs("--to", to);
-    try (Replay replay = new Replay(settings, charter);
+    long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);
+    long toMs = to == null ? Long.MAX_VALUE : TimeArguments.parseMs("--to", to);
+    try (Replay replay = new Replay(settings, manifest);
         var writer =
             settings.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
-      create(settings, charter.shards());
+      create(settings, manifest.shards());
       producer = writer;
       partitions = writer.partitionsFor(into).size();
       replay.run(fromMs, toMs, this);
@@ -73,7 +73,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
   private void create(KafkaSettings settings, int shards) {
     try (Admin admin = settings.admin()) {
       NewTopic topic = new NewTopic(into, Optional.of(shards), Optional.empty());
-      Replies.await(admin.createTopics(List.of(topic)).all());
+      KafkaFutures.await(admin.createTopics(List.of(topic)).all());
     } catch (TopicExistsException e) {
       // It is written to as it is.
     } catch (KafkaException e) {
@@ -88,7 +88,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
             .map(r -> producer.send(new ProducerRecord<>(into, shard % partitions, null, r)))
             .toList();
     try {
-      sent.forEach(Replies::await);
+      sent.forEach(KafkaFutures::await);
     } catch (KafkaException e) {
       throw new SetupException("Cannot write to " + into + ": " + e.getMessage(), e);
     }

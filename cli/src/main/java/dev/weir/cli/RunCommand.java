@@ -1,8 +1,8 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Node;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.node.Node;
 import dev.weir.gateway.Gateway;
 import dev.weir.query.JobFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -90,12 +90,12 @@ final class RunCommand implements Callable<Integer> {
     try (Gateway gateway = listen(meters);
         Node node = Node.start(options, meters, gateway::markWaiting)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
-      System.setErr(new LogWatch(System.err, node::note));
+      System.setErr(new WarningCapture(System.err, node::note));
       if (roles.contains(Node.Role.GATEWAY)) {
         gateway.serve(
             settings,
             node.job(),
-            node.charter(),
+            node.manifest(),
             node::nowMs,
             roles.stream().allMatch(Node.Role.GATEWAY::equals));
       } else {
@@ -124,7 +124,7 @@ final class RunCommand implements Callable<Integer> {
       return OptionalLong.empty();
     }
     return OptionalLong.of(
-        start.equals("earliest") ? Node.EARLIEST : Times.parseMs("--start", start));
+        start.equals("earliest") ? Node.EARLIEST : TimeArguments.parseMs("--start", start));
   }
 
   /** The folder's name, so that people can tell nodes apart, and something unique to this run. */

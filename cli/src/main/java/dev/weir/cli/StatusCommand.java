@@ -1,8 +1,8 @@
 package dev.weir.cli;
 
 import dev.weir.cli.watch.ClusterStatus;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.gateway.health.KafkaProbe;
 import dev.weir.gateway.health.KafkaState;
@@ -29,7 +29,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     ClusterStatus status = read(kafkaOptions.connect());
     if (json) {
-      System.out.writeBytes(Json.write(status));
+      System.out.writeBytes(JsonRecords.write(status));
       System.out.println();
     } else {
       status.lines().forEach(System.out::println);
@@ -42,7 +42,7 @@ final class StatusCommand implements Callable<Integer> {
     if (!state.stuck().isEmpty()) {
       return ClusterStatus.ofOutage(jobOptions.topics().namespace(), state);
     }
-    Charter charter = jobOptions.charter(kafka);
-    return ClusterStatus.read(kafka, charter.job(), charter);
+    JobManifest manifest = jobOptions.manifest(kafka);
+    return ClusterStatus.read(kafka, manifest.job(), manifest);
   }
 }

@@ -1,8 +1,8 @@
 package dev.weir.cli;
 
-import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
-import dev.weir.cli.watch.Summaries;
+import dev.weir.cli.watch.TopicFeed;
+import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -54,21 +54,22 @@ final class TailCommand implements Runnable {
   @Override
   public void run() {
     KafkaSettings kafka = kafkaOptions.connect();
-    Job job = jobOptions.awaitCharter(kafka).job();
+    Job job = jobOptions.awaitManifest(kafka).job();
     Query query = choose(job);
     rows |= !where.isEmpty();
     if (!json && !rows) {
       out.println(WindowSummary.HEADING);
     }
-    long fromMs = fromStart ? 0 : System.currentTimeMillis() - job.windowMs() - job.deadlineMs();
-    try (Feed<Result> feed =
-        new Feed<>(kafka, jobOptions.topics().results(), fromMs, Result::parse)) {
+    long fromMs =
+        fromStart ? 0 : System.currentTimeMillis() - job.windowLengthMs() - job.deadlineMs();
+    try (TopicFeed<Result> feed =
+        new TopicFeed<>(kafka, jobOptions.topics().results(), fromMs, Result::parse)) {
       follow(feed, query);
     }
   }
 
-  private void follow(Feed<Result> feed, Query query) {
-    Summaries summaries = new Summaries();
+  private void follow(TopicFeed<Result> feed, Query query) {
+    WindowSummarizer summaries = new WindowSummarizer();
     long seen = 0;
     // An error on standard output is how a closed pipe shows, as in `weir tail | head`.
     while (!System.out.checkError()) {

@@ -2,7 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +70,6 @@ final class TokenCommand implements Runnable {
     }
     long expiresMs = System.currentTimeMillis() + Duration.ofHours(hours).toMillis();
     Access access = new Access(reader, values, operator, expiresMs, Optional.ofNullable(subject));
-    spec.commandLine().getOut().println(Tokens.sign(secretFile, token.parties(), access));
+    spec.commandLine().getOut().println(TokenVerifier.sign(secretFile, token.parties(), access));
   }
 }

@@ -1,6 +1,6 @@
 package dev.weir.cli;
 
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
@@ -30,7 +30,7 @@ final class TokenOptions {
     return Optional.ofNullable(secretFile);
   }
 
-  Tokens.Parties parties() {
-    return new Tokens.Parties(Optional.ofNullable(issuer), audience);
+  TokenVerifier.Parties parties() {
+    return new TokenVerifier.Parties(Optional.ofNullable(issuer), audience);
   }
 }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.log.BatchFetcher;
+import dev.weir.engine.log.BlockingBatchFetcher;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,7 +45,8 @@ class BatchFetcherIT {
       throws Exception {
     try (LocalKafka cluster = LocalKafka.in(folder).heap("512m").start();
         Admin admin = cluster.settings().admin();
-        BatchFetcher fetcher = new BatchFetcher(cluster.settings(), PARTITION.topic())) {
+        BlockingBatchFetcher fetcher =
+            new BlockingBatchFetcher(cluster.settings(), PARTITION.topic())) {
       Map<String, String> configs =
           Map.of("message.timestamp.type", "LogAppendTime", "max.message.bytes", "8000000");
       admin
@@ -149,7 +150,7 @@ class BatchFetcherIT {
     return seen;
   }
 
-  private static List<Seen> fetch(BatchFetcher fetcher, long from, long to) {
+  private static List<Seen> fetch(BlockingBatchFetcher fetcher, long from, long to) {
     List<Seen> seen = new ArrayList<>();
     fetcher.read(
         PARTITION.partition(),
@@ -157,7 +158,7 @@ class BatchFetcherIT {
         to,
         PATIENCE,
         batch -> {
-          for (Block.Events at = batch.open(); batch.events() > 0 && at.next(); ) {
+          for (EventBatch.Events at = batch.open(); batch.events() > 0 && at.next(); ) {
             ByteBuffer key = copy(at.buffer(), at.keyStart(), at.keyLength());
             ByteBuffer value = copy(at.buffer(), at.valueStart(), at.valueLength());
             seen.add(new Seen(at.offset(), batch.timestampMs(), key, value));

@@ -11,7 +11,7 @@ class ClassListTest {
   void listsWhatANodeUsesAndLeavesOutTheOtherCommands() throws IOException {
     assertThat(ClassList.reachableFrom(RunCommand.class))
         .contains(
-            "dev/weir/engine/Node",
+            "dev/weir/engine/node/Node",
             "org/apache/kafka/common/message/FetchResponseData",
             "org/eclipse/jetty/server/Server",
             "java/util/concurrent/ConcurrentLinkedQueue")

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.InstallDirectory;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Files;
@@ -26,7 +26,8 @@ class HotCodeTest {
   @Test
   void everyNameInTheCompilerDirectivesMatchesAMethod() throws IOException {
     String directives =
-        Files.readString(Home.path().resolve("cli/hot-code.json")).replaceAll("//.*", "");
+        Files.readString(InstallDirectory.path().resolve("cli/hot-code.json"))
+            .replaceAll("//.*", "");
     List<String> names = NAME.matcher(directives).results().map(m -> m.group(1)).toList();
 
     assertThat(names).isNotEmpty();

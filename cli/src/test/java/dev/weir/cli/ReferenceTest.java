@@ -3,7 +3,7 @@ package dev.weir.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.InstallDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -42,7 +42,7 @@ class ReferenceTest {
   }
 
   private static String read(String file) throws IOException {
-    return Files.readString(Home.path().resolve(file));
+    return Files.readString(InstallDirectory.path().resolve(file));
   }
 
   private static List<String> find(String regex, String text) {

@@ -1,19 +1,19 @@
 package dev.weir.core;
 
-import dev.weir.core.control.Plans;
+import dev.weir.core.control.SamplePlans;
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -27,15 +27,15 @@ public final class Toy {
   public static final long WINDOW_MS = 10_000;
   public static final long FIRST_MS = 1_800_000_000_000L;
   public static final long CAP = 1_000_000;
-  public static final Layout LAYOUT = layout(WINDOW_MS);
+  public static final CompiledJob LAYOUT = layout(WINDOW_MS);
 
   private Toy() {}
 
-  public static Layout layout(long windowMs) {
+  public static CompiledJob layout(long windowMs) {
     Measure sum = Measure.of("sum", new Aggregate(0, Condition.ALWAYS));
     Query query = new Query("toy", List.of(), Condition.ALWAYS, List.of(sum), 0.01, 0.95, 2000);
     List<Field> fields = List.of(Field.integer("offset", 0, CAP));
-    return new Layout(
+    return new CompiledJob(
         new Job(
             "toy",
             "toy",
@@ -62,35 +62,36 @@ public final class Toy {
     return (double) LongStream.range(from, to).sum();
   }
 
-  public static Scanner.Setup scanning(Layout layout) {
-    return new Scanner.Setup(layout, new OffsetDecoder(), 1, 1, (partition, offset, why) -> {});
+  public static BatchScanner.Setup scanning(CompiledJob layout) {
+    return new BatchScanner.Setup(
+        layout, new OffsetDecoder(), 1, 1, (partition, offset, why) -> {});
   }
 
-  public static Block block(long from, long to, long timestampMs) {
+  public static EventBatch block(long from, long to, long timestampMs) {
     return new Offsets(from, to, timestampMs, (int) (to - from));
   }
 
   /** An offset that is not an event. */
-  public static Block marker(long offset, long timestampMs) {
+  public static EventBatch marker(long offset, long timestampMs) {
     return new Offsets(offset, offset + 1, timestampMs, 0);
   }
 
   /** The exact partial of spans in which every offset is an event. It is its own source. */
-  public static Partial partial(long id, long windowMs, Span... spans) {
+  public static Partial partial(long id, long windowMs, OffsetSpan... spans) {
     return partial(new Partial.Header(id, id, windowMs, List.of(spans)));
   }
 
   public static Partial partial(Partial.Header header) {
-    Scanner scanner = new Scanner(scanning(LAYOUT));
-    scanner.begin(header.windowMs(), 1, new Plans(LAYOUT, 1));
-    for (Span span : header.spans()) {
+    BatchScanner scanner = new BatchScanner(scanning(LAYOUT));
+    scanner.begin(header.windowMs(), 1, new SamplePlans(LAYOUT, 1));
+    for (OffsetSpan span : header.spans()) {
       scanner.read(span.partition(), block(span.from(), span.to(), header.windowMs()), true);
     }
     return scanner.finish(header).partials().get(0);
   }
 
   private record Offsets(long baseOffset, long nextOffset, long timestampMs, int events)
-      implements Block {
+      implements EventBatch {
     @Override
     public Events open() {
       return new Walk(baseOffset, nextOffset);
@@ -98,7 +99,7 @@ public final class Toy {
   }
 
   /** Passes each offset off as the place of a value, so that no bytes are needed. */
-  private static final class Walk implements Block.Events {
+  private static final class Walk implements EventBatch.Events {
     private final byte[] padding = new byte[Decoder.PADDING];
     private final long end;
     private long offset;

@@ -18,7 +18,9 @@ public final class CpuLimit {
   /** Long enough that one merge or one compilation does not look like an overload. */
   private static final double OVERHEAD_HALF_LIFE_S = 4;
 
-  /** Shedding cannot make a cold JVM compile less, so lanes are never squeezed beyond this. */
+  /**
+   * Shedding cannot make a cold JVM compile less, so reader threads are never squeezed beyond this.
+   */
   private static final double MOST_OVERHEAD = 0.4;
 
   private static final Path CGROUPS = Path.of("/sys/fs/cgroup");
@@ -26,7 +28,7 @@ public final class CpuLimit {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final double asked;
-  private final AtomicLong laneCpuNs = new AtomicLong();
+  private final AtomicLong readerThreadCpuNs = new AtomicLong();
   private final AtomicLong backgroundCpuNs = new AtomicLong();
   private volatile double granted = granted();
   private volatile double overhead;
@@ -41,16 +43,19 @@ public final class CpuLimit {
    *
    * @param asked the most that the process may use, or infinity for all that it is granted
    */
-  CpuLimit(double asked) {
+  public CpuLimit(double asked) {
     this.asked = asked;
   }
 
-  /** Notes CPU time that a lane has used. */
+  /** Notes CPU time that a reader thread has used. */
   public void spentReading(long cpuNs) {
-    laneCpuNs.addAndGet(cpuNs);
+    readerThreadCpuNs.addAndGet(cpuNs);
   }
 
-  /** Notes CPU time used by work that gives way to all else, and so takes nothing from lanes. */
+  /**
+   * Notes CPU time used by work that gives way to all else, and so takes nothing from reader
+   * threads.
+   */
   public void spentInBackground(long cpuNs) {
     backgroundCpuNs.addAndGet(cpuNs);
   }
@@ -65,7 +70,7 @@ public final class CpuLimit {
   }
 
   /** Call about once a second. */
-  void measure() {
+  public void measure() {
     long nowNs = System.nanoTime();
     long totalNs = system.getProcessCpuTime();
     double elapsedNs = (double) (nowNs - measuredNs);
@@ -73,7 +78,7 @@ public final class CpuLimit {
     long backgroundNs = backgroundCpuNs.get();
     usedInForeground = used - (double) (backgroundNs - measuredBackgroundNs) / elapsedNs;
     measuredBackgroundNs = backgroundNs;
-    double others = Math.min(cpus(), usedInForeground - laneCpuNs.getAndSet(0) / elapsedNs);
+    double others = Math.min(cpus(), usedInForeground - readerThreadCpuNs.getAndSet(0) / elapsedNs);
     double kept = Math.pow(0.5, elapsedNs / 1e9 / OVERHEAD_HALF_LIFE_S);
     overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
     measuredNs = nowNs;
@@ -81,12 +86,12 @@ public final class CpuLimit {
   }
 
   /** Looks again at what the system grants, which can change under a running process. */
-  void recheck() {
+  public void recheck() {
     granted = granted();
   }
 
   /** The cores that are left for reading. */
-  public double forLanes() {
+  public double forReaderThreads() {
     return cpus() - overhead;
   }
 
@@ -99,7 +104,7 @@ public final class CpuLimit {
     return Math.min(asked, granted);
   }
 
-  double used() {
+  public double used() {
     return used;
   }
 

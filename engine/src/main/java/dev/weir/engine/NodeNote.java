@@ -1,12 +1,12 @@
 package dev.weir.engine;
 
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.util.Optional;
 
 /** Something that a node says once on the status topic, between its {@link NodeStatus} reports. */
 public record NodeNote(String node, Kind kind, String text) {
 
-  static final int LONGEST_TEXT = 400;
+  public static final int LONGEST_TEXT = 400;
 
   /** What happened. */
   public enum Kind {
@@ -20,7 +20,7 @@ public record NodeNote(String node, Kind kind, String text) {
 
   /** Empty for any other record of the status topic. */
   public static Optional<NodeNote> parse(byte[] json) {
-    return Json.parse(json, NodeNote.class)
+    return JsonRecords.parse(json, NodeNote.class)
         .filter(note -> note.node != null && note.kind != null && note.text != null)
         .filter(note -> note.node.length() <= LONGEST_TEXT && note.text.length() <= LONGEST_TEXT);
   }

@@ -1,6 +1,6 @@
 package dev.weir.engine;
 
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,7 +47,7 @@ public record NodeStatus(
 
   /** Empty for anything else that somebody has written to the status topic. */
   public static Optional<NodeStatus> parse(byte[] json) {
-    return Json.parse(json, NodeStatus.class).filter(NodeStatus::isWhole);
+    return JsonRecords.parse(json, NodeStatus.class).filter(NodeStatus::isWhole);
   }
 
   private boolean isWhole() {

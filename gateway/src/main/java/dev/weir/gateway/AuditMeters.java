@@ -3,12 +3,12 @@ package dev.weir.gateway;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.gateway.store.Audit;
-import dev.weir.gateway.store.Audit.Score;
-import dev.weir.gateway.store.Audit.Slice;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.CoverageAudit;
+import dev.weir.gateway.store.CoverageAudit.Score;
+import dev.weir.gateway.store.CoverageAudit.Slice;
+import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.Unanswerable;
-import dev.weir.gateway.store.Window;
+import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -41,13 +41,13 @@ final class AuditMeters implements MeterBinder {
 
   private record Scope(Query query, long rangeMs) {}
 
-  private final Store store;
+  private final ResultStore store;
 
   // One scrape reads each audit many times.
-  private final Map<Scope, Optional<Audit>> audits = new HashMap<>();
+  private final Map<Scope, Optional<CoverageAudit>> audits = new HashMap<>();
   private long version = -1;
 
-  AuditMeters(Store store) {
+  AuditMeters(ResultStore store) {
     this.store = store;
   }
 
@@ -58,9 +58,9 @@ final class AuditMeters implements MeterBinder {
           (range, ms) -> {
             Scope scope = new Scope(query, ms);
             bindBases(meters, scope, range);
-            bindMeasures(meters, scope, range, Audit::byMeasure);
+            bindMeasures(meters, scope, range, CoverageAudit::byMeasure);
           });
-      bindMeasures(meters, new Scope(query, RANGES_MS.get("24h")), "recent", Audit::recent);
+      bindMeasures(meters, new Scope(query, RANGES_MS.get("24h")), "recent", CoverageAudit::recent);
     }
   }
 
@@ -75,7 +75,7 @@ final class AuditMeters implements MeterBinder {
       MeterRegistry meters,
       Scope scope,
       String range,
-      Function<Audit, Map<String, Map<Slice, Score>>> part) {
+      Function<CoverageAudit, Map<String, Map<Slice, Score>>> part) {
     for (Measure measure : scope.query.measures()) {
       for (Slice slice : Slice.values()) {
         bind(
@@ -103,7 +103,7 @@ final class AuditMeters implements MeterBinder {
   }
 
   /** Empty while the gateway is starting. */
-  private synchronized Optional<Audit> audit(Scope scope) {
+  private synchronized Optional<CoverageAudit> audit(Scope scope) {
     if (!store.ready()) {
       return Optional.empty();
     }
@@ -114,9 +114,9 @@ final class AuditMeters implements MeterBinder {
     return audits.computeIfAbsent(scope, this::workOut);
   }
 
-  private Optional<Audit> workOut(Scope scope) {
+  private Optional<CoverageAudit> workOut(Scope scope) {
     try {
-      long toMs = store.latest(scope.query).map(Window::endMs).orElse(0L);
+      long toMs = store.latest(scope.query).map(WindowResult::endMs).orElse(0L);
       return Optional.of(store.audit(scope.query, toMs - scope.rangeMs, toMs));
     } catch (Unanswerable e) {
       return Optional.empty();

@@ -2,17 +2,17 @@ package dev.weir.gateway;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.gateway.auth.Tokens;
-import dev.weir.gateway.health.Cluster;
-import dev.weir.gateway.http.Listener;
+import dev.weir.gateway.auth.TokenVerifier;
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.http.ApiDataSource;
+import dev.weir.gateway.http.HttpListener;
 import dev.weir.gateway.http.MonitoringPort;
 import dev.weir.gateway.http.Router;
-import dev.weir.gateway.http.Source;
-import dev.weir.gateway.log.Follower;
 import dev.weir.gateway.log.HealthFollower;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.log.StoreFollower;
+import dev.weir.gateway.store.ResultStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetAddress;
@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's HTTP port. From the start it serves health, metrics and the dashboard's files. Once told
- * to {@link #serve} a job it also follows that job's results into a {@link Store}, and answers from
- * there. It writes only sums that it could do without, so any number can run, and any can die.
+ * to {@link #serve} a job it also follows that job's results into a {@link ResultStore}, and
+ * answers from there. It writes only sums that it could do without, so any number can run, and any
+ * can die.
  */
 public final class Gateway implements AutoCloseable {
 
@@ -50,8 +51,8 @@ public final class Gateway implements AutoCloseable {
   public record Options(
       String host,
       OptionalInt port,
-      Optional<Listener.Tls> tls,
-      Optional<Tokens> tokens,
+      Optional<HttpListener.Tls> tls,
+      Optional<TokenVerifier> tokens,
       Optional<URI> demoControl,
       Optional<Currency> currency,
       long historyBytes,
@@ -80,17 +81,17 @@ public final class Gateway implements AutoCloseable {
   private final Options options;
   private final PrometheusMeterRegistry meters;
   private final Router router;
-  private final Listener listener;
-  private volatile Listener monitoring;
+  private final HttpListener listener;
+  private volatile HttpListener monitoring;
   private final String urlHost;
-  private volatile Follower follower;
+  private volatile StoreFollower follower;
   private volatile HealthFollower healthFollower;
 
   private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
     this.options = options;
     this.meters = meters;
     router = new Router(options.tokens(), options.demoControl(), options.currency(), meters);
-    listener = new Listener(address, options.port(), options.tls(), router);
+    listener = new HttpListener(address, options.port(), options.tls(), router);
     String host = address.isAnyLocalAddress() ? "localhost" : options.host();
     urlHost = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
   }
@@ -133,20 +134,21 @@ public final class Gateway implements AutoCloseable {
    * @param alone whether the process has no other role, and so nothing better to do until then
    */
   public void serve(
-      KafkaSettings kafka, Job job, Charter charter, LongSupplier clock, boolean alone) {
-    Store store = new Store(job, charter.shards(), charter.firstWindowMs(), options.historyBytes());
-    Cluster cluster = new Cluster();
+      KafkaSettings kafka, Job job, JobManifest manifest, LongSupplier clock, boolean alone) {
+    ResultStore store =
+        new ResultStore(job, manifest.shards(), manifest.firstWindowMs(), options.historyBytes());
+    ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
-    follower = new Follower(kafka, store, cluster, cpus, router::wake);
-    serve(new Source(store, cluster, follower::current, clock), PATIENCE);
+    follower = new StoreFollower(kafka, store, cluster, cpus, router::wake);
+    serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
     healthFollower = new HealthFollower(kafka, job, cluster, clock);
     healthFollower.start();
   }
 
-  void serve(Source source, Duration patience) {
+  void serve(ApiDataSource source, Duration patience) {
     router.serve(source, patience);
-    Store store = source.store();
+    ResultStore store = source.store();
     Gauge.builder("weir.gateway.history.bytes", store::bytes).register(meters);
     Gauge.builder("weir.gateway.rebuilding", () -> store.rebuilding() ? 1 : 0).register(meters);
     Gauge.builder("weir.gateway.ready", () -> store.ready() ? 1 : 0)

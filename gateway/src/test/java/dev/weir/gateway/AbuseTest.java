@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -34,7 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Whatever one client does, on real sockets, the others are still served. */
 class AbuseTest {
 
-  private static final Tokens.Parties PARTIES = new Tokens.Parties(Optional.empty(), "weir");
+  private static final TokenVerifier.Parties PARTIES =
+      new TokenVerifier.Parties(Optional.empty(), "weir");
 
   /** Shorter than the server's idle timeout, which must not be what saves a test. */
   private static final int PATIENCE_MS = 15_000;
@@ -50,9 +51,9 @@ class AbuseTest {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
     long expiresMs = System.currentTimeMillis() + 3_600_000;
     var one = Map.of("campaign_id", Set.of("c1"));
-    honest = Tokens.sign(secret, PARTIES, new Access(true, one, false, expiresMs));
-    greedy = Tokens.sign(secret, PARTIES, new Access(true, Map.of(), false, expiresMs));
-    served = new Served(Served.options(Tokens.signedWith(secret, PARTIES), null)).serve(log);
+    honest = TokenVerifier.sign(secret, PARTIES, new Access(true, one, false, expiresMs));
+    greedy = TokenVerifier.sign(secret, PARTIES, new Access(true, Map.of(), false, expiresMs));
+    served = new Served(Served.options(TokenVerifier.signedWith(secret, PARTIES), null)).serve(log);
     Log.Draft window = log.window(0, 0);
     for (int campaign = 0; campaign < 6000; campaign++) {
       window.row("c" + campaign, "east", 1);

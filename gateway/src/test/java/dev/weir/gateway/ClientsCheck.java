@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,11 +45,14 @@ class ClientsCheck {
   @BeforeEach
   void start() throws Exception {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
-    var parties = new Tokens.Parties(Optional.empty(), "weir");
+    var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
     long nowMs = System.currentTimeMillis();
-    token = Tokens.sign(secret, parties, new Access(true, Map.of(), true, nowMs + 3_600_000));
+    token =
+        TokenVerifier.sign(secret, parties, new Access(true, Map.of(), true, nowMs + 3_600_000));
     scene = new Scene();
-    served = new Served(Served.options(Tokens.signedWith(secret, parties), null)).serve(scene.log);
+    served =
+        new Served(Served.options(TokenVerifier.signedWith(secret, parties), null))
+            .serve(scene.log);
     scene.playOn(served);
     Incident.NODE_DEAD.stage(served, scene.log);
     Log.Draft awkward = scene.log.window(Scene.WINDOWS, 0);

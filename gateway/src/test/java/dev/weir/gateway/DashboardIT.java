@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -297,12 +297,12 @@ class DashboardIT {
   @Test
   void asksForATokenAndThenShowsOnlyWhatItCovers(@TempDir Path folder) throws Exception {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
-    var parties = new Tokens.Parties(Optional.empty(), "weir");
+    var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
     var only = Map.of("campaign_id", Set.of("c0042"));
     long expiresMs = System.currentTimeMillis() + 3_600_000;
-    String token = Tokens.sign(secret, parties, new Access(true, only, false, expiresMs));
+    String token = TokenVerifier.sign(secret, parties, new Access(true, only, false, expiresMs));
     served.close();
-    served = new Served(Served.options(Tokens.signedWith(secret, parties), scene.demo()));
+    served = new Served(Served.options(TokenVerifier.signedWith(secret, parties), scene.demo()));
     play("/");
     see("h1", "Sign in");
 

@@ -1,8 +1,8 @@
 package dev.weir.gateway;
 
-import dev.weir.engine.CloseReport;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.NodeStatus;
+import dev.weir.engine.WindowCloseReport;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.KafkaState;
 import java.util.List;
@@ -100,8 +100,9 @@ enum Incident {
         }
       }
       if (agoMs == 10_000 && this == NODE_DEAD) {
-        var read = new CloseReport.Read(0, 4, 0, 5, 60L);
-        served.cluster.add(new CloseReport("node-0", nowMs - agoMs, List.of(read), 90L, List.of()));
+        var read = new WindowCloseReport.Read(0, 4, 0, 5, 60L);
+        served.cluster.add(
+            new WindowCloseReport("node-0", nowMs - agoMs, List.of(read), 90L, List.of()));
       }
     }
     if (this == NODE_STOPPED) {

@@ -5,10 +5,10 @@ import static dev.weir.gateway.Log.WINDOW;
 import static dev.weir.gateway.Log.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.engine.kafka.Json;
-import dev.weir.gateway.log.Groups;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
-import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.ShardResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -28,7 +28,7 @@ class JunkTest {
         served.add(log.window(0, 0).row("c1", "east", 5).commit());
         Mutator mutator = new Mutator(seed);
         for (int nth = 1; nth < 300; nth++) {
-          for (Result result : damaged(log, nth, mutator)) {
+          for (ShardResult result : damaged(log, nth, mutator)) {
             served.add(result);
             accepted++;
           }
@@ -44,10 +44,10 @@ class JunkTest {
     assertThat(accepted).as("some got past the parser, and not all").isBetween(1, 290 * ROUNDS);
   }
 
-  private static List<Result> damaged(Log log, int nth, Mutator mutator) {
+  private static List<ShardResult> damaged(Log log, int nth, Mutator mutator) {
     List<byte[]> records =
         log.window(nth, 0).row("c1", "east", bound(9, 8, 11), 3, 1, "accuracy").records();
-    ResultParser parser = new ResultParser(Log.JOB, false, 0, new Groups());
+    ResultParser parser = new ResultParser(Log.JOB, false, 0, new GroupInterner());
     for (int index = 0; index < records.size(); index++) {
       byte[] json = index == nth % 2 ? mutator.damage(records.get(index)) : records.get(index);
       try {
@@ -63,11 +63,11 @@ class JunkTest {
   void damagedStatusReportsNeverBreakTheClusterViewOrHideARealNode() throws Exception {
     try (Served served = Served.open(new Log(1))) {
       long nowMs = System.currentTimeMillis();
-      served.cluster.offer(Json.write(Scene.status(0, nowMs, false)), nowMs);
+      served.cluster.offer(JsonRecords.write(Scene.status(0, nowMs, false)), nowMs);
       Random random = new Random(1);
       for (int seed = 0; seed < 500 * ROUNDS; seed++) {
         long timeMs = nowMs + random.nextInt(4000);
-        byte[] report = Json.write(Scene.status(10, timeMs, true));
+        byte[] report = JsonRecords.write(Scene.status(10, timeMs, true));
         served.cluster.offer(new Mutator(random.nextLong()).damage(report), timeMs);
       }
 

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jwt.SignedJWT;
 import dev.weir.gateway.auth.SignIn;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -72,12 +72,12 @@ class KeycloakCheck {
   private Gateway.Options options(Keycloak provider, URI dashboard) throws IOException {
     Path secret = Files.writeString(folder.resolve("secret"), "dashboard-secret\n");
     var client = new SignIn.Client("weir-dashboard", Optional.of(secret), dashboard, "");
-    var parties = new Tokens.Parties(Optional.empty(), "weir", Optional.of("groups"));
+    var parties = new TokenVerifier.Parties(Optional.empty(), "weir", Optional.of("groups"));
     return new Gateway.Options(
         "127.0.0.1",
         OptionalInt.of(dashboard.getPort()),
         Optional.empty(),
-        Optional.of(Tokens.issuedBy(provider.issuer(REALM), parties, Optional.of(client))),
+        Optional.of(TokenVerifier.issuedBy(provider.issuer(REALM), parties, Optional.of(client))),
         Optional.empty(),
         Optional.empty(),
         Long.MAX_VALUE,

@@ -2,12 +2,12 @@ package dev.weir.gateway;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.engine.kafka.Json;
-import dev.weir.gateway.log.Groups;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
-import dev.weir.gateway.store.Cursor;
-import dev.weir.gateway.store.Result;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.ShardResult;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,11 +30,11 @@ public final class Log {
   /** 2027-01-15T08:00:00Z. */
   public static final long START = 1_800_000_000_000L;
 
-  public static final long WINDOW = JOB.windowMs();
+  public static final long WINDOW = JOB.windowLengthMs();
 
   private final long firstMs;
   private final long[] nextOffsets;
-  private final Groups groups = new Groups();
+  private final GroupInterner groups = new GroupInterner();
 
   public Log(int shards) {
     this(shards, START);
@@ -54,9 +54,9 @@ public final class Log {
   }
 
   /** A store that has read this log from its start. */
-  public Store store(long budgetBytes) {
-    Store store = new Store(JOB, nextOffsets.length, firstMs, budgetBytes);
-    store.loaded(Cursor.start(nextOffsets.length), 0);
+  public ResultStore store(long budgetBytes) {
+    ResultStore store = new ResultStore(JOB, nextOffsets.length, firstMs, budgetBytes);
+    store.loaded(ResultsCursor.start(nextOffsets.length), 0);
     return store;
   }
 
@@ -168,21 +168,21 @@ public final class Log {
       return this;
     }
 
-    public Result commit() {
+    public ShardResult commit() {
       return commitAfter(400);
     }
 
     /** Commits this long after the window's end. */
-    public Result commitAfter(long delayMs) {
+    public ShardResult commitAfter(long delayMs) {
       return commit(false, delayMs);
     }
 
     /** Commits it to the recounts topic instead. */
-    public Result recount() {
+    public ShardResult recount() {
       return commit(true, 600_000);
     }
 
-    private Result commit(boolean recount, long delayMs) {
+    private ShardResult commit(boolean recount, long delayMs) {
       ResultParser parser = new ResultParser(JOB, recount, shard, groups);
       try {
         for (byte[] json : records()) {
@@ -197,7 +197,7 @@ public final class Log {
 
     public List<byte[]> records() {
       return Stream.concat(rows.stream(), Stream.of(with("rows", rows.size()).window))
-          .map(Json::write)
+          .map(JsonRecords::write)
           .toList();
     }
   }

@@ -2,7 +2,7 @@ package dev.weir.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -21,7 +21,8 @@ class MonitoringPortTest {
   @Test
   void servesHealthAndMetricsWithoutATokenAndNothingElse() throws Exception {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
-    Tokens tokens = Tokens.signedWith(secret, new Tokens.Parties(Optional.empty(), "weir"));
+    TokenVerifier tokens =
+        TokenVerifier.signedWith(secret, new TokenVerifier.Parties(Optional.empty(), "weir"));
     try (Served served = new Served(Served.options(tokens, null))) {
       int port = served.gateway.openMonitoringPort("127.0.0.1", 0);
 

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
-import dev.weir.gateway.store.Location;
-import dev.weir.gateway.store.Result;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.auth.TokenVerifier;
+import dev.weir.gateway.store.ResultLocation;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,17 +34,19 @@ class OldRangesTest {
   private static final int QUARTER = 90;
   private static final int FLOOD = 40;
   private static final int WINDOWS = (FLOOD + 8) * QUARTER;
-  private static final Tokens.Parties PARTIES = new Tokens.Parties(Optional.empty(), "weir");
+  private static final TokenVerifier.Parties PARTIES =
+      new TokenVerifier.Parties(Optional.empty(), "weir");
 
   @TempDir Path folder;
 
   @Test
   void aCallerWithManyOfThemTakesTurnsWithOneWhoHasOne() throws Exception {
     Log log = new Log(1);
-    Store store = log.store(Long.MAX_VALUE);
-    Map<Location, Result> kafka = new HashMap<>();
+    ResultStore store = log.store(Long.MAX_VALUE);
+    Map<ResultLocation, ShardResult> kafka = new HashMap<>();
     for (int nth = 0; nth < WINDOWS; nth++) {
-      Result result = log.window(nth, 0).row("greedy", "east", 1).row("modest", "east", 2).commit();
+      ShardResult result =
+          log.window(nth, 0).row("greedy", "east", 1).row("modest", "east", 2).commit();
       kafka.put(result.location(), result);
       store.add(result);
     }
@@ -61,7 +63,8 @@ class OldRangesTest {
         });
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
     ExecutorService clients = Executors.newCachedThreadPool();
-    try (Served served = new Served(Served.options(Tokens.signedWith(secret, PARTIES), null))) {
+    try (Served served =
+        new Served(Served.options(TokenVerifier.signedWith(secret, PARTIES), null))) {
       served.serve(store, Duration.ofMinutes(1));
       List<Future<Served.Answer>> flood = new ArrayList<>();
       for (int nth = 0; nth < FLOOD; nth++) {
@@ -97,7 +100,7 @@ class OldRangesTest {
       throws Exception {
     var only = Map.of("campaign_id", Set.of(campaign));
     long expiresMs = System.currentTimeMillis() + 3_600_000;
-    String token = Tokens.sign(secret, PARTIES, new Access(true, only, false, expiresMs));
+    String token = TokenVerifier.sign(secret, PARTIES, new Access(true, only, false, expiresMs));
     String path = Served.PACING + "totals?from=" + (START + fromWindow * WINDOW);
     return served.get(path, "Authorization", "Bearer " + token);
   }

@@ -5,10 +5,10 @@ import static dev.weir.gateway.Log.exact;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.weir.engine.CloseReport;
-import dev.weir.engine.CloseReport.Commit;
-import dev.weir.engine.CloseReport.Read;
 import dev.weir.engine.NodeStatus;
+import dev.weir.engine.WindowCloseReport;
+import dev.weir.engine.WindowCloseReport.Commit;
+import dev.weir.engine.WindowCloseReport.Read;
 import dev.weir.gateway.health.KafkaState;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -83,10 +83,10 @@ final class Scene implements AutoCloseable {
     long slowMs = endMs == Log.JOB.windowOf(startedMs) - (WINDOWS - 16) * Log.WINDOW ? 2200 : 0;
     List<Read> reads = List.of(new Read(0, 3, 0, 5, 60L), new Read(1, 1, 0, 1, 45L));
     var commit = new Commit(0, 1, null, 210 + slowMs, 300 + slowMs, 400 + slowMs);
-    served.cluster.add(new CloseReport("node-0", endMs, reads, 110L, List.of(commit)));
+    served.cluster.add(new WindowCloseReport("node-0", endMs, reads, 110L, List.of(commit)));
     if (secondNodeLives) {
       reads = List.of(new Read(1, 1, 0, 3, 50L), new Read(2, 1, 0, 4, 80 + slowMs));
-      served.cluster.add(new CloseReport("node-1", endMs, reads, 130 + slowMs, List.of()));
+      served.cluster.add(new WindowCloseReport("node-1", endMs, reads, 130 + slowMs, List.of()));
     }
   }
 

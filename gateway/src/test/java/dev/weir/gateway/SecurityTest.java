@@ -18,8 +18,8 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.weir.core.job.SetupException;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
-import dev.weir.gateway.http.Listener;
+import dev.weir.gateway.auth.TokenVerifier;
+import dev.weir.gateway.http.HttpListener;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -47,7 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityTest {
 
-  private static final Tokens.Parties PARTIES = new Tokens.Parties(Optional.of("kestrel"), "weir");
+  private static final TokenVerifier.Parties PARTIES =
+      new TokenVerifier.Parties(Optional.of("kestrel"), "weir");
   private static final Map<String, Set<String>> MINE = Map.of("campaign_id", Set.of("mine"));
   private static final String THEIR_SPEND = "777777";
 
@@ -62,7 +63,9 @@ class SecurityTest {
   void start() throws IOException {
     secret = Files.writeString(folder.resolve("secret"), "s".repeat(32) + "\n");
     served =
-        new Served(Served.options(Tokens.signedWith(secret, PARTIES), URI.create("http://[::1]:1")))
+        new Served(
+                Served.options(
+                    TokenVerifier.signedWith(secret, PARTIES), URI.create("http://[::1]:1")))
             .serve(log);
     long theirs = Long.parseLong(THEIR_SPEND);
     served.add(
@@ -84,7 +87,7 @@ class SecurityTest {
   }
 
   private String[] bearer(Access access) {
-    return bearer(Tokens.sign(secret, PARTIES, access));
+    return bearer(TokenVerifier.sign(secret, PARTIES, access));
   }
 
   private static String[] bearer(String token) {
@@ -195,7 +198,8 @@ class SecurityTest {
   @Test
   void refusesTokensThatAreForgedExpiredEndlessOrMeantForAnother() throws Exception {
     Access all = new Access(true, Map.of(), true, tomorrowMs);
-    JWTClaimsSet claims = SignedJWT.parse(Tokens.sign(secret, PARTIES, all)).getJWTClaimsSet();
+    JWTClaimsSet claims =
+        SignedJWT.parse(TokenVerifier.sign(secret, PARTIES, all)).getJWTClaimsSet();
     SignedJWT endless =
         new SignedJWT(
             new JWSHeader(JWSAlgorithm.HS256),
@@ -207,10 +211,12 @@ class SecurityTest {
             "nonsense",
             new PlainJWT(claims).serialize(),
             endless.serialize(),
-            Tokens.sign(Files.writeString(folder.resolve("other"), "o".repeat(32)), PARTIES, all),
-            Tokens.sign(secret, new Tokens.Parties(Optional.of("kestrel"), "billing"), all),
-            Tokens.sign(secret, new Tokens.Parties(Optional.empty(), "weir"), all),
-            Tokens.sign(
+            TokenVerifier.sign(
+                Files.writeString(folder.resolve("other"), "o".repeat(32)), PARTIES, all),
+            TokenVerifier.sign(
+                secret, new TokenVerifier.Parties(Optional.of("kestrel"), "billing"), all),
+            TokenVerifier.sign(secret, new TokenVerifier.Parties(Optional.empty(), "weir"), all),
+            TokenVerifier.sign(
                 secret,
                 PARTIES,
                 new Access(true, Map.of(), true, System.currentTimeMillis() - 1000)))) {
@@ -225,13 +231,14 @@ class SecurityTest {
     RSAKey key = new RSAKeyGenerator(2048).generate();
     Path jwks = Files.writeString(folder.resolve("jwks"), new JWKSet(key).toString(true));
     Access access = new Access(true, MINE, false, tomorrowMs / 1000 * 1000);
-    JWTClaimsSet claims = SignedJWT.parse(Tokens.sign(secret, PARTIES, access)).getJWTClaimsSet();
+    JWTClaimsSet claims =
+        SignedJWT.parse(TokenVerifier.sign(secret, PARTIES, access)).getJWTClaimsSet();
     SignedJWT genuine = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims);
     genuine.sign(new RSASSASigner(key));
     SignedJWT confused = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
     confused.sign(new MACSigner(key.toPublicKey().getEncoded()));
 
-    Tokens tokens = Tokens.verifiedBy(jwks, PARTIES);
+    TokenVerifier tokens = TokenVerifier.verifiedBy(jwks, PARTIES);
 
     assertThat(tokens.verify(genuine.serialize())).contains(access);
     assertThat(tokens.verify(confused.serialize())).isEmpty();
@@ -273,7 +280,7 @@ class SecurityTest {
     Path password = Files.writeString(folder.resolve("password"), "hunter22\n");
 
     try (Served https =
-        new Served(options("127.0.0.1", Optional.of(new Listener.Tls(keystore, password))))
+        new Served(options("127.0.0.1", Optional.of(new HttpListener.Tls(keystore, password))))
             .serve(log)) {
       String url = https.gateway.url() + "/api/job";
       assertThat(status(client, url)).isEqualTo(200);
@@ -281,7 +288,9 @@ class SecurityTest {
           .isInstanceOf(IOException.class);
     }
     assertThatThrownBy(
-            () -> new Served(options("127.0.0.1", Optional.of(new Listener.Tls(keystore, secret)))))
+            () ->
+                new Served(
+                    options("127.0.0.1", Optional.of(new HttpListener.Tls(keystore, secret)))))
         .isInstanceOf(SetupException.class)
         .hasMessageNotContaining("ssss");
   }
@@ -291,7 +300,7 @@ class SecurityTest {
     return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
   }
 
-  private static Gateway.Options options(String host, Optional<Listener.Tls> tls) {
+  private static Gateway.Options options(String host, Optional<HttpListener.Tls> tls) {
     return new Gateway.Options(
         host, OptionalInt.of(0), tls, Optional.empty(), Optional.empty(), Optional.empty(), 1, 1);
   }

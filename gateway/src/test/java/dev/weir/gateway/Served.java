@@ -1,12 +1,12 @@
 package dev.weir.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.engine.kafka.Json;
-import dev.weir.gateway.auth.Tokens;
-import dev.weir.gateway.health.Cluster;
-import dev.weir.gateway.http.Source;
-import dev.weir.gateway.store.Result;
-import dev.weir.gateway.store.Store;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.gateway.auth.TokenVerifier;
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.http.ApiDataSource;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.BufferedReader;
@@ -37,10 +37,10 @@ final class Served implements AutoCloseable {
 
   final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final AtomicBoolean current = new AtomicBoolean(true);
-  final Cluster cluster = new Cluster();
+  final ClusterState cluster = new ClusterState();
   final Gateway gateway;
   volatile LongSupplier clock = System::currentTimeMillis;
-  private Store store;
+  private ResultStore store;
 
   Served(Gateway.Options options) {
     gateway = Gateway.start(options, meters);
@@ -50,7 +50,7 @@ final class Served implements AutoCloseable {
     return new Served(Gateway.Options.local(0)).serve(log);
   }
 
-  static Gateway.Options options(Tokens tokens, URI demo) {
+  static Gateway.Options options(TokenVerifier tokens, URI demo) {
     return new Gateway.Options(
         "127.0.0.1",
         OptionalInt.of(0),
@@ -66,20 +66,21 @@ final class Served implements AutoCloseable {
     return serve(log.store(Long.MAX_VALUE), Duration.ofMinutes(1));
   }
 
-  Served serve(Store from, Duration patience) {
+  Served serve(ResultStore from, Duration patience) {
     store = from;
-    gateway.serve(new Source(store, cluster, current::get, () -> clock.getAsLong()), patience);
+    gateway.serve(
+        new ApiDataSource(store, cluster, current::get, () -> clock.getAsLong()), patience);
     return this;
   }
 
-  void add(Result... results) {
-    for (Result result : results) {
+  void add(ShardResult... results) {
+    for (ShardResult result : results) {
       store.add(result);
     }
     gateway.wake();
   }
 
-  void recount(Result... recounts) {
+  void recount(ShardResult... recounts) {
     store.addRecount(recounts);
   }
 
@@ -151,7 +152,7 @@ final class Served implements AutoCloseable {
   }
 
   static JsonNode parse(String json) {
-    return Json.read(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+    return JsonRecords.read(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
   }
 
   @Override

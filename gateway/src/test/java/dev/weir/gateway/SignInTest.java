@@ -16,9 +16,9 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.gateway.auth.SignIn;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -85,7 +85,7 @@ class SignInTest {
     provider.createContext(
         path,
         exchange -> {
-          byte[] json = Json.write(answer.get());
+          byte[] json = JsonRecords.write(answer.get());
           exchange.getResponseHeaders().add("Content-Type", "application/json");
           exchange.sendResponseHeaders(200, json.length);
           exchange.getResponseBody().write(json);
@@ -96,8 +96,9 @@ class SignInTest {
   private Served gatewayOf(String address) {
     var client =
         new SignIn.Client("page", Optional.empty(), URI.create("https://weir.example/"), "");
-    var parties = new Tokens.Parties(Optional.empty(), "weir", Optional.of("groups"));
-    Tokens tokens = Tokens.issuedBy(URI.create(address), parties, Optional.of(client));
+    var parties = new TokenVerifier.Parties(Optional.empty(), "weir", Optional.of("groups"));
+    TokenVerifier tokens =
+        TokenVerifier.issuedBy(URI.create(address), parties, Optional.of(client));
     Served gateway = new Served(Served.options(tokens, null)).serve(log);
     gateway.add(log.window(0, 0).row("mine", "east", 1).commit());
     return gateway;

@@ -7,7 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.ShardResult;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -17,8 +17,8 @@ class StreamTest {
 
   private final Log log = new Log(2);
 
-  private Result[] window(int nth) {
-    return new Result[] {
+  private ShardResult[] window(int nth) {
+    return new ShardResult[] {
       log.window(nth, 0).row("c1", "east", nth).row("c2", "east", nth).commit(),
       log.window(nth, 1).row("c1", "west", nth).commit()
     };
@@ -49,9 +49,9 @@ class StreamTest {
   void resumesOnAnotherGatewayEvenOneThatIsBehind() throws Exception {
     try (Served first = Served.open(log);
         Served second = Served.open(log)) {
-      Result[] one = window(1);
-      Result[] zero = window(0);
-      Result[] two = window(2);
+      ShardResult[] one = window(1);
+      ShardResult[] zero = window(0);
+      ShardResult[] two = window(2);
       first.add(one);
       String id;
       try (var stream = first.subscribe("")) {

@@ -113,8 +113,8 @@ class ArchitectureTest {
   void theVerifierTakesTheJobAsDataAndSharesNoLogicWithTheEngine() {
     Pattern shared =
         Pattern.compile(
-            "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event|Decoder|Layout|Stratum)|query\\.(?!JobFile)"
-                + "|engine\\.(?!Charter|kafka\\.(Json|KafkaSettings|Topics)\\.)).*|.*Condition.*\\.test\\(.*");
+            "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile)"
+                + "|engine\\.(?!JobManifest|kafka\\.(JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
     noClasses()
         .that()
         .resideInAPackage("dev.weir.lab.verify..")

@@ -2,11 +2,13 @@ package dev.weir.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.job.Computation;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.Job;
+import dev.weir.query.format.ValueReader;
+import dev.weir.query.message.InvalidReasons;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +26,7 @@ final class ComputingDecoder implements Decoder, ValueReader {
   private final int[] inputs;
 
   // By field.
-  private final Computation[] computations;
+  private final FieldComputation[] computations;
   private final Object[] values;
   private final String[] failures;
   private final byte[][] texts;
@@ -37,7 +39,9 @@ final class ComputingDecoder implements Decoder, ValueReader {
     fields = job.fields();
     first = job.members().size();
     computations =
-        fields.stream().map(field -> field.computation().orElse(null)).toArray(Computation[]::new);
+        fields.stream()
+            .map(field -> field.computation().orElse(null))
+            .toArray(FieldComputation[]::new);
     inputs =
         Arrays.stream(computations, first, computations.length)
             .flatMap(computation -> computation.formula().inputs().stream())
@@ -82,7 +86,7 @@ final class ComputingDecoder implements Decoder, ValueReader {
     for (int field = first; field < values.length; field++) {
       if (failures[field] != null && computations[field].needed().test(into)) {
         failed = field;
-        return Reasons.uncomputable(fields.get(field));
+        return InvalidReasons.uncomputable(fields.get(field));
       }
     }
     return null;
@@ -136,6 +140,9 @@ final class ComputingDecoder implements Decoder, ValueReader {
       Field read = fields.get(input);
       found.add(read.name() + " = " + read.literal(Objects.toString(values[input], null)));
     }
-    return Reasons.value(found.toString()) + " (" + Reasons.value(failures[failed]) + ")";
+    return InvalidReasons.value(found.toString())
+        + " ("
+        + InvalidReasons.value(failures[failed])
+        + ")";
   }
 }

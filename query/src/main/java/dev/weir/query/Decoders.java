@@ -3,8 +3,8 @@ package dev.weir.query;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
-import dev.weir.query.binary.BinaryValues;
-import dev.weir.query.json.NestedJson;
+import dev.weir.query.binary.BinaryFieldValidator;
+import dev.weir.query.json.NestedJsonReader;
 import java.util.stream.Stream;
 
 /**
@@ -17,9 +17,9 @@ public final class Decoders {
       job ->
           JsonDecoder.canRead(job)
               ? new JsonDecoder(job)
-              : new FullDecoder(job, new NestedJson(job.members()));
+              : new FullDecoder(job, new NestedJsonReader(job.members()));
 
-  private static final Format BINARY = job -> new FullDecoder(job, new BinaryValues(job));
+  private static final Format BINARY = job -> new FullDecoder(job, new BinaryFieldValidator(job));
 
   private Decoders() {}
 

@@ -17,13 +17,13 @@ final class EncodingSettings {
 
   private EncodingSettings() {}
 
-  static Encoding read(Setting file, List<Field> members) {
+  static Encoding read(JobFileSetting file, List<Field> members) {
     Encoding.Kind kind = file.find("format").map(EncodingSettings::kind).orElse(Encoding.Kind.JSON);
-    Optional<Setting> schema = file.find(SCHEMA);
-    Optional<Setting> registry = file.find("registry");
-    Optional<Setting> message = file.find("message");
+    Optional<JobFileSetting> schema = file.find(SCHEMA);
+    Optional<JobFileSetting> registry = file.find("registry");
+    Optional<JobFileSetting> message = file.find("message");
     if (kind == Encoding.Kind.JSON) {
-      Optional<Setting> needless =
+      Optional<JobFileSetting> needless =
           Stream.of(schema, registry, message).flatMap(Optional::stream).findFirst();
       if (needless.isPresent()) {
         throw needless.get().wrong("JSON is read without one. Remove it, or set `format`.");
@@ -39,14 +39,14 @@ final class EncodingSettings {
     Encoding encoding =
         new Encoding(
             kind,
-            schema.map(Setting::text),
-            message.map(Setting::text),
+            schema.map(JobFileSetting::text),
+            message.map(JobFileSetting::text),
             registry.map(EncodingSettings::address));
     schema.ifPresent(setting -> check(setting, encoding, members));
     return encoding;
   }
 
-  private static Encoding.Kind kind(Setting format) {
+  private static Encoding.Kind kind(JobFileSetting format) {
     return switch (format.text()) {
       case "json" -> Encoding.Kind.JSON;
       case "avro" -> Encoding.Kind.AVRO;
@@ -55,7 +55,7 @@ final class EncodingSettings {
     };
   }
 
-  private static void check(Setting schema, Encoding encoding, List<Field> members) {
+  private static void check(JobFileSetting schema, Encoding encoding, List<Field> members) {
     try {
       RecordReaders.of(encoding, members);
     } catch (RuntimeException e) {
@@ -63,7 +63,7 @@ final class EncodingSettings {
     }
   }
 
-  private static String address(Setting registry) {
+  private static String address(JobFileSetting registry) {
     URI address;
     try {
       address = new URI(registry.text());
@@ -81,7 +81,7 @@ final class EncodingSettings {
     return registry.text();
   }
 
-  private static RuntimeException notAnAddress(Setting registry) {
+  private static RuntimeException notAnAddress(JobFileSetting registry) {
     return registry.wrong("give an address such as http://localhost:8081.");
   }
 }

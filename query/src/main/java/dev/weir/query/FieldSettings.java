@@ -12,19 +12,19 @@ final class FieldSettings {
 
   private FieldSettings() {}
 
-  static List<Field> read(Setting fields) {
+  static List<Field> read(JobFileSetting fields) {
     if (fields.entries().size() > MAX_FIELDS) {
       throw fields.wrong("a job reads at most %d. List only those that it needs.", MAX_FIELDS);
     }
     return fields.entries().stream().map(FieldSettings::field).toList();
   }
 
-  private static Field field(Setting entry) {
+  private static Field field(JobFileSetting entry) {
     if (entry.name().equals(Schema.LOG_TIME)) {
       throw entry.wrong("%s names the log's clock, so no field can have that name.", entry.name());
     }
     entry.allowOnly("type", "optional", "path", "values", "scale", "min", "max");
-    Setting type = entry.require("type", "text");
+    JobFileSetting type = entry.require("type", "text");
     Field typed =
         switch (type.text()) {
           case "text" -> text(entry);
@@ -38,15 +38,17 @@ final class FieldSettings {
                   type.text());
         };
     Field field = entry.find("path").map(path -> typed.at(path(path))).orElse(typed);
-    return entry.find("optional").map(Setting::flag).orElse(false) ? field.asOptional() : field;
+    return entry.find("optional").map(JobFileSetting::flag).orElse(false)
+        ? field.asOptional()
+        : field;
   }
 
-  private static String plainName(Setting entry) {
+  private static String plainName(JobFileSetting entry) {
     entry.allowOnly("type", "optional", "path");
     return JobFile.name(entry);
   }
 
-  private static List<String> path(Setting path) {
+  private static List<String> path(JobFileSetting path) {
     List<String> names = List.of(path.text().split("\\.", -1));
     if (!names.stream().allMatch(JobFile::isName)) {
       throw path.wrong(
@@ -56,14 +58,14 @@ final class FieldSettings {
     return names;
   }
 
-  private static Field text(Setting entry) {
+  private static Field text(JobFileSetting entry) {
     entry.allowOnly("type", "optional", "path", "values");
-    List<Setting> values = entry.find("values").map(Setting::items).orElse(List.of());
+    List<JobFileSetting> values = entry.find("values").map(JobFileSetting::items).orElse(List.of());
     return Field.text(
-        JobFile.name(entry), values.stream().map(Setting::text).toArray(String[]::new));
+        JobFile.name(entry), values.stream().map(JobFileSetting::text).toArray(String[]::new));
   }
 
-  private static Field number(Setting entry, boolean decimal) {
+  private static Field number(JobFileSetting entry, boolean decimal) {
     if (!decimal) {
       entry.allowOnly("type", "optional", "path", "min", "max");
     } else {

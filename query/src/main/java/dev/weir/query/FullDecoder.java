@@ -3,6 +3,7 @@ package dev.weir.query;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
+import dev.weir.query.format.ValueReader;
 import dev.weir.query.json.FieldReader;
 import dev.weir.query.json.KeyReader;
 import java.util.List;

@@ -61,8 +61,8 @@ public final class JobFile {
   }
 
   private static String withSchema(String text, Path jobFile) {
-    Setting file = Setting.parse(text);
-    Optional<Setting> named = file.find(EncodingSettings.SCHEMA_FILE);
+    JobFileSetting file = JobFileSetting.parse(text);
+    Optional<JobFileSetting> named = file.find(EncodingSettings.SCHEMA_FILE);
     if (named.isEmpty()) {
       return text;
     }
@@ -83,7 +83,7 @@ public final class JobFile {
    * @throws SetupException naming the first thing that is wrong, and its fix
    */
   public static Job parse(String yaml) {
-    Setting file = Setting.parse(yaml);
+    JobFileSetting file = JobFileSetting.parse(yaml);
     file.allowOnly(
         "topic",
         "format",
@@ -109,7 +109,7 @@ public final class JobFile {
 
     List<Query> queries = new ArrayList<>();
     long windowMs = 0;
-    for (Setting entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
+    for (JobFileSetting entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
       SqlQuery sql = sql(entry, schema);
       if (!queries.isEmpty() && sql.windowMs() != windowMs) {
         throw entry.wrong(
@@ -134,7 +134,7 @@ public final class JobFile {
             file.find("shards").map(shards -> shards.count(1024)).orElse(0),
             file.find("labels_per_stratum").map(labels -> labels.count(1_000_000)).orElse(256),
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
-            file.find("peek").map(Setting::flag).orElse(true),
+            file.find("peek").map(JobFileSetting::flag).orElse(true),
             file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL),
             file.find("bounds").map(JobFile::bounds).orElse(Job.Bounds.LEARNED),
             encoding);
@@ -142,7 +142,7 @@ public final class JobFile {
     return job;
   }
 
-  private static void checkSums(Job job, Setting file) {
+  private static void checkSums(Job job, JobFileSetting file) {
     for (int field :
         job.queries().stream().flatMap(JobFile::aggregates).map(Aggregate::field).toList()) {
       if (job.strata().contains(field)) {
@@ -160,7 +160,7 @@ public final class JobFile {
     }
   }
 
-  private static Job.Bounds bounds(Setting setting) {
+  private static Job.Bounds bounds(JobFileSetting setting) {
     return switch (setting.text()) {
       case "learned" -> Job.Bounds.LEARNED;
       case "worst-case" -> Job.Bounds.WORST_CASE;
@@ -168,7 +168,7 @@ public final class JobFile {
     };
   }
 
-  private static Job.Recounts recounts(Setting setting) {
+  private static Job.Recounts recounts(JobFileSetting setting) {
     return switch (setting.text()) {
       case "all" -> Job.Recounts.ALL;
       case "degraded" -> Job.Recounts.DEGRADED;
@@ -177,7 +177,7 @@ public final class JobFile {
     };
   }
 
-  private static String topicName(Setting setting) {
+  private static String topicName(JobFileSetting setting) {
     if (!TOPIC.matcher(setting.text()).matches()) {
       throw setting.wrong("use up to 200 letters, digits, dots, dashes and underscores.");
     }
@@ -189,16 +189,16 @@ public final class JobFile {
     return NAME.matcher(name).matches();
   }
 
-  static String name(Setting entry) {
+  static String name(JobFileSetting entry) {
     if (!isName(entry.name())) {
       throw entry.wrong("a name may use up to 100 ASCII letters, digits and the signs _ . @ $ -");
     }
     return entry.name();
   }
 
-  private static SqlQuery sql(Setting entry, Schema schema) {
+  private static SqlQuery sql(JobFileSetting entry, Schema schema) {
     entry.allowOnly("sql", "target", "confidence", "deadline");
-    Setting sql = entry.require("sql", "SELECT ...");
+    JobFileSetting sql = entry.require("sql", "SELECT ...");
     try {
       return SqlQuery.parse(sql.text(), schema);
     } catch (SqlException e) {
@@ -206,7 +206,7 @@ public final class JobFile {
     }
   }
 
-  private static Query query(Setting entry, SqlQuery sql) {
+  private static Query query(JobFileSetting entry, SqlQuery sql) {
     return new Query(
         name(entry),
         sql.groupBy(),
@@ -218,7 +218,7 @@ public final class JobFile {
         sql.aliases());
   }
 
-  private static char keySeparator(Setting key) {
+  private static char keySeparator(JobFileSetting key) {
     String signs = key.text().replaceAll("[" + NAME_CHARACTERS + "]", "");
     if (signs.chars().distinct().count() > 1 || signs.chars().anyMatch(sign -> sign > 127)) {
       throw key.wrong("join field names with one ASCII sign and no spaces, as in region|type.");
@@ -226,9 +226,9 @@ public final class JobFile {
     return signs.isEmpty() ? '|' : signs.charAt(0);
   }
 
-  private static List<Integer> strata(Setting file, Schema schema, List<Query> queries) {
-    Optional<Setting> key = file.find("key");
-    Optional<Setting> strata = file.find("strata");
+  private static List<Integer> strata(JobFileSetting file, Schema schema, List<Query> queries) {
+    Optional<JobFileSetting> key = file.find("key");
+    Optional<JobFileSetting> strata = file.find("strata");
     if (key.isPresent() && strata.isPresent()) {
       throw strata.get().wrong("the fields of the key are the strata. Remove `strata` or `key`.");
     }
@@ -237,13 +237,14 @@ public final class JobFile {
       return stratumFields(key.get(), List.of(key.get().text().split(separator, -1)), schema);
     }
     if (strata.isPresent()) {
-      List<String> names = strata.get().items().stream().map(Setting::text).toList();
+      List<String> names = strata.get().items().stream().map(JobFileSetting::text).toList();
       return stratumFields(strata.get(), names, schema);
     }
     return defaultStrata(queries, schema.fields());
   }
 
-  private static List<Integer> stratumFields(Setting setting, List<String> names, Schema schema) {
+  private static List<Integer> stratumFields(
+      JobFileSetting setting, List<String> names, Schema schema) {
     List<Integer> strata = new ArrayList<>();
     for (String name : names) {
       int field = schema.names().indexOf(name);

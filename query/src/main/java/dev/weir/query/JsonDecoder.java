@@ -6,18 +6,18 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
 import dev.weir.query.json.IllegalValue;
+import dev.weir.query.json.JsonValidator;
 import dev.weir.query.json.KeyReader;
-import dev.weir.query.json.NameSearch;
-import dev.weir.query.json.Validator;
+import dev.weir.query.json.MemberNameSearch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Reads events that are JSON objects. A decode checks every byte with a {@link Validator}; a peek
- * goes straight to the members that it wants with a {@link NameSearch}. Both hand the values that
- * they find to the same {@link FieldReader}s, so they cannot disagree about what a value means. One
- * thread owns an instance.
+ * Reads events that are JSON objects. A decode checks every byte with a {@link JsonValidator}; a
+ * peek goes straight to the members that it wants with a {@link MemberNameSearch}. Both hand the
+ * values that they find to the same {@link FieldReader}s, so they cannot disagree about what a
+ * value means. One thread owns an instance.
  */
 public final class JsonDecoder implements Decoder {
 
@@ -31,9 +31,9 @@ public final class JsonDecoder implements Decoder {
   /** Null if the job reads no keys. */
   private final KeyReader keys;
 
-  private final Validator validator;
-  private final NameSearch sizeSearch;
-  private final NameSearch sizeAndStratumSearch;
+  private final JsonValidator validator;
+  private final MemberNameSearch sizeSearch;
+  private final MemberNameSearch sizeAndStratumSearch;
 
   public JsonDecoder(Job job) {
     fields = job.members();
@@ -46,7 +46,7 @@ public final class JsonDecoder implements Decoder {
 
     List<FieldReader> keyParts = stratumFields.stream().map(field -> readers[field]).toList();
     keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
-    validator = new Validator(fields.stream().map(field -> field.path().get(0)).toList());
+    validator = new JsonValidator(fields.stream().map(field -> field.path().get(0)).toList());
     sizeSearch = searchFor(IntStream.of(summed));
     sizeAndStratumSearch = searchFor(IntStream.concat(IntStream.of(summed), IntStream.of(strata)));
   }
@@ -58,8 +58,8 @@ public final class JsonDecoder implements Decoder {
         && fields.stream().map(Field::path).distinct().count() == fields.size();
   }
 
-  private NameSearch searchFor(IntStream wanted) {
-    return new NameSearch(wanted.mapToObj(field -> fields.get(field).path().get(0)).toList());
+  private MemberNameSearch searchFor(IntStream wanted) {
+    return new MemberNameSearch(wanted.mapToObj(field -> fields.get(field).path().get(0)).toList());
   }
 
   @Override
@@ -82,20 +82,20 @@ public final class JsonDecoder implements Decoder {
     setSizes(sizeAndStratumSearch, buffer, end, into);
     for (int i = 0; i < strata.length; i++) {
       int at = sizeAndStratumSearch.valueStart(summed.length + i);
-      if (at == NameSearch.ABSENT || !readers[strata[i]].readJson(buffer, at, end, into)) {
+      if (at == MemberNameSearch.ABSENT || !readers[strata[i]].readJson(buffer, at, end, into)) {
         return false;
       }
     }
     return true;
   }
 
-  private void setSizes(NameSearch search, byte[] buffer, int end, Event into) {
+  private void setSizes(MemberNameSearch search, byte[] buffer, int end, Event into) {
     for (int i = 0; i < summed.length; i++) {
       int field = summed[i];
       int at = search.valueStart(i);
       if (!peeksSizes) {
         into.setNumber(field, fields.get(field).max());
-      } else if (at == NameSearch.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
+      } else if (at == MemberNameSearch.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
         into.setNumber(field, 0); // The field is null or the event invalid: it adds nothing.
       }
     }
@@ -106,16 +106,16 @@ public final class JsonDecoder implements Decoder {
     int end = start + length;
     String problem = validator.check(buffer, start, end);
     if (problem != null) {
-      illegal.set(buffer, Validator.ABSENT, end);
+      illegal.set(buffer, JsonValidator.ABSENT, end);
       return problem;
     }
     for (int field = 0; field < readers.length; field++) {
       int at = validator.valueStart(field);
-      if (at == Validator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
+      if (at == JsonValidator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
         // The validator has passed the value, so only null begins with an n.
-        if (!fields.get(field).optional() || (at != Validator.ABSENT && buffer[at] != 'n')) {
+        if (!fields.get(field).optional() || (at != JsonValidator.ABSENT && buffer[at] != 'n')) {
           illegal.set(buffer, at, end);
-          return at == Validator.ABSENT ? readers[field].missing() : readers[field].illegal();
+          return at == JsonValidator.ABSENT ? readers[field].missing() : readers[field].illegal();
         }
         into.setNull(field);
       }

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.query.json.NameSearch;
-import dev.weir.query.json.Vectors;
+import dev.weir.query.json.MemberNameSearch;
+import dev.weir.query.json.VectorApiSwitch;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -120,11 +120,11 @@ class DecoderFuzzTest {
 
   @Property
   void vectorsFindWhatProbesFindEvenInInvalidEvents(@ForAll("jobs") Job job, @ForAll long seed) {
-    assumeTrue(Vectors.areAvailable());
+    assumeTrue(VectorApiSwitch.areAvailable());
     Random random = new Random(seed);
     Mischief mischief = new Mischief(job, random);
     String name = job.fields().get(random.nextInt(job.fields().size())).name();
-    NameSearch search = new NameSearch(List.of(name));
+    MemberNameSearch search = new MemberNameSearch(List.of(name));
     for (int i = 0; i < EVENTS_PER_TRY; i++) {
       byte[] bytes = i % 4 == 0 ? mischief.event() : withPlainLetters(mischief.event());
       Slice slice = Slice.among(bytes, random.nextInt(200), random.nextInt(600), random);
@@ -132,7 +132,7 @@ class DecoderFuzzTest {
       search.searchByProbes(slice.buffer(), slice.start(), end);
       int byProbes = search.valueStart(0);
       boolean answered = search.searchByVectors(slice.buffer(), slice.start(), end);
-      Statistics.collect(answered && byProbes != NameSearch.ABSENT);
+      Statistics.collect(answered && byProbes != MemberNameSearch.ABSENT);
       if (answered) {
         assertThat(search.valueStart(0))
             .as(() -> new String(bytes, ISO_8859_1))

@@ -3,8 +3,8 @@ package dev.weir.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.core.signed.SignedAnswer;
@@ -22,7 +22,7 @@ class SignedSumsTest {
           fields: {gain: {type: decimal, scale: 2}}
           queries: {q: {sql: "SELECT SUM(gain) AS net FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
           """);
-  private static final Query SPLIT = new Layout(JOB).outputs().get(0).query();
+  private static final Query SPLIT = new CompiledJob(JOB).outputs().get(0).query();
 
   @Test
   void exactPartsAreSubtractedBeforeTheyAreScaled() {

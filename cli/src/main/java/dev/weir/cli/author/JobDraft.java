@@ -36,8 +36,8 @@ public final class JobDraft {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
-  private final Map<List<String>, MemberProfile> members = new LinkedHashMap<>();
-  private final Map<MemberProfile, String> names = new LinkedHashMap<>();
+  private final Map<List<String>, JsonMemberProfile> members = new LinkedHashMap<>();
+  private final Map<JsonMemberProfile, String> names = new LinkedHashMap<>();
   private int objects;
 
   private JobDraft() {}
@@ -85,7 +85,7 @@ public final class JobDraft {
       if (value.isObject() && !dotted && path.size() < MOST_DEPTH) {
         addMembers(path, value);
       } else if (members.size() < MOST_MEMBERS || members.containsKey(path)) {
-        members.computeIfAbsent(path, MemberProfile::new).add(value);
+        members.computeIfAbsent(path, JsonMemberProfile::new).add(value);
       }
     }
   }
@@ -100,14 +100,14 @@ public final class JobDraft {
           "No member of the events in %s is text, a number or a boolean throughout. See docs/job-file.md."
               .formatted(topic));
     }
-    Optional<MemberProfile> group = group();
-    List<MemberProfile> sums =
+    Optional<JsonMemberProfile> group = group();
+    List<JsonMemberProfile> sums =
         names.keySet().stream()
-            .filter(MemberProfile::isAmount)
+            .filter(JsonMemberProfile::isAmount)
             .sorted(Comparator.comparing(member -> member.type() != Field.Type.DECIMAL))
             .limit(MOST_SUMS)
             .toList();
-    List<MemberProfile> used = Stream.concat(group.stream(), sums.stream()).toList();
+    List<JsonMemberProfile> used = Stream.concat(group.stream(), sums.stream()).toList();
 
     List<String> lines = new ArrayList<>();
     lines.add("# Drafted from the last %d events. See docs/job-file.md.".formatted(events));
@@ -119,7 +119,7 @@ public final class JobDraft {
       used = List.of(names.keySet().iterator().next()); // A job needs a field.
     }
     used.forEach(member -> lines.add("  " + declaration(member)));
-    for (MemberProfile member : members.values()) {
+    for (JsonMemberProfile member : members.values()) {
       if (member.obstacle().isPresent()) {
         lines.add("  # %s is left out: %s.".formatted(dotted(member), member.obstacle().get()));
       } else if (!used.contains(member)) {
@@ -130,7 +130,7 @@ public final class JobDraft {
     return String.join("\n", lines);
   }
 
-  private void name(MemberProfile member) {
+  private void name(JsonMemberProfile member) {
     String whole = String.join("_", member.path());
     String name = whole.substring(Math.max(0, whole.length() - 90));
     for (int n = 2; names.containsValue(name) || name.equals(Schema.LOG_TIME); n++) {
@@ -140,18 +140,18 @@ public final class JobDraft {
   }
 
   /** The text with the fewest values, but more than one, preferring what every event has. */
-  private Optional<MemberProfile> group() {
+  private Optional<JsonMemberProfile> group() {
     return names.keySet().stream()
         .filter(member -> member.type() == Field.Type.TEXT)
         .filter(
             member -> member.distinctValues() <= Math.min(MOST_GROUPS, Math.max(10, objects / 4)))
         .min(
-            Comparator.comparing((MemberProfile member) -> member.distinctValues() == 1)
+            Comparator.comparing((JsonMemberProfile member) -> member.distinctValues() == 1)
                 .thenComparing(member -> member.present() < objects)
-                .thenComparingInt(MemberProfile::distinctValues));
+                .thenComparingInt(JsonMemberProfile::distinctValues));
   }
 
-  private String declaration(MemberProfile member) {
+  private String declaration(JsonMemberProfile member) {
     String name = names.get(member);
     StringBuilder line = new StringBuilder(quotedForYaml(name));
     line.append(": {type: ").append(member.type().word());
@@ -167,7 +167,8 @@ public final class JobDraft {
     return line.append(member.present() < objects ? ", optional: true}" : "}").toString();
   }
 
-  private String query(String topic, Optional<MemberProfile> group, List<MemberProfile> sums) {
+  private String query(
+      String topic, Optional<JsonMemberProfile> group, List<JsonMemberProfile> sums) {
     String groupBy = group.map(member -> '"' + names.get(member) + '"').orElse("");
     List<String> items = new ArrayList<>(group.isPresent() ? List.of(groupBy) : List.of());
     items.add("COUNT(*) AS events");
@@ -185,7 +186,7 @@ public final class JobDraft {
             String.join(",\n             ", items), topic, group.isPresent() ? ", " + groupBy : "");
   }
 
-  private static String dotted(MemberProfile member) {
+  private static String dotted(JsonMemberProfile member) {
     return String.join(".", member.path());
   }
 

@@ -1,18 +1,18 @@
 package dev.weir.cli.demo;
 
-import dev.weir.cli.demo.Controls.Answer;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.demo.DemoControlServer.Answer;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.ClusterStatus;
-import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
-import dev.weir.cli.watch.Summaries;
+import dev.weir.cli.watch.TerminalFormats;
+import dev.weir.cli.watch.TopicFeed;
+import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
-import dev.weir.cli.watch.Words;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import org.apache.kafka.clients.admin.NewTopic;
  */
 public final class Demo implements AutoCloseable {
 
-  private static final Topics TOPICS = new Topics("weir");
+  private static final TopicNames TOPICS = new TopicNames("weir");
   private static final String JOB = "examples/pacing-breakdown.yaml";
   private static final String QUERY = "pacing";
   private static final long WINDOW_MS = 10_000;
@@ -53,10 +53,10 @@ public final class Demo implements AutoCloseable {
   private static final long RETAINED_BYTES = 8L << 30;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Size size;
+  private final DemoSize size;
   private final PrintStream out = System.out;
-  private final Stage stage = new Stage();
-  private final Controls controls = new Controls();
+  private final DemoProcesses stage = new DemoProcesses();
+  private final DemoControlServer controls = new DemoControlServer();
 
   private volatile long firstWindowMs;
 
@@ -66,7 +66,7 @@ public final class Demo implements AutoCloseable {
   private long restartMs = NEVER;
   private int bursts;
 
-  public Demo(Size size) throws IOException {
+  public Demo(DemoSize size) throws IOException {
     this.size = size;
   }
 
@@ -78,7 +78,8 @@ public final class Demo implements AutoCloseable {
     createInput(kafka);
     out.printf("Starting %s Weir nodes, with %s CPU each...%n", size.nodes(), size.nodeCpus());
     firstWindowMs = nearestWindow(System.currentTimeMillis() + NODE_LEAD_MS);
-    List<Child> nodes = IntStream.rangeClosed(1, size.nodes()).mapToObj(this::startNode).toList();
+    List<ChildProcess> nodes =
+        IntStream.rangeClosed(1, size.nodes()).mapToObj(this::startNode).toList();
     String dashboard = awaitAddress(nodes.get(0));
     startLoad(seconds);
     controls.add("burst", this::burstNow);
@@ -86,10 +87,11 @@ public final class Demo implements AutoCloseable {
 
     out.printf("%n  Dashboard: %s/%n", dashboard);
     out.printf("  Kafka:     %s%n", kafka.bootstrap());
-    out.printf("  Load:      %s events/s%n", Words.number((double) size.eventsPerSecond()));
+    out.printf(
+        "  Load:      %s events/s%n", TerminalFormats.number((double) size.eventsPerSecond()));
     out.printf("  Ctrl-C stops everything and deletes %s%n%n", stage.folder());
     out.println(WindowSummary.HEADING);
-    try (Feed<Result> feed = new Feed<>(kafka, TOPICS.results(), 0, Result::parse)) {
+    try (TopicFeed<Result> feed = new TopicFeed<>(kafka, TOPICS.results(), 0, Result::parse)) {
       return verify(show(feed));
     }
   }
@@ -116,7 +118,7 @@ public final class Demo implements AutoCloseable {
   }
 
   /** A node chooses a free port, and names it once it is running. */
-  private String awaitAddress(Child node) throws InterruptedException {
+  private String awaitAddress(ChildProcess node) throws InterruptedException {
     while (true) {
       Matcher running = RUNNING.matcher(node.output());
       if (running.find()) {
@@ -139,8 +141,8 @@ public final class Demo implements AutoCloseable {
   }
 
   /** Prints windows until one has covered the end of the load, and returns the end of that one. */
-  private long show(Feed<Result> feed) {
-    Summaries summaries = new Summaries();
+  private long show(TopicFeed<Result> feed) {
+    WindowSummarizer summaries = new WindowSummarizer();
     long shownUpToMs = 0;
     while (advance(System.currentTimeMillis(), shownUpToMs)) {
       for (Result result : feed.poll()) {
@@ -196,7 +198,7 @@ public final class Demo implements AutoCloseable {
             .formatted(
                 factor,
                 seconds,
-                Words.clock(startMs),
+                TerminalFormats.clock(startMs),
                 Math.min(100, 100 * exactCapacity / (double) (factor * size.eventsPerSecond()))));
   }
 
@@ -217,10 +219,11 @@ public final class Demo implements AutoCloseable {
   }
 
   /** The first node serves the dashboard, and the last is the one that gets killed. */
-  private Child startNode(int node) {
+  private ChildProcess startNode(int node) {
     String name = "node-" + node;
     List<Object> options = new ArrayList<>();
-    Collections.addAll(options, "--job", Home.path().resolve(JOB), "--cpus", size.nodeCpus());
+    Collections.addAll(
+        options, "--job", InstallDirectory.path().resolve(JOB), "--cpus", size.nodeCpus());
     Collections.addAll(
         options, "--data-dir", stage.folder().resolve(name), "--start", firstWindowMs);
     if (node == 1) {
@@ -248,7 +251,7 @@ public final class Demo implements AutoCloseable {
     out.println("\nChecking the results against exact answers from the log...");
     out.println("(Good means on time and within 1% in every measure, which few are in a burst.)");
     IntStream.rangeClosed(1, size.nodes()).forEach(node -> stage.kill("node-" + node));
-    Child verifier = stage.start("verify", "verify", "--to", toMs);
+    ChildProcess verifier = stage.start("verify", "verify", "--to", toMs);
     for (long shown = 0; verifier.isAlive(); Thread.sleep(200)) {
       List<String> progress = verifier.output().lines().filter(l -> l.startsWith("Read ")).toList();
       progress.stream().skip(shown).forEach(out::println);

@@ -4,17 +4,17 @@ import static dev.weir.cli.doctor.Finding.Cost.FATAL;
 import static dev.weir.cli.doctor.Finding.Cost.SAFETY;
 import static dev.weir.cli.doctor.Finding.Cost.TIME;
 
+import dev.weir.cli.doctor.ClusterFacts.Topic;
 import dev.weir.cli.doctor.Finding.Cost;
-import dev.weir.cli.doctor.Survey.Topic;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.kafka.TopicSpec;
-import dev.weir.engine.kafka.Topics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The rules that turn a {@link Survey} into findings. */
+/** The rules that turn a {@link ClusterFacts} into findings. */
 public final class Diagnosis {
 
   /** A broker setting, and the most that it should be. */
@@ -60,22 +60,22 @@ public final class Diagnosis {
               1500,
               "A commit waits this long on a frozen broker before it turns to the new leader."));
 
-  private final Survey survey;
+  private final ClusterFacts survey;
   private final List<Finding> findings = new ArrayList<>();
 
-  private Diagnosis(Survey survey) {
+  private Diagnosis(ClusterFacts survey) {
     this.survey = survey;
   }
 
   /** What is worth changing, the worst first. */
-  public static List<Finding> of(Survey survey, String inputTopic, List<TopicSpec> own) {
+  public static List<Finding> of(ClusterFacts survey, String inputTopic, List<TopicSpec> own) {
     Diagnosis diagnosis = new Diagnosis(survey);
     diagnosis.checkBrokers();
     for (Topic topic : survey.topics()) {
       if (topic.name().equals(inputTopic)) {
         diagnosis.checkDurability(topic);
         diagnosis.checkInput(topic);
-      } else if (topic.name().equals(Topics.TRANSACTION_LOG)) {
+      } else if (topic.name().equals(TopicNames.TRANSACTION_LOG)) {
         diagnosis.checkFlush(
             topic,
             "If every broker loses power during a commit, that one result can be lost or doubled.");

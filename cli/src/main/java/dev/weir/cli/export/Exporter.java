@@ -2,9 +2,9 @@ package dev.weir.cli.export;
 
 import dev.weir.cli.export.FlatRows.Row;
 import dev.weir.cli.export.FlatRows.Source;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,14 +31,14 @@ public final class Exporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Exporter.class);
   private static final Duration POLL = Duration.ofMillis(500);
 
-  private final Topics topics;
+  private final TopicNames topics;
   private final FlatRows rows;
   private final String into;
   private final Producer<byte[], byte[]> producer;
   private final Consumer<byte[], byte[]> consumer;
 
   /** {@code id} is both the transactional id and the group whose offsets say what is done. */
-  public Exporter(KafkaSettings kafka, Topics topics, FlatRows rows, String into, String id) {
+  public Exporter(KafkaSettings kafka, TopicNames topics, FlatRows rows, String into, String id) {
     this.topics = topics;
     this.rows = rows;
     this.into = into;
@@ -90,7 +90,7 @@ public final class Exporter implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   private void send(Row row, int partition) {
     byte[] key = row.key().getBytes(StandardCharsets.UTF_8);
-    producer.send(new ProducerRecord<>(into, partition, key, Json.write(row.value())));
+    producer.send(new ProducerRecord<>(into, partition, key, JsonRecords.write(row.value())));
   }
 
   private void warnOfGaps(Set<TopicPartition> sources) {

@@ -13,7 +13,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -148,7 +148,7 @@ public final class FlatRows {
     }
     // A group's values can be long and hold any character, and a database's keys cannot.
     Object group =
-        result.isRow() ? UUID.nameUUIDFromBytes(Json.write(record.path("group"))) : "window";
+        result.isRow() ? UUID.nameUUIDFromBytes(JsonRecords.write(record.path("group"))) : "window";
     String key =
         result.windowStart() + "-" + source + "-" + record.path("shard").asInt() + "-" + group;
     ObjectNode row = NODES.objectNode().put(ID, key).put(SOURCE, source);

@@ -25,7 +25,7 @@ public final class Broker {
   private final Map<String, String> settings;
   private final List<String> prefix;
   private final List<String> jvmFlags;
-  private volatile Child process;
+  private volatile ChildProcess process;
 
   Broker(
       Address address,
@@ -61,7 +61,7 @@ public final class Broker {
   }
 
   /** The latest process, which may have ended, or null before the first start. */
-  public Child process() {
+  public ChildProcess process() {
     return process;
   }
 
@@ -82,8 +82,8 @@ public final class Broker {
     if (!Files.exists(dataDir().resolve("meta.properties"))) {
       format(config);
     }
-    List<String> java = Home.kafka(jvmFlags, "kafka.Kafka", config);
-    process = Child.start(Stream.concat(prefix.stream(), java.stream()).toList(), logFile());
+    List<String> java = InstallDirectory.kafka(jvmFlags, "kafka.Kafka", config);
+    process = ChildProcess.start(Stream.concat(prefix.stream(), java.stream()).toList(), logFile());
   }
 
   public synchronized void kill() {
@@ -111,8 +111,9 @@ public final class Broker {
   private void format(String config) {
     List<String> shortLived = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
     List<String> command =
-        Home.kafka(shortLived, "kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", config);
-    Child formatter = Child.start(command, logFile());
+        InstallDirectory.kafka(
+            shortLived, "kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", config);
+    ChildProcess formatter = ChildProcess.start(command, logFile());
     if (formatter.awaitExit(Duration.ofMinutes(2)) != 0) {
       throw new SetupException("Kafka could not format its disk:\n" + formatter.lastLines(15));
     }

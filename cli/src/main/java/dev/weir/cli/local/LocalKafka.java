@@ -183,7 +183,7 @@ public final class LocalKafka implements AutoCloseable {
         int port = firstPort + 2 * Collections.frequency(hosts.subList(0, id), host);
         addresses.add(
             firstPort == 0
-                ? new Address(id, host, Ports.free(), Ports.free())
+                ? new Address(id, host, FreePorts.free(), FreePorts.free())
                 : new Address(id, host, port, port + 1));
       }
       return new LocalKafka(addresses.stream().map(self -> broker(self, addresses)).toList());

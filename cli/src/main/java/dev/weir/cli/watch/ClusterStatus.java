@@ -2,13 +2,13 @@ package dev.weir.cli.watch;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.gateway.health.Cluster;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
-import dev.weir.gateway.health.Evidence;
+import dev.weir.gateway.health.HealthEvidence;
 import dev.weir.gateway.health.KafkaProbe;
 import dev.weir.gateway.health.KafkaState;
 import dev.weir.gateway.health.Triage;
@@ -49,15 +49,15 @@ public record ClusterStatus(
   private static final long RECENT_MS = 60_000;
 
   /** Reads the job's topics, which takes a Kafka that works. */
-  public static ClusterStatus read(KafkaSettings kafka, Job job, Charter charter) {
-    Topics topics = new Topics(job.namespace());
+  public static ClusterStatus read(KafkaSettings kafka, Job job, JobManifest manifest) {
+    TopicNames topics = new TopicNames(job.namespace());
     KafkaState state = KafkaProbe.look(kafka, topics, Optional.of(job.topic()));
     long nowMs = System.currentTimeMillis();
-    Cluster cluster = new Cluster();
+    ClusterState cluster = new ClusterState();
     readAll(
         kafka,
         topics.status(),
-        nowMs - Cluster.TIMELINE_MS,
+        nowMs - ClusterState.TIMELINE_MS,
         (json, ms) -> Optional.of(cluster.offer(json, ms)));
     readAll(
         kafka,
@@ -67,13 +67,13 @@ public record ClusterStatus(
           DeadLetter.parse(json).ifPresent(letter -> cluster.add(letter, ms));
           return Optional.empty();
         });
-    long sinceMs = nowMs - Math.max(RECENT_MS, 2 * job.windowMs() + job.deadlineMs());
+    long sinceMs = nowMs - Math.max(RECENT_MS, 2 * job.windowLengthMs() + job.deadlineMs());
     List<WindowSummary> windows = windows(kafka, topics, sinceMs);
-    List<Cluster.Member> members = cluster.members(nowMs);
-    Evidence evidence =
-        new Evidence(
+    List<ClusterState.Member> members = cluster.members(nowMs);
+    HealthEvidence evidence =
+        new HealthEvidence(
             nowMs,
-            charter.firstWindowMs(),
+            manifest.firstWindowMs(),
             true,
             state,
             members,
@@ -88,8 +88,8 @@ public record ClusterStatus(
     return new ClusterStatus(
         job.namespace(),
         job.topic(),
-        charter.shards(),
-        members.stream().filter(node -> !node.silent()).map(Cluster.Member::status).toList(),
+        manifest.shards(),
+        members.stream().filter(node -> !node.silent()).map(ClusterState.Member::status).toList(),
         List.copyOf(latest.values()),
         state.brokers(),
         Triage.of(job, evidence));
@@ -159,14 +159,14 @@ public record ClusterStatus(
         node.partitions().size(),
         node.publishing().size() + " of " + node.shards().size(),
         String.format(Locale.ROOT, "%.2f/%.2f", node.cpusUsed(), node.cpus()),
-        Words.number(Math.rint(node.eventsPerSecond())),
-        Words.percent(node.openedShare()),
-        Words.percent(node.decodedShare()),
-        Words.seconds(node.backlogMs()));
+        TerminalFormats.number(Math.rint(node.eventsPerSecond())),
+        TerminalFormats.percent(node.openedShare()),
+        TerminalFormats.percent(node.decodedShare()),
+        TerminalFormats.seconds(node.backlogMs()));
   }
 
   /** The latest report of each node that has not fallen silent. */
-  public static List<NodeStatus> nodes(KafkaSettings kafka, Topics topics, long nowMs) {
+  public static List<NodeStatus> nodes(KafkaSettings kafka, TopicNames topics, long nowMs) {
     long sinceMs = nowMs - SILENCE_MS;
     Map<String, NodeStatus> latest = new TreeMap<>();
     readAll(kafka, topics.status(), sinceMs, (json, ms) -> NodeStatus.parse(json))
@@ -174,8 +174,8 @@ public record ClusterStatus(
     return List.copyOf(latest.values());
   }
 
-  private static List<WindowSummary> windows(KafkaSettings kafka, Topics topics, long sinceMs) {
-    Summaries summaries = new Summaries();
+  private static List<WindowSummary> windows(KafkaSettings kafka, TopicNames topics, long sinceMs) {
+    WindowSummarizer summaries = new WindowSummarizer();
     return readAll(
         kafka,
         topics.results(),
@@ -189,7 +189,7 @@ public record ClusterStatus(
       long sinceMs,
       BiFunction<byte[], Long, Optional<T>> parser) {
     List<T> all = new ArrayList<>();
-    try (Feed<T> feed = new Feed<>(kafka, topic, sinceMs, parser)) {
+    try (TopicFeed<T> feed = new TopicFeed<>(kafka, topic, sinceMs, parser)) {
       while (!feed.isCaughtUp()) {
         all.addAll(feed.poll());
       }

@@ -1,7 +1,7 @@
 package dev.weir.cli.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ public record Result(String text, JsonNode json, long appendedMs) {
 
   /** Empty for anything else that somebody has written to the topic. */
   public static Optional<Result> parse(byte[] value, long appendedMs) {
-    return Json.parse(value, JsonNode.class)
+    return JsonRecords.parse(value, JsonNode.class)
         .map(json -> new Result(new String(value, StandardCharsets.UTF_8), json, appendedMs))
         .filter(Result::isWellFormed);
   }
@@ -84,8 +84,8 @@ public record Result(String text, JsonNode json, long appendedMs) {
   /** A row for a person to read. */
   public String line() {
     StringJoiner line = new StringJoiner("  ");
-    line.add(Words.clock(windowEnd())).add(query());
-    json.path("group").forEach(value -> line.add(Words.printable(value.asText())));
+    line.add(TerminalFormats.clock(windowEnd())).add(query());
+    json.path("group").forEach(value -> line.add(TerminalFormats.printable(value.asText())));
     json.path("measures").forEachEntry((name, bound) -> line.add(name + " " + describe(bound)));
     if (!reasons().isEmpty()) {
       line.add("degraded: " + String.join(", ", reasons()));
@@ -100,16 +100,16 @@ public record Result(String text, JsonNode json, long appendedMs) {
     if (!bound.path("estimate").isNumber()) {
       return "undefined";
     }
-    String estimate = Words.number(bound.get("estimate").asDouble());
+    String estimate = TerminalFormats.number(bound.get("estimate").asDouble());
     double arm = arm(bound);
     if (Double.isInfinite(arm)) {
       return "%s [%s, %s]".formatted(estimate, end(bound.path("low")), end(bound.path("high")));
     }
-    return arm == 0 ? estimate : estimate + " " + Words.plusMinus(arm);
+    return arm == 0 ? estimate : estimate + " " + TerminalFormats.plusMinus(arm);
   }
 
   private static String end(JsonNode limit) {
-    return limit.isNumber() ? Words.number(limit.asDouble()) : "open";
+    return limit.isNumber() ? TerminalFormats.number(limit.asDouble()) : "open";
   }
 
   private static double arm(JsonNode bound) {

@@ -45,15 +45,15 @@ public record WindowSummary(
     return String.format(
         Locale.ROOT,
         COLUMNS,
-        Words.clock(windowEnd),
+        TerminalFormats.clock(windowEnd),
         query,
-        Words.number((double) events),
-        events == 0 ? "-" : Words.percent((double) eventsDecoded / events),
+        TerminalFormats.number((double) events),
+        events == 0 ? "-" : TerminalFormats.percent((double) eventsDecoded / events),
         rows,
-        rows == 0 ? "-" : Words.percent(1 - (double) rowsDegraded / rows),
+        rows == 0 ? "-" : TerminalFormats.percent(1 - (double) rowsDegraded / rows),
         width(medianArm),
         width(widestArm),
-        Words.seconds(delayMs),
+        TerminalFormats.seconds(delayMs),
         verdict() + (late ? ", LATE" : ""));
   }
 
@@ -65,7 +65,7 @@ public record WindowSummary(
     if (arm == null) {
       return "open";
     }
-    return arm == 0 ? "-" : Words.plusMinus(arm);
+    return arm == 0 ? "-" : TerminalFormats.plusMinus(arm);
   }
 
   private String verdict() {

@@ -72,10 +72,10 @@ class JobDraftTest {
 
   @Test
   void theExplanationTellsExactCountsFromSampledSums() {
-    assertThat(Explanation.of(JobFile.parse(JobFile.defaultText())))
+    assertThat(JobExplanation.of(JobFile.parse(JobFile.defaultText())))
         .contains("spend: a sum of cost_micros, sampled in proportion to its size")
         .contains("adds at most 1000000", "clicks: a count, taken from the keys", "ctr: a ratio");
-    assertThat(Explanation.of(JobFile.parse(JobDraft.of("orders", "weir", ORDERS))))
+    assertThat(JobExplanation.of(JobFile.parse(JobDraft.of("orders", "weir", ORDERS))))
         .contains("events: a count, estimated", "It has no max", "sampling saves little");
   }
 }

@@ -3,10 +3,10 @@ package dev.weir.cli.doctor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.weir.cli.doctor.ClusterFacts.Topic;
 import dev.weir.cli.doctor.Finding.Cost;
-import dev.weir.cli.doctor.Survey.Topic;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.kafka.TopicSpec;
-import dev.weir.engine.kafka.Topics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,12 +71,12 @@ class DiagnosisTest {
             "retention.bytes", "-1",
             "flush.messages", "never");
     List<Topic> found =
-        Stream.of("w.clock", "w.job", "w.ledger", Topics.TRANSACTION_LOG)
+        Stream.of("w.clock", "w.job", "w.ledger", TopicNames.TRANSACTION_LOG)
             .map(name -> new Topic(name, 1, 3, defaults))
             .toList();
-    Survey survey = new Survey(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), found);
+    ClusterFacts survey = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), found);
 
-    assertThat(Diagnosis.of(survey, "in", TopicSpec.all(new Topics("w"), 2)))
+    assertThat(Diagnosis.of(survey, "in", TopicSpec.all(new TopicNames("w"), 2)))
         .extracting(finding -> finding.fix().replaceAll(".* --topic | --add-config", ""))
         .containsExactly(
             "w.clock message.timestamp.type=LogAppendTime",
@@ -108,6 +108,8 @@ class DiagnosisTest {
     settings.putIfAbsent("message.timestamp.type", "LogAppendTime");
     settings.putIfAbsent("compression.type", "producer");
     return Diagnosis.of(
-        new Survey(settingsById, List.of(new Topic("in", 1, replicas, settings))), "in", List.of());
+        new ClusterFacts(settingsById, List.of(new Topic("in", 1, replicas, settings))),
+        "in",
+        List.of());
   }
 }

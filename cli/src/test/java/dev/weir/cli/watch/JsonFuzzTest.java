@@ -3,9 +3,9 @@ package dev.weir.cli.watch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,7 @@ class JsonFuzzTest {
 
   @Test
   void results() {
-    Summaries summaries = new Summaries();
+    WindowSummarizer summaries = new WindowSummarizer();
     List<Result> read =
         Stream.concat(junkLike(ROW), junkLike(WINDOW))
             .flatMap(junk -> Result.parse(junk, 20).stream())
@@ -77,16 +77,16 @@ class JsonFuzzTest {
   }
 
   @Test
-  void charters() {
+  void manifests() {
     assertThat(
-            junkLike(text(new Charter("job", 0, 1, 1, "id")))
-                .flatMap(junk -> Charter.parse(junk).stream()))
+            junkLike(text(new JobManifest("job", 0, 1, 1, "id")))
+                .flatMap(junk -> JobManifest.parse(junk).stream()))
         .isNotEmpty()
-        .allMatch(charter -> charter.jobFile() != null && charter.shards() > 0);
+        .allMatch(manifest -> manifest.jobFile() != null && manifest.shards() > 0);
   }
 
   private static String text(Object value) {
-    return new String(Json.write(value), UTF_8);
+    return new String(JsonRecords.write(value), UTF_8);
   }
 
   /** No value, odd values, and the record with one or two of its tokens replaced by them. */

@@ -1,6 +1,6 @@
 package dev.weir.core.estimate;
 
-import dev.weir.core.job.Scale;
+import dev.weir.core.job.RationalFactor;
 
 /**
  * An estimate and the interval promised around it.
@@ -65,7 +65,7 @@ public record Bound(double estimate, double low, double high, double standardErr
   }
 
   /** For a sum: each end is rounded once, and outwards if whole numbers could be lost. */
-  public Bound times(Scale scale) {
+  public Bound times(RationalFactor scale) {
     Bound scaled = over(ONE, scale);
     return scaled.isExact() && scaled.high >= LARGEST_EXACT_SUM
         ? new Bound(scaled.estimate, Math.nextDown(scaled.low), Math.nextUp(scaled.high))
@@ -74,11 +74,11 @@ public record Bound(double estimate, double low, double high, double standardErr
 
   /** Holds whenever both this bound and the denominator's do. */
   public Bound over(Bound denominator) {
-    return over(denominator, Scale.ONE);
+    return over(denominator, RationalFactor.ONE);
   }
 
   /** The same ratio times a constant. */
-  public Bound over(Bound denominator, Scale scale) {
+  public Bound over(Bound denominator, RationalFactor scale) {
     if (denominator.high == 0 || Double.isNaN(low)) {
       return UNDEFINED;
     }

@@ -3,8 +3,8 @@ package dev.weir.core.failover;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.Optional;
 
 /**
@@ -38,7 +38,7 @@ public record Heartbeat(String node, boolean leading, long sentMs) {
   }
 
   public byte[] toBytes() {
-    return new Out()
+    return new WireWriter()
         .number(VERSION)
         .bytes(node.getBytes(UTF_8))
         .flag(leading)
@@ -48,10 +48,10 @@ public record Heartbeat(String node, boolean leading, long sentMs) {
 
   /** Empty if it is corrupt or of another version. */
   public static Optional<Heartbeat> parse(byte[] bytes) {
-    return In.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
   }
 
-  private static Heartbeat read(In in) {
+  private static Heartbeat read(WireReader in) {
     return new Heartbeat(new String(in.bytes(), UTF_8), in.flag(), in.number());
   }
 }

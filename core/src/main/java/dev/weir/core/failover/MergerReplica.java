@@ -9,13 +9,13 @@ import static dev.weir.core.failover.ReplicaState.LEADER;
 import static dev.weir.core.failover.ReplicaState.STANDBY;
 import static dev.weir.core.failover.ReplicaState.WRITING;
 
-import dev.weir.core.job.Layout;
-import dev.weir.core.job.Schedule;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Edges;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.merge.LargestEvents;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
 import java.util.List;
@@ -65,7 +65,7 @@ public final class MergerReplica {
    */
   public record Setup(
       String node,
-      Layout layout,
+      CompiledJob layout,
       Merger.Settings settings,
       long firstWindowMs,
       long startedMs,
@@ -75,15 +75,16 @@ public final class MergerReplica {
   public interface Observer {
     void changed(ReplicaState from, ReplicaState to);
 
-    void published(Result result, Decision decision);
+    void published(Result result, MergeDecision decision);
 
     void corruptPartial(long offset);
   }
 
-  private record Transaction(Merger.Draft draft, Decision decision, Ledger ledger, long beganMs) {}
+  private record Transaction(
+      Merger.Draft draft, MergeDecision decision, PublicationLedger ledger, long beganMs) {}
 
   private final Setup setup;
-  private final Schedule schedule;
+  private final DeadlineSchedule schedule;
   private final ShardLog log;
   private final Observer observer;
   private final FailureDetector detector;
@@ -95,7 +96,7 @@ public final class MergerReplica {
   private volatile long owedSinceMs = Long.MAX_VALUE;
   private volatile double rowsKeptShare = 1;
 
-  private Ledger ledgerAtStart;
+  private PublicationLedger ledgerAtStart;
   private Merger merger;
   private ShardLog.Reply reply;
   private long ledgerTimeoutAtMs = Long.MAX_VALUE;
@@ -115,10 +116,10 @@ public final class MergerReplica {
     this.replicas = replicas;
     this.log = log;
     this.observer = observer;
-    schedule = new Schedule(setup.layout().job());
+    schedule = new DeadlineSchedule(setup.layout().job());
     detector = new FailureDetector(setup.node());
     backoff = new ElectionBackoff(setup.seed());
-    ledgerAtStart = Ledger.startingAt(setup.firstWindowMs());
+    ledgerAtStart = PublicationLedger.startingAt(setup.firstWindowMs());
   }
 
   /** Does what is due. It blocks only inside the log's methods. */
@@ -202,7 +203,7 @@ public final class MergerReplica {
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     merger.inputHas(partitions.getAsInt());
-    for (Edges.Request request : merger.edgesWanted(nowMs)) {
+    for (LeaderWindowOffsets.Request request : merger.edgesWanted(nowMs)) {
       merger.hear(request.windowMs(), log.edges(request));
     }
     Optional<Long> due =
@@ -229,7 +230,7 @@ public final class MergerReplica {
   /** Waits for records, but no longer than to the next step of a close. */
   private void idle(long nowMs) {
     long openWindowMs = setup.layout().job().windowOf(nowMs);
-    long lastEnded = openWindowMs - schedule.windowMs();
+    long lastEnded = openWindowMs - schedule.windowLengthMs();
     if (!merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs)) {
       long countsFromMs = merger.countsFromMs(lastEnded);
       long untilMs = nowMs < countsFromMs ? countsFromMs : schedule.cutoffMs(lastEnded);
@@ -237,7 +238,7 @@ public final class MergerReplica {
       return;
     }
     long untilEndMs = schedule.endMs(openWindowMs) - nowMs;
-    if (untilEndMs > Math.min(ALERT_MS, schedule.windowMs() / 2)) {
+    if (untilEndMs > Math.min(ALERT_MS, schedule.windowLengthMs() / 2)) {
       merger.rehearsal(openWindowMs).ifPresent(this::render);
     }
     if (nowMs < owedSinceMs && untilEndMs > IDLE_MS + ALERT_MS) {
@@ -270,14 +271,14 @@ public final class MergerReplica {
     log.render(draft.result(), decide(draft));
   }
 
-  private Decision decide(Merger.Draft draft) {
+  private MergeDecision decide(Merger.Draft draft) {
     return merger.decide(draft, Math.max(log.nowMs(), commitNoEarlierThanMs));
   }
 
   private void write(Merger.Draft draft) {
-    Decision decision = decide(draft);
+    MergeDecision decision = decide(draft);
     log.render(draft.result(), decision);
-    Ledger ledger = merger.ledgerWith(draft.result().windowMs());
+    PublicationLedger ledger = merger.ledgerWith(draft.result().windowMs());
     transaction = new Transaction(draft, decision, ledger, log.nowMs());
     become(WRITING);
     reply = log.write(draft.result(), decision, ledger);
@@ -324,7 +325,7 @@ public final class MergerReplica {
     log.announce(merger.plan());
   }
 
-  private void settle(Ledger ledger) {
+  private void settle(PublicationLedger ledger) {
     merger.settle(ledger, log.nowMs());
     rowsKeptShare = merger.rowsKeptShare();
     owedSinceMs = merger.owedSinceMs();
@@ -391,7 +392,7 @@ public final class MergerReplica {
     }
 
     @Override
-    public void published(Ledger ledger) {
+    public void published(PublicationLedger ledger) {
       if (state == CATCHING_UP) {
         ledgerAtStart = ledger;
       } else if (ledger.windowsMs() > merger.ledger().windowsMs()) { // Else it is its own.

@@ -1,10 +1,10 @@
 package dev.weir.core.failover;
 
-import dev.weir.core.control.Plan;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Edges;
+import dev.weir.core.control.SamplePlan;
 import dev.weir.core.merge.LargestEvents;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
 import java.util.Map;
@@ -35,7 +35,7 @@ public interface ShardLog {
   interface Listener {
     void claimed(String node, long offset);
 
-    void published(Ledger ledger);
+    void published(PublicationLedger ledger);
 
     void heartbeat(Heartbeat heartbeat);
 
@@ -63,7 +63,7 @@ public interface ShardLog {
    * Starts to ask the input's leaders where a window lies, or goes on doing so, and gives what they
    * have said so far, by partition. It does not wait, and does not count as the one request.
    */
-  Map<Integer, Edges> edges(Edges.Request request);
+  Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request);
 
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);
@@ -99,13 +99,13 @@ public interface ShardLog {
   boolean holdsClaim();
 
   /** Serializes a result ahead of {@link #write}. Doing so again for the same decision is free. */
-  void render(Result result, Decision decision);
+  void render(Result result, MergeDecision decision);
 
   /**
    * Begins a transaction, and writes a result, its decision and the new ledger. Replies, once only
    * the commit is left, with the time at which the log stamped the result.
    */
-  Reply write(Result result, Decision decision, Ledger ledger);
+  Reply write(Result result, MergeDecision decision, PublicationLedger ledger);
 
   Reply commit();
 
@@ -115,5 +115,5 @@ public interface ShardLog {
   void resign();
 
   /** Tells the readers what to sample. A plan may be lost, which costs only accuracy. */
-  void announce(Plan plan);
+  void announce(SamplePlan plan);
 }

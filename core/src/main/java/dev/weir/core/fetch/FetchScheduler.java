@@ -8,11 +8,11 @@ import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
-import dev.weir.core.read.Bundle;
-import dev.weir.core.read.Bundle.Fetch;
-import dev.weir.core.read.Cursor;
+import dev.weir.core.read.CursorGroup;
+import dev.weir.core.read.CursorGroup.Fetch;
+import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,8 +24,8 @@ import java.util.Set;
 import java.util.WeakHashMap;
 
 /**
- * Keeps one bundle's cursors supplied from the log: finds their places and fetches for them, with
- * one exchange at a time under way on each connection.
+ * Keeps one cursor group's cursors supplied from the log: finds their places and fetches for them,
+ * with one exchange at a time under way on each connection.
  *
  * <p>Fetches never wait on the broker. The scheduler paces itself instead, which makes for few and
  * full responses, and leaves the connection free for other questions. When there is more to read,
@@ -52,50 +52,57 @@ final class FetchScheduler {
    */
   private static final long LONGEST_SCAN_MS = 1000;
 
-  private record Led(Cursor cursor, int leaderEpoch) {}
+  private record Led(PartitionCursor cursor, int leaderEpoch) {}
 
   private record Asked(Led led, Fetch fetch) {}
 
-  private record Arrival(Cursor cursor, Fetch fetch, Fetched<?> fetched) {}
+  private record Arrival(PartitionCursor cursor, Fetch fetch, Fetched<?> fetched) {}
 
   private final Reader reader;
-  private final Bundle bundle;
+  private final CursorGroup cursorGroup;
   private final InputLog log;
-  private final IdleProofs proofs;
-  private final FetchSizes sizes;
+  private final IdleWindowCloser proofs;
+  private final FetchSizeEstimator sizes;
   private final InputFeed.LossListener losses;
-  private final WindowEnds windowEnds;
-  private final FetchPace pace = new FetchPace();
-  private final Routes routes = new Routes();
-  private final Map<Connection, Line> lines = new HashMap<>();
+  private final WindowEndLookups windowEnds;
+  private final FetchInterval pace = new FetchInterval();
+  private final ConnectionBalancer routes = new ConnectionBalancer();
+  private final Map<Connection, ConnectionState> lines = new HashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
-  private final Map<Cursor, Block> fetchedTo = new HashMap<>();
-  private final Set<Cursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Map<PartitionCursor, EventBatch> fetchedTo = new HashMap<>();
+  private final Set<PartitionCursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
   private long endsAskedMs;
 
   FetchScheduler(
-      Reader reader, Bundle bundle, InputLog log, FetchSizes sizes, InputFeed.LossListener losses) {
+      Reader reader,
+      CursorGroup cursorGroup,
+      InputLog log,
+      FetchSizeEstimator sizes,
+      InputFeed.LossListener losses) {
     this.reader = reader;
-    this.bundle = bundle;
+    this.cursorGroup = cursorGroup;
     this.log = log;
-    proofs = new IdleProofs(reader, bundle, log);
+    proofs = new IdleWindowCloser(reader, cursorGroup, log);
     this.sizes = sizes;
     this.losses = losses;
-    windowEnds = new WindowEnds(log, outOfRange::add);
+    windowEnds = new WindowEndLookups(log, outOfRange::add);
   }
 
-  /** Asks whatever is due for the bundle's ready cursors, and says when something next will be. */
+  /**
+   * Asks whatever is due for the cursor group's ready cursors, and says when something next will
+   * be.
+   */
   long ask(long nowMs) {
-    List<Cursor> cursors = bundle.ready();
+    List<PartitionCursor> cursors = cursorGroup.ready();
     if (cursors.isEmpty()) {
       return Long.MAX_VALUE;
     }
     proofs.attempt(cursors, nowMs);
     Map<Connection, List<Led>> byConnection = byConnection(byLeader(cursors, nowMs));
-    long pauseMs = pace.pauseMs(cursors, byConnection.size(), bundle.decodesAll(), nowMs);
+    long pauseMs = pace.pauseMs(cursors, byConnection.size(), cursorGroup.decodesAll(), nowMs);
     long nextMs = askWindowEnds(cursors, nowMs);
     for (var entry : byConnection.entrySet()) {
-      Line line = line(entry.getKey());
+      ConnectionState line = line(entry.getKey());
       if (line.busy) {
         if (nowMs - line.askedMs > SUSPECT_AFTER_MS) {
           log.doubt(entry.getKey().broker());
@@ -121,9 +128,9 @@ final class FetchScheduler {
     return nextMs;
   }
 
-  private Map<Integer, List<Led>> byLeader(List<Cursor> cursors, long nowMs) {
+  private Map<Integer, List<Led>> byLeader(List<PartitionCursor> cursors, long nowMs) {
     Map<Integer, List<Led>> byLeader = new HashMap<>();
-    for (Cursor cursor : cursors) {
+    for (PartitionCursor cursor : cursors) {
       Optional<Leader> leader = log.leaderOf(cursor.partition());
       if (leader.isPresent()) {
         if (!cursor.follows(leader.get().topicId(), leader.get().epoch(), nowMs)) {
@@ -156,22 +163,22 @@ final class FetchScheduler {
   private static Map<Integer, Double> demands(List<Led> all) {
     Map<Integer, Double> demands = new HashMap<>();
     for (Led each : all) {
-      Cursor cursor = each.cursor();
+      PartitionCursor cursor = each.cursor();
       demands.put(cursor.partition(), cursor.eventsPerSecond() + (double) cursor.backlog());
     }
     return demands;
   }
 
-  private Line line(Connection connection) {
-    return lines.computeIfAbsent(connection, c -> new Line());
+  private ConnectionState line(Connection connection) {
+    return lines.computeIfAbsent(connection, c -> new ConnectionState());
   }
 
   /** A cursor can skip only as far as its leader has said that its window goes. */
-  private long askWindowEnds(List<Cursor> cursors, long nowMs) {
-    List<Cursor> behind = new ArrayList<>();
-    long dueMs = Math.min(endsAskedMs, nowMs) + (long) bundle.roundMs();
-    for (Cursor cursor : cursors) {
-      if (bundle.isBehind(cursor, nowMs)
+  private long askWindowEnds(List<PartitionCursor> cursors, long nowMs) {
+    List<PartitionCursor> behind = new ArrayList<>();
+    long dueMs = Math.min(endsAskedMs, nowMs) + (long) cursorGroup.roundMs();
+    for (PartitionCursor cursor : cursors) {
+      if (cursorGroup.isBehind(cursor, nowMs)
           && !cursor.knowsWindowEnd()
           && log.mayTrustUnseen(cursor.windowMs())) {
         behind.add(cursor);
@@ -189,14 +196,14 @@ final class FetchScheduler {
   }
 
   /** For a moment after a window's end, its partitions are asked more often. */
-  private static long dueAtCloseMs(Cursor cursor, long askedMs) {
+  private static long dueAtCloseMs(PartitionCursor cursor, long askedMs) {
     long endMs = cursor.windowEndMs();
     return askedMs < endMs + CLOSE_LASTS_MS
         ? Math.max(endMs, askedMs) + PAUSE_AT_CLOSE_MS
         : Long.MAX_VALUE;
   }
 
-  private void ask(Connection connection, Line line, List<Led> all, long nowMs) {
+  private void ask(Connection connection, ConnectionState line, List<Led> all, long nowMs) {
     List<Led> lost =
         all.stream()
             .filter(each -> !each.cursor().isLocated() || outOfRange.contains(each.cursor()))
@@ -212,12 +219,12 @@ final class FetchScheduler {
     all.sort(Comparator.comparingLong(each -> each.cursor().readToMs()));
     double wanted = 1;
     for (Led each : all) {
-      wanted += sizes.bytesOf(each.cursor().partition(), bundle.quota(each.cursor()));
+      wanted += sizes.bytesOf(each.cursor().partition(), cursorGroup.quota(each.cursor()));
     }
-    double fit = Math.min(1, line.mostBytes(bundle.roundMs()) / wanted);
+    double fit = Math.min(1, line.mostBytes(cursorGroup.roundMs()) / wanted);
     List<Asked> asked = new ArrayList<>();
     for (Led each : all) {
-      bundle
+      cursorGroup
           .next(each.cursor(), fetchedTo.get(each.cursor()), fit, nowMs)
           .ifPresent(fetch -> asked.add(new Asked(each, fetch)));
     }
@@ -230,7 +237,7 @@ final class FetchScheduler {
     }
   }
 
-  private static void begin(Line line, long nowMs) {
+  private static void begin(ConnectionState line, long nowMs) {
     line.busy = true;
     line.moreWaits = false;
     line.askedMs = nowMs;
@@ -245,14 +252,14 @@ final class FetchScheduler {
 
   private void hear(
       Connection connection,
-      Line line,
+      ConnectionState line,
       List<Asked> asked,
       Map<Integer, ? extends Fetched<?>> answers) {
     line.busy = false;
     double bytes = 0;
     boolean progressed = false;
     for (Asked each : asked) {
-      Cursor cursor = each.led().cursor();
+      PartitionCursor cursor = each.led().cursor();
       Fetched<?> fetched = answers.get(cursor.partition());
       if (fetched == null) {
         continue;
@@ -273,7 +280,7 @@ final class FetchScheduler {
     line.moreWaits &= progressed;
     if (progressed) {
       line.trustedMs = line.askedMs;
-      line.measure(bytes, bundle.roundMs(), log.nowMs());
+      line.measure(bytes, cursorGroup.roundMs(), log.nowMs());
     } else if (line.askedMs - line.trustedMs > SUSPECT_SILENCE_MS) {
       line.trustedMs = line.askedMs;
       log.doubt(connection.broker());
@@ -281,7 +288,7 @@ final class FetchScheduler {
   }
 
   boolean isUnhurried() {
-    return bundle.ready().isEmpty() || pace.isUnhurried();
+    return cursorGroup.ready().isEmpty() || pace.isUnhurried();
   }
 
   boolean hasArrivals() {
@@ -295,10 +302,10 @@ final class FetchScheduler {
     arrivals.sort(Comparator.comparingLong(arrival -> arrival.cursor().windowMs()));
     for (Arrival arrival : arrivals) {
       Fetch fetch = arrival.fetch();
-      if (bundle.awaits(arrival.cursor(), fetch.offset(), fetch.isInArc())
+      if (cursorGroup.awaits(arrival.cursor(), fetch.offset(), fetch.isInArc())
           && log.nowMs() <= untilMs) {
         take(arrival, meanwhile, untilMs);
-        bundle.sendDue(log.nowMs());
+        cursorGroup.sendDue(log.nowMs());
         meanwhile.run();
       }
     }
@@ -307,7 +314,7 @@ final class FetchScheduler {
   }
 
   private void take(Arrival arrival, Runnable meanwhile, long untilMs) {
-    Cursor cursor = arrival.cursor();
+    PartitionCursor cursor = arrival.cursor();
     Fetched<?> fetched = arrival.fetched();
     switch (fetched.outcome()) {
       case READ -> {
@@ -321,20 +328,20 @@ final class FetchScheduler {
     }
   }
 
-  /** Says whether the cursor took every block, and wants the next. */
+  /** Says whether the cursor took every batch, and wants the next. */
   private boolean deliver(Arrival arrival, Runnable meanwhile, long untilMs) {
-    Cursor cursor = arrival.cursor();
+    PartitionCursor cursor = arrival.cursor();
     long nowMs = log.nowMs();
     long attendedAt = arrival.fetch().offset();
-    for (Block block : arrival.fetched().batches()) {
-      if (!bundle.take(cursor, block, nowMs)) {
+    for (EventBatch batch : arrival.fetched().batches()) {
+      if (!cursorGroup.take(cursor, batch, nowMs)) {
         return false;
       }
-      if (block.nextOffset() - attendedAt >= EVENTS_AT_A_TIME) {
-        attendedAt = block.nextOffset();
+      if (batch.nextOffset() - attendedAt >= EVENTS_AT_A_TIME) {
+        attendedAt = batch.nextOffset();
         meanwhile.run();
         nowMs = log.nowMs();
-        if (nowMs > untilMs || !bundle.awaits(cursor, attendedAt, arrival.fetch().isInArc())) {
+        if (nowMs > untilMs || !cursorGroup.awaits(cursor, attendedAt, arrival.fetch().isInArc())) {
           return false;
         }
       }
@@ -342,12 +349,12 @@ final class FetchScheduler {
     return true;
   }
 
-  private void locate(Connection connection, Line line, List<Led> lost) {
+  private void locate(Connection connection, ConnectionState line, List<Led> lost) {
     record Before(long windowMs, long position) {}
-    Map<Cursor, Before> asked = new HashMap<>();
+    Map<PartitionCursor, Before> asked = new HashMap<>();
     List<Question> questions = new ArrayList<>();
     for (Led each : lost) {
-      Cursor cursor = each.cursor();
+      PartitionCursor cursor = each.cursor();
       cursor.endArc();
       asked.put(cursor, new Before(cursor.windowMs(), cursor.position()));
       questions.add(new Question(cursor.partition(), each.leaderEpoch(), cursor.windowMs()));
@@ -358,12 +365,12 @@ final class FetchScheduler {
         places -> {
           line.busy = false;
           for (Led each : lost) {
-            Cursor cursor = each.cursor();
+            PartitionCursor cursor = each.cursor();
             Before before = asked.get(cursor);
             Place place = places.get(cursor.partition());
             // A slow broker's answer may come after another's, or after the partition has moved.
             if (place != null
-                && bundle.awaits(cursor, before.position(), false)
+                && cursorGroup.awaits(cursor, before.position(), false)
                 && (cursor.isLocated() || cursor.windowMs() == before.windowMs())) {
               line.moreWaits = true;
               place(cursor, place);
@@ -372,7 +379,7 @@ final class FetchScheduler {
         });
   }
 
-  private void place(Cursor cursor, Place place) {
+  private void place(PartitionCursor cursor, Place place) {
     outOfRange.remove(cursor);
     if (!cursor.isLocated()) {
       // A search by time passes over gaps and over records that their producers stamped long ago.
@@ -389,12 +396,12 @@ final class FetchScheduler {
     cursor.sawEnd(place.visibleEnd(), log.nowMs());
   }
 
-  private void lose(Cursor cursor, long resumeAt, Loss why) {
+  private void lose(PartitionCursor cursor, long resumeAt, Loss why) {
     losses.lost(cursor.partition(), cursor.position(), resumeAt, why);
     cursor.lost(resumeAt, log.nowMs());
   }
 
-  private void truncate(Cursor cursor, long keptTo) {
+  private void truncate(PartitionCursor cursor, long keptTo) {
     losses.lost(cursor.partition(), keptTo, cursor.position(), Loss.TRUNCATED);
     cursor.truncated(keptTo, log.nowMs());
   }

@@ -27,16 +27,16 @@ public final class InputFeed {
 
   public InputFeed(Reader reader, InputLog log, LossListener losses) {
     this.reader = reader;
-    FetchSizes sizes = new FetchSizes();
+    FetchSizeEstimator sizes = new FetchSizeEstimator();
     schedulers =
-        reader.bundles().stream()
+        reader.cursorGroups().stream()
             .map(b -> new FetchScheduler(reader, b, log, sizes, losses))
             .toList();
   }
 
   /** Asks the log whatever is due, and says when something next will be. */
   public long ask(long nowMs) {
-    reader.bundles().forEach(bundle -> bundle.sendDue(nowMs));
+    reader.cursorGroups().forEach(cursorGroup -> cursorGroup.sendDue(nowMs));
     reader.schedule(nowMs);
     long nextMs = Long.MAX_VALUE;
     for (FetchScheduler scheduler : schedulers) {

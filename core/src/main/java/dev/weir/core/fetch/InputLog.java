@@ -1,6 +1,6 @@
 package dev.weir.core.fetch;
 
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +54,7 @@ public interface InputLog {
       this(partition, leaderEpoch, offset, lastEpoch, Integer.MAX_VALUE);
     }
 
-    /** The last epoch may be {@link Block#UNKNOWN_EPOCH}. */
+    /** The last epoch may be {@link EventBatch#UNKNOWN_EPOCH}. */
     public Want(int partition, int leaderEpoch, long offset, int lastEpoch) {
       this(partition, leaderEpoch, offset, Optional.of(lastEpoch).filter(epoch -> epoch >= 0));
     }
@@ -83,7 +83,7 @@ public interface InputLog {
    * @param corruptUntil if the batch after these is corrupt, where good ones seem to begin again;
    *     else -1
    */
-  record Fetched<B extends Block>(
+  record Fetched<B extends EventBatch>(
       Outcome outcome, List<B> batches, long visibleEnd, long corruptUntil) {
     /** The offset after the last batch, or {@code otherwise} if there is none. */
     public long nextOffset(long otherwise) {
@@ -99,7 +99,7 @@ public interface InputLog {
       return Math.max(nextOffset(asked) + 1, Math.min(corruptUntil, visibleEnd));
     }
 
-    public static <B extends Block> Fetched<B> failed(Outcome outcome) {
+    public static <B extends EventBatch> Fetched<B> failed(Outcome outcome) {
       return new Fetched<>(outcome, List.of(), -1, -1);
     }
   }
@@ -158,5 +158,5 @@ public interface InputLog {
       int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler);
 
   /** Fetches from behind an open transaction the batches that a committed reader is sure to see. */
-  void fetchSettled(int broker, Want want, Consumer<List<? extends Block>> handler);
+  void fetchSettled(int broker, Want want, Consumer<List<? extends EventBatch>> handler);
 }

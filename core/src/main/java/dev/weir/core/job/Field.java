@@ -32,7 +32,7 @@ public record Field(
     long max,
     List<String> values,
     boolean optional,
-    Optional<Computation> computation) {
+    Optional<FieldComputation> computation) {
 
   /** The first millisecond of the year 1, and the last of the year 9999, as in SQL. */
   private static final long EARLIEST_MS = -62_135_596_800_000L;
@@ -97,7 +97,7 @@ public record Field(
     return new Field(otherName, path, type, scale, min, max, values, optional, computation);
   }
 
-  public Field computedBy(Computation how) {
+  public Field computedBy(FieldComputation how) {
     return new Field(name, List.of(), type, scale, min, max, values, optional, Optional.of(how));
   }
 

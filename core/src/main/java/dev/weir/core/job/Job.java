@@ -24,7 +24,7 @@ public record Job(
     List<Field> fields,
     List<Integer> strata,
     Optional<Character> keySeparator,
-    long windowMs,
+    long windowLengthMs,
     List<Query> queries,
     int shards,
     int labelsPerStratum,
@@ -41,7 +41,7 @@ public record Job(
       List<Field> fields,
       List<Integer> strata,
       Optional<Character> keySeparator,
-      long windowMs,
+      long windowLengthMs,
       List<Query> queries,
       int shards,
       int labelsPerStratum,
@@ -55,7 +55,7 @@ public record Job(
         fields,
         strata,
         keySeparator,
-        windowMs,
+        windowLengthMs,
         queries,
         shards,
         labelsPerStratum,
@@ -91,7 +91,7 @@ public record Job(
         fields,
         strata,
         keySeparator,
-        windowMs,
+        windowLengthMs,
         otherQueries,
         shards,
         labels,
@@ -147,6 +147,6 @@ public record Job(
 
   /** The start of the window that holds a time. */
   public long windowOf(long timeMs) {
-    return Math.floorDiv(timeMs, windowMs) * windowMs;
+    return Math.floorDiv(timeMs, windowLengthMs) * windowLengthMs;
   }
 }

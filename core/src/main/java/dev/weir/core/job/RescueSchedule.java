@@ -16,12 +16,12 @@ package dev.weir.core.job;
  * <p>A longer deadline leaves the consumer group time to move a dead node's partitions, so there a
  * rescue takes no longer, and is only the last resort.
  */
-public record RescueSchedule(Schedule schedule) {
+public record RescueSchedule(DeadlineSchedule schedule) {
 
   private static final long LONGEST_ROUND_MS = 100;
 
   public RescueSchedule(Job job) {
-    this(new Schedule(job));
+    this(new DeadlineSchedule(job));
   }
 
   public long roundMs() {
@@ -60,7 +60,7 @@ public record RescueSchedule(Schedule schedule) {
    */
   public long takeoverMs(long nowMs) {
     long window = schedule.liveWindow(nowMs);
-    long leadMs = Math.min(20 * roundMs(), schedule.windowMs() / 5);
+    long leadMs = Math.min(20 * roundMs(), schedule.windowLengthMs() / 5);
     boolean isRescuedAtOnce = rescueFromMs(window) <= schedule.endMs(window);
     boolean isNear = schedule.endMs(window) - nowMs < leadMs;
     return isRescuedAtOnce && isNear ? schedule.abandonMs(window) : nowMs;

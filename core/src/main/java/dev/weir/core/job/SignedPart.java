@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * <p>Sampling and every bound rest on values that are never negative. So a field that may be is
  * summed as two that are not, and {@code SignedAnswer} subtracts one from the other at the end.
  */
-public record SignedPart(int field, boolean negative) implements Formula {
+public record SignedPart(int field, boolean negative) implements FieldFormula {
 
   @Override
   public List<Integer> inputs() {
@@ -32,7 +32,7 @@ public record SignedPart(int field, boolean negative) implements Formula {
     String name = (negative ? "the negative part of " : "the positive part of ") + whole.name();
     Field part = Field.decimal(name, whole.scale(), 0, Math.max(1, most));
     return (whole.optional() ? part.asOptional() : part)
-        .computedBy(new Computation(this, Condition.ALWAYS));
+        .computedBy(new FieldComputation(this, Condition.ALWAYS));
   }
 
   /**
@@ -82,7 +82,9 @@ public record SignedPart(int field, boolean negative) implements Formula {
     var wanted = Optional.of(new SignedPart(whole.field(), negative));
     int part =
         IntStream.range(0, job.fields().size())
-            .filter(i -> job.fields().get(i).computation().map(Computation::formula).equals(wanted))
+            .filter(
+                i ->
+                    job.fields().get(i).computation().map(FieldComputation::formula).equals(wanted))
             .findFirst()
             .orElseThrow();
     return new Aggregate(part, whole.filter());

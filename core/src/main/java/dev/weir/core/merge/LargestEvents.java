@@ -1,9 +1,9 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.Tally;
-import dev.weir.core.job.Layout;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.estimate.RatioEstimator;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,12 +29,12 @@ public record LargestEvents(List<OfGroup> groups) {
    */
   public record OfGroup(int sum, int key, float events, float worth, float largest) {
 
-    private void write(Out out) {
+    private void write(WireWriter out) {
       out.number(sum).word((long) key << Integer.SIZE | Float.floatToIntBits(largest));
       out.shortReal(events).shortReal(worth);
     }
 
-    private static OfGroup read(In in) {
+    private static OfGroup read(WireReader in) {
       int sum = in.integer();
       long word = in.word();
       int key = (int) (word >> Integer.SIZE);
@@ -45,12 +45,12 @@ public record LargestEvents(List<OfGroup> groups) {
 
   public byte[] toBytes() {
     List<OfGroup> sent = groups.subList(0, Math.min(MOST_SENT, groups.size()));
-    return new Out().number(VERSION).list(sent, OfGroup::write).seal();
+    return new WireWriter().number(VERSION).list(sent, OfGroup::write).seal();
   }
 
   /** Empty if the bytes are corrupt, or of another version. */
   public static Optional<LargestEvents> parse(byte[] bytes) {
-    return In.parse(
+    return WireReader.parse(
         bytes,
         in -> in.number() == VERSION ? in.last(new LargestEvents(in.list(OfGroup::read))) : null);
   }
@@ -59,17 +59,17 @@ public record LargestEvents(List<OfGroup> groups) {
     return query << 16 | source;
   }
 
-  static int key(int query, int source, Group group) {
+  static int key(int query, int source, GroupSums group) {
     return group.key().hashCode() + 0x9E3779B9 * sum(query, source);
   }
 
-  public static LargestEvents of(Layout layout, WindowSums sums) {
+  public static LargestEvents of(CompiledJob layout, WindowSums sums) {
     List<OfGroup> all = new ArrayList<>();
     for (int query = 0; query < layout.outputs().size(); query++) {
-      Layout.Output output = layout.outputs().get(query);
+      CompiledJob.Output output = layout.outputs().get(query);
       for (int source = 0; source < output.sources().size(); source++) {
         if (output.sources().get(source).channel() > 0) { // A count's events are all 1.
-          for (Group group : sums.groups(output)) {
+          for (GroupSums group : sums.groups(output)) {
             add(all, query, source, group, layout.job().peek());
           }
         }
@@ -79,14 +79,15 @@ public record LargestEvents(List<OfGroup> groups) {
   }
 
   /** Without a peek, only the events that were decoded could have been the largest. */
-  private static void add(List<OfGroup> all, int query, int source, Group group, boolean peeked) {
-    Tally tally = group.tally(source);
-    double share = peeked || tally.isWhole() ? 1 : tally.decodedSize() / tally.size();
+  private static void add(
+      List<OfGroup> all, int query, int source, GroupSums group, boolean peeked) {
+    RatioEstimator estimator = group.estimator(source);
+    double share = peeked || estimator.isWhole() ? 1 : estimator.decodedSize() / estimator.size();
     float events = (float) (share * group.events(source));
     if (events > 0) {
-      float worth = (float) (share * tally.scannedEstimate());
+      float worth = (float) (share * estimator.scannedEstimate());
       int key = key(query, source, group);
-      all.add(new OfGroup(sum(query, source), key, events, worth, (float) tally.largest()));
+      all.add(new OfGroup(sum(query, source), key, events, worth, (float) estimator.largest()));
     }
   }
 }

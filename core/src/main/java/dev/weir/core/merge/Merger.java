@@ -1,10 +1,10 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.control.Plan;
-import dev.weir.core.job.Layout;
-import dev.weir.core.job.Schedule;
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,17 +61,17 @@ public final class Merger {
   public record Settings(int shard, boolean waitsForAll, int room, long maxBytes) {}
 
   /** A result that is ready to publish, but for its late marks. */
-  public record Draft(Result result, Decision decision, WindowSums sums, boolean isWhole) {}
+  public record Draft(Result result, MergeDecision decision, WindowSums sums, boolean isWhole) {}
 
-  private final Layout layout;
+  private final CompiledJob layout;
   private final Settings settings;
-  private final Schedule schedule;
-  private final Planner planner;
+  private final DeadlineSchedule schedule;
+  private final SamplePlanner planner;
   private final RunningSums running;
   private final long startedMs;
   private final NavigableMap<Long, PendingWindow> pending = new TreeMap<>();
 
-  private Ledger ledger;
+  private PublicationLedger ledger;
   private int partitions;
   private long replacedMs = -1;
   private long bytesHeld;
@@ -80,8 +80,8 @@ public final class Merger {
   private long resumedMs;
   private long ledgerMovedMs;
   private long learnedWindowMs = -1;
-  private Plan plan;
-  private PastRates pastRates = PastRates.NONE;
+  private SamplePlan plan;
+  private PastStratumRates pastRates = PastStratumRates.NONE;
 
   private double rowsKeptShare = 1;
   private boolean hasRehearsed;
@@ -92,15 +92,20 @@ public final class Merger {
    *
    * @param startedMs when its node started
    */
-  public Merger(Layout layout, Settings settings, Ledger ledger, int partitions, long startedMs) {
+  public Merger(
+      CompiledJob layout,
+      Settings settings,
+      PublicationLedger ledger,
+      int partitions,
+      long startedMs) {
     this.layout = layout;
     this.settings = settings;
     this.ledger = ledger;
     this.partitions = partitions;
-    schedule = new Schedule(layout.job());
-    planner = new Planner(layout);
+    schedule = new DeadlineSchedule(layout.job());
+    planner = new SamplePlanner(layout);
     running = new RunningSums(layout, settings.room());
-    plan = Plan.of(new long[0], false, layout.channels(), List.of());
+    plan = SamplePlan.of(new long[0], false, layout.channels(), List.of());
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;
     progressMs = startedMs;
@@ -163,9 +168,9 @@ public final class Merger {
    * @param readToMs every partial that was saved before this time has been accepted
    */
   public Optional<Long> due(long nowMs, long readToMs) {
-    for (long w = schedule.liveWindow(nowMs) - schedule.windowMs();
+    for (long w = schedule.liveWindow(nowMs) - schedule.windowLengthMs();
         schedule.endMs(w) <= nowMs;
-        w += schedule.windowMs()) {
+        w += schedule.windowLengthMs()) {
       if (!ledger.has(w) && !schedule.isLate(w, nowMs)) {
         if (pending(w).isFinished(partitions) || stopsWaiting(w, nowMs, readToMs)) {
           return Optional.of(markDue(w, nowMs));
@@ -175,7 +180,7 @@ public final class Merger {
     if (awaitsLiveWindow(nowMs) && !isFull()) {
       return Optional.empty();
     }
-    for (var entry : pending.headMap(nowMs - schedule.windowMs(), true).entrySet()) {
+    for (var entry : pending.headMap(nowMs - schedule.windowLengthMs(), true).entrySet()) {
       if (entry.getValue().isFinished(partitions)) {
         return Optional.of(markDue(entry.getKey(), nowMs));
       }
@@ -197,10 +202,10 @@ public final class Merger {
    * overtaken, and after an outage one can take a second. The backlog keeps most of the time.
    */
   private boolean awaitsLiveWindow(long nowMs) {
-    long lastEnded = layout.job().windowOf(nowMs) - schedule.windowMs();
+    long lastEnded = layout.job().windowOf(nowMs) - schedule.windowLengthMs();
     return !ledger.has(lastEnded)
         && !schedule.isLate(lastEnded, nowMs)
-        && nowMs - schedule.endMs(lastEnded) < schedule.windowMs() / 5;
+        && nowMs - schedule.endMs(lastEnded) < schedule.windowLengthMs() / 5;
   }
 
   private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
@@ -217,13 +222,13 @@ public final class Merger {
   }
 
   /** What the host should ask of the input's leaders now, and answer with {@link #hear}. */
-  public List<Edges.Request> edgesWanted(long nowMs) {
+  public List<LeaderWindowOffsets.Request> edgesWanted(long nowMs) {
     NavigableSet<Long> windows = new TreeSet<>(List.of(schedule.liveWindow(nowMs)));
     LongStream.iterate(ledger.settledBeforeMs(), schedule::endMs)
         .filter(windowMs -> !ledger.has(windowMs))
         .limit(OLD_WINDOWS_COUNTED)
         .forEach(windows::add);
-    List<Edges.Request> requests = new ArrayList<>();
+    List<LeaderWindowOffsets.Request> requests = new ArrayList<>();
     for (long windowMs : windows) {
       boolean isOwed = !ledger.has(windowMs) && windowMs > replacedMs;
       if (isOwed && nowMs >= countsFromMs(windowMs) && !pending(windowMs).isFinished(partitions)) {
@@ -234,7 +239,7 @@ public final class Merger {
   }
 
   /** Takes what leaders have said so far of a window's edges, by partition. */
-  public void hear(long windowMs, Map<Integer, Edges> found) {
+  public void hear(long windowMs, Map<Integer, LeaderWindowOffsets> found) {
     if (!ledger.has(windowMs)) {
       pending(windowMs).hear(found);
     }
@@ -267,9 +272,9 @@ public final class Merger {
   public Draft draft(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null) {
-      List<Decision.Used> used = new ArrayList<>(window.used(partitions, before(windowMs)));
+      List<MergeDecision.Used> used = new ArrayList<>(window.used(partitions, before(windowMs)));
       if (windowMs <= replacedMs) {
-        used.replaceAll(Decision.Used::asLossy);
+        used.replaceAll(MergeDecision.Used::asLossy);
       }
       WindowSums sums = running.take(windowMs, window.cover().partials());
       window.draft = draft(windowMs, sums, used, window.isFinished(partitions));
@@ -292,31 +297,32 @@ public final class Merger {
           hasRehearsedSkipping = !partial.ranges().isEmpty();
           WindowSums sums = running.emptySums();
           sums.add(partial);
-          List<Decision.Used> withUnread = new ArrayList<>();
-          for (Span span : partial.spans()) {
-            Extent longer = new Extent(span.from(), span.to() + 1, true);
-            withUnread.add(new Decision.Used(span.partition(), false, longer, true));
+          List<MergeDecision.Used> withUnread = new ArrayList<>();
+          for (OffsetSpan span : partial.spans()) {
+            WindowExtent longer = new WindowExtent(span.from(), span.to() + 1, true);
+            withUnread.add(new MergeDecision.Used(span.partition(), false, longer, true));
           }
           return draft(windowMs, sums, withUnread, false);
         });
   }
 
-  private Draft draft(long windowMs, WindowSums sums, List<Decision.Used> used, boolean isWhole) {
+  private Draft draft(
+      long windowMs, WindowSums sums, List<MergeDecision.Used> used, boolean isWhole) {
     sums.close(used, pastRates);
-    Doubts doubts = planner.doubts(sums, ledger.outliers());
+    PriorWindowEvidence priorEvidence = planner.priorEvidence(sums, ledger.outliers());
     List<Long> ids = sums.partials().stream().map(partial -> partial.header().id()).toList();
     int shard = settings.shard();
     return new Draft(
-        Answering.result(layout, windowMs, shard, sums, doubts),
-        new Decision(
+        ResultBuilder.result(layout, windowMs, shard, sums, priorEvidence),
+        new MergeDecision(
             windowMs,
             shard,
-            Decision.METHOD,
+            MergeDecision.METHOD,
             "",
             used,
             ids,
             settings.room(),
-            doubts,
+            priorEvidence,
             sums.past(),
             List.of()),
         sums,
@@ -324,15 +330,15 @@ public final class Merger {
   }
 
   /** Each partition's extent in the window before. */
-  private IntFunction<Extent> before(long windowMs) {
-    PendingWindow unpublished = pending.get(windowMs - schedule.windowMs());
+  private IntFunction<WindowExtent> before(long windowMs) {
+    PendingWindow unpublished = pending.get(windowMs - schedule.windowLengthMs());
     return unpublished == null
         ? partition -> ledger.boundaries().before(windowMs, partition)
-        : partition -> unpublished.used(partition, Extent.UNKNOWN).trustedExtent();
+        : partition -> unpublished.used(partition, WindowExtent.UNKNOWN).trustedExtent();
   }
 
   /** A draft's decision, with the late marks for a commit requested now. */
-  public Decision decide(Draft draft, long nowMs) {
+  public MergeDecision decide(Draft draft, long nowMs) {
     long windowMs = draft.result().windowMs();
     return draft
         .decision()
@@ -348,7 +354,7 @@ public final class Merger {
   }
 
   /** The ledger to commit together with a window's result. */
-  public Ledger ledgerWith(long windowMs) {
+  public PublicationLedger ledgerWith(long windowMs) {
     long resume = nextOffset;
     for (var entry : pending.entrySet()) {
       if (entry.getKey() != windowMs) {
@@ -357,11 +363,11 @@ public final class Merger {
     }
     Draft draft = pending(windowMs).draft;
     OutlierMemory outliers = ledger.outliers();
-    IntFunction<Extent> before = before(windowMs);
-    List<Extent> extents =
+    IntFunction<WindowExtent> before = before(windowMs);
+    List<WindowExtent> extents =
         IntStream.range(0, partitions)
             .mapToObj(p -> pending(windowMs).used(p, before.apply(p)))
-            .map(used -> windowMs > replacedMs ? used.trustedExtent() : Extent.UNKNOWN)
+            .map(used -> windowMs > replacedMs ? used.trustedExtent() : WindowExtent.UNKNOWN)
             .toList();
     return ledger
         .plus(windowMs, schedule.endMs(windowMs), resume)
@@ -370,7 +376,7 @@ public final class Merger {
   }
 
   /** Takes a committed ledger, its own or another's, and learns from the windows in it. */
-  public void settle(Ledger committed, long nowMs) {
+  public void settle(PublicationLedger committed, long nowMs) {
     ledger = committed;
     ledgerMovedMs = nowMs;
     for (long windowMs : List.copyOf(pending.keySet())) {
@@ -381,7 +387,7 @@ public final class Merger {
         if (window.draft != null && windowMs > learnedWindowMs && window.isWorthLearning()) {
           learnedWindowMs = windowMs;
           plan = planner.learn(window.draft.sums());
-          pastRates = PastRates.of(layout, window.draft.sums());
+          pastRates = PastStratumRates.of(layout, window.draft.sums());
           rowsKeptShare = window.draft.sums().rowsKeptShare();
         }
       } else if (committed.boundaries().byTime().containsKey(windowMs)) {
@@ -390,7 +396,7 @@ public final class Merger {
     }
   }
 
-  public Ledger ledger() {
+  public PublicationLedger ledger() {
     return ledger;
   }
 
@@ -400,7 +406,7 @@ public final class Merger {
   }
 
   /** What readers should be told now. */
-  public Plan plan() {
+  public SamplePlan plan() {
     return plan.settledBefore(ledger.settledBeforeMs());
   }
 

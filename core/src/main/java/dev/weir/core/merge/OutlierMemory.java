@@ -1,9 +1,9 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.Extrapolation;
-import dev.weir.core.job.Layout;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.estimate.SkippedSumEstimate;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -14,8 +14,8 @@ import java.util.TreeMap;
 
 /**
  * The unusual things that a shard has seen, so that bounds go on allowing for them in the windows
- * that happen to show none. It is committed in the {@link Ledger}, and so outlives any merger.
- * Immutable.
+ * that happen to show none. It is committed in the {@link PublicationLedger}, and so outlives any
+ * merger. Immutable.
  *
  * <p>An outlying block fades only in windows that could have hidden another like it, and the more
  * slowly the more they skipped. Light-tailed traffic has none.
@@ -43,8 +43,9 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
   private static final double EMPTY_SHARE_KEPT = 0.97;
 
   /** What one query's groups must allow for. */
-  History recall(int query, Layout.Output output, List<Group> groups, BitSet newGroups) {
-    return new History(
+  GroupHistory recall(
+      int query, CompiledJob.Output output, List<GroupSums> groups, BitSet newGroups) {
+    return new GroupHistory(
         newGroups,
         recallBlocks(query, groups),
         tails.spreads(query, groups),
@@ -52,13 +53,14 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
         emptyShare);
   }
 
-  private SortedMap<Long, Float> recallBlocks(int query, List<Group> groups) {
+  private SortedMap<Long, Float> recallBlocks(int query, List<GroupSums> groups) {
     SortedMap<Long, Float> recalled = new TreeMap<>();
-    for (Group group : residuals.isEmpty() ? List.<Group>of() : groups) {
+    for (GroupSums group : residuals.isEmpty() ? List.<GroupSums>of() : groups) {
       for (int source = 0; source < group.sources(); source++) {
         Float residual = residuals.get(LargestEvents.key(query, source, group));
         if (residual != null) {
-          recalled.put(History.place(group.number(), source), (float) (SHARE_RECALLED * residual));
+          recalled.put(
+              GroupHistory.place(group.number(), source), (float) (SHARE_RECALLED * residual));
         }
       }
     }
@@ -66,7 +68,7 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
   }
 
   /** What is known once a window has been seen too. */
-  OutlierMemory after(Layout layout, WindowSums sums) {
+  OutlierMemory after(CompiledJob layout, WindowSums sums) {
     return new OutlierMemory(
         sums.skipsAny() ? residualsAfter(layout, sums) : residuals,
         tails.after(LargestEvents.of(layout, sums)),
@@ -78,10 +80,10 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
     return new OutlierMemory(residuals, tails.after(recount), emptyShare);
   }
 
-  private Map<Integer, Float> residualsAfter(Layout layout, WindowSums sums) {
+  private Map<Integer, Float> residualsAfter(CompiledJob layout, WindowSums sums) {
     Map<Integer, Float> next = new LinkedHashMap<>(residuals);
     for (int query = 0; query < layout.outputs().size(); query++) {
-      for (Group group : sums.groups(layout.outputs().get(query))) {
+      for (GroupSums group : sums.groups(layout.outputs().get(query))) {
         for (int source = 0; source < group.sources(); source++) {
           learn(next, LargestEvents.key(query, source, group), group.extrapolation(source));
         }
@@ -94,7 +96,7 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
     return next;
   }
 
-  private static void learn(Map<Integer, Float> residuals, int key, Extrapolation seen) {
+  private static void learn(Map<Integer, Float> residuals, int key, SkippedSumEstimate seen) {
     double old = residuals.getOrDefault(key, 0f);
     if (seen.hasOutlier(0) && seen.highest() > old) {
       residuals.remove(key);
@@ -109,8 +111,8 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
     }
   }
 
-  void write(Out out) {
-    Out entries = new Out().number(VERSION).shortReal(emptyShare);
+  void write(WireWriter out) {
+    WireWriter entries = new WireWriter().number(VERSION).shortReal(emptyShare);
     tails.write(entries);
     residuals.forEach(
         (key, residual) ->
@@ -119,8 +121,8 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
   }
 
   /** What another version wrote is forgotten. */
-  static OutlierMemory read(In in) {
-    In entries = new In(in.bytes());
+  static OutlierMemory read(WireReader in) {
+    WireReader entries = new WireReader(in.bytes());
     if (entries.number() != VERSION) {
       return EMPTY;
     }

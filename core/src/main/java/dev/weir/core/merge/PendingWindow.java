@@ -1,7 +1,7 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,12 +21,12 @@ final class PendingWindow {
 
   private final List<Partial> partials = new ArrayList<>();
   private final Set<Long> ids = new HashSet<>();
-  private final Map<Integer, Edges> edges = new HashMap<>();
+  private final Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
 
   /** The partitions that some span closes. Until all are, there is no need to make a cover. */
   private final BitSet closed = new BitSet();
 
-  private Cover cover;
+  private PartialSelection cover;
 
   /** The number of partitions for which {@link #finished} was worked out; negative if stale. */
   private int finishedFor = -1;
@@ -48,12 +48,16 @@ final class PendingWindow {
   /** Says whether it keeps the partial. A finished window takes only news of a loss. */
   boolean add(Partial partial, long offset, int partitions) {
     boolean needless =
-        finishedFor == partitions && finished && partial.spans().stream().noneMatch(Span::lossy);
+        finishedFor == partitions
+            && finished
+            && partial.spans().stream().noneMatch(OffsetSpan::lossy);
     if (needless || !ids.add(partial.header().id())) {
       return false;
     }
     partials.add(partial);
-    partial.spans().stream().filter(Span::closes).forEach(span -> closed.set(span.partition()));
+    partial.spans().stream()
+        .filter(OffsetSpan::closes)
+        .forEach(span -> closed.set(span.partition()));
     firstOffset = Math.min(firstOffset, offset);
     bytes += partial.bytes();
     cover = null;
@@ -67,7 +71,7 @@ final class PendingWindow {
     return closed.nextClearBit(0) >= partitions;
   }
 
-  void hear(Map<Integer, Edges> found) {
+  void hear(Map<Integer, LeaderWindowOffsets> found) {
     found.forEach(
         (partition, told) -> {
           if (!told.equals(edges.put(partition, told)) && !cover().isWhole(partition)) {
@@ -80,9 +84,9 @@ final class PendingWindow {
     return partials;
   }
 
-  Cover cover() {
+  PartialSelection cover() {
     if (cover == null) {
-      cover = Cover.of(partials);
+      cover = PartialSelection.of(partials);
     }
     return cover;
   }
@@ -106,14 +110,15 @@ final class PendingWindow {
 
   /** In a large cluster few windows may be whole, and one that lacks a little teaches as much. */
   boolean isWorthLearning() {
-    Coverage coverage = draft.sums().coverage();
+    OffsetCoverage coverage = draft.sums().coverage();
     return draft.isWhole()
         || (coverage.missing().isPresent()
             && coverage.gaps() * COVERED_PER_MISSING <= coverage.covered());
   }
 
   /** What to ask leaders, given each partition's extent in the window before. */
-  Edges.Request request(long windowMs, int partitions, IntFunction<Extent> before, long nowMs) {
+  LeaderWindowOffsets.Request request(
+      long windowMs, int partitions, IntFunction<WindowExtent> before, long nowMs) {
     askedMs = askedMs == 0 ? nowMs : askedMs;
     Set<Integer> wanted = new TreeSet<>();
     Set<Integer> lackingStart = new TreeSet<>();
@@ -125,15 +130,15 @@ final class PendingWindow {
         }
       }
     }
-    return new Edges.Request(windowMs, wanted, lackingStart);
+    return new LeaderWindowOffsets.Request(windowMs, wanted, lackingStart);
   }
 
   /** All partitions. One is lossy if it does not carry on from the window before. */
-  List<Decision.Used> used(int partitions, IntFunction<Extent> before) {
-    List<Decision.Used> all = new ArrayList<>();
+  List<MergeDecision.Used> used(int partitions, IntFunction<WindowExtent> before) {
+    List<MergeDecision.Used> all = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {
-      Extent last = before.apply(partition);
-      Decision.Used used = used(partition, last);
+      WindowExtent last = before.apply(partition);
+      MergeDecision.Used used = used(partition, last);
       all.add(last.adjoins(used.extent()) ? used : used.asLossy());
     }
     return all;
@@ -145,22 +150,23 @@ final class PendingWindow {
    *
    * @param before the extent of the window before, whose end is this one's start
    */
-  Decision.Used used(int partition, Extent before) {
-    Extent read = cover().extent(partition);
-    Edges told = edges.get(partition);
+  MergeDecision.Used used(int partition, WindowExtent before) {
+    WindowExtent read = cover().extent(partition);
+    LeaderWindowOffsets told = edges.get(partition);
     boolean lossy = cover().isLossy(partition);
     if (told == null || lossy || cover().isWhole(partition)) {
-      return new Decision.Used(partition, lossy, read, false);
+      return new MergeDecision.Used(partition, lossy, read, false);
     }
     long from = read.hasStart() ? read.from() : before.closed() ? before.to() : told.from();
     boolean agrees =
-        from != Extent.UNKNOWN_START
+        from != WindowExtent.UNKNOWN_START
             && from <= Math.min(told.to(), cover().firstOffset(partition))
             && (read.closed() ? read.to() == told.to() : read.to() <= told.to());
     if (!agrees) {
-      return new Decision.Used(partition, false, read, false);
+      return new MergeDecision.Used(partition, false, read, false);
     }
     boolean isSafe = told.isStable() && told.logStart() <= from;
-    return new Decision.Used(partition, false, new Extent(from, told.to(), true), isSafe);
+    return new MergeDecision.Used(
+        partition, false, new WindowExtent(from, told.to(), true), isSafe);
   }
 }

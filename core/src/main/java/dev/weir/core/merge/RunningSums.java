@@ -1,6 +1,6 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.job.Layout;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.Set;
@@ -8,38 +8,38 @@ import java.util.Set;
 /**
  * The live window's sums, built as its partials arrive, so that only the last ones are left to add
  * when it closes. It takes each partial that fits beside those it has, which is nearly always what
- * the {@link Cover} will choose.
+ * the {@link PartialSelection} will choose.
  *
  * <p>It holds one window at a time, so that a backlog takes no more memory than its partials.
  */
 final class RunningSums {
 
-  private final Layout layout;
-  private final Roster roster;
+  private final CompiledJob layout;
+  private final GroupMappingCache groupMappings;
   private final int room;
   private long windowMs;
   private int offered;
-  private Packing added;
+  private DisjointPartials added;
 
   /** Null if it holds no window. */
   private WindowSums sums;
 
-  RunningSums(Layout layout, int room) {
+  RunningSums(CompiledJob layout, int room) {
     this.layout = layout;
     this.room = room;
-    roster = new Roster(layout, room);
+    groupMappings = new GroupMappingCache(layout, room);
   }
 
   WindowSums emptySums() {
-    return new WindowSums(layout, roster, room);
+    return new WindowSums(layout, groupMappings, room);
   }
 
   /** Takes a window's partials so far. Readers begin the next window while this one still waits. */
   void offer(long ofWindowMs, List<Partial> partials) {
-    if (sums == null || ofWindowMs > windowMs + layout.job().windowMs()) {
+    if (sums == null || ofWindowMs > windowMs + layout.job().windowLengthMs()) {
       windowMs = ofWindowMs;
       offered = 0;
-      added = new Packing(Set.of());
+      added = new DisjointPartials(Set.of());
       sums = emptySums();
     }
     for (; ofWindowMs == windowMs && offered < partials.size(); offered++) {

@@ -1,7 +1,7 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.job.Stratum;
-import dev.weir.core.wire.In;
+import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +24,7 @@ final class StrataByName {
   private Stratum unknown;
 
   /** Reads a cell's name. Gives null if it is new, and then {@link #unknown} is that name. */
-  StratumSums find(In cell) {
+  StratumSums find(WireReader cell) {
     int length = cell.count();
     StratumSums guess = last == null ? null : last.next;
     for (int tried = 0; guess != null && tried < LINKS_TRIED; tried++) {

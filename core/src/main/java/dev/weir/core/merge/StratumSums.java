@@ -1,11 +1,11 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.Tally;
-import dev.weir.core.job.Layout;
+import dev.weir.core.estimate.RatioEstimator;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.RowReservoir;
-import dev.weir.core.wire.In;
+import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 
 /** One stratum's sums for a window, over all partitions. */
@@ -22,11 +22,11 @@ public final class StratumSums {
   private static final int[] NO_BLOCKS = {};
   private static final RowReservoir[] NO_ROWS = {};
 
-  private final Roster.Member member;
+  private final GroupMappingCache.Member member;
   private final byte[] name;
   private final boolean[][] addsTo;
   private final int number;
-  private final Tally[] tallies;
+  private final RatioEstimator[] estimators;
   private final RowReservoir[] rows;
 
   /** For each cell that has blocks, where their worths are. They stay in their partial's bytes. */
@@ -44,13 +44,17 @@ public final class StratumSums {
   /** The stratum that is most likely to come next in a partial. */
   StratumSums next;
 
-  StratumSums(Layout layout, Roster.Member member, int number, RowReservoir.Capacity rowCapacity) {
+  StratumSums(
+      CompiledJob layout,
+      GroupMappingCache.Member member,
+      int number,
+      RowReservoir.Capacity rowCapacity) {
     this.member = member;
     name = member.stratum().name();
     addsTo = member.addsTo();
     this.number = number;
-    tallies = new Tally[layout.terms().size()];
-    Arrays.setAll(tallies, term -> new Tally());
+    estimators = new RatioEstimator[layout.terms().size()];
+    Arrays.setAll(estimators, term -> new RatioEstimator());
     rows = layout.divisions().isEmpty() ? NO_ROWS : new RowReservoir[layout.divisions().size()];
     for (int division = 0; division < rows.length; division++) {
       rows[division] = new RowReservoir(rowCapacity);
@@ -62,11 +66,11 @@ public final class StratumSums {
    *
    * @param place the partial's place among those of the window
    */
-  void add(In cell, Partial partial, int place) {
-    for (Tally tally : tallies) {
-      tally.add(cell);
+  void add(WireReader cell, Partial partial, int place) {
+    for (RatioEstimator estimator : estimators) {
+      estimator.add(cell);
     }
-    double added = tallies[0].size() - events;
+    double added = estimators[0].size() - events;
     events += added;
     pairs += added * (added - 1) / (double) Math.max(1, partial.counts().eventsRead());
     for (RowReservoir reservoir : rows) {
@@ -124,12 +128,12 @@ public final class StratumSums {
     return member.stratum();
   }
 
-  Roster.Member member() {
+  GroupMappingCache.Member member() {
     return member;
   }
 
   /** Whether a cell, whose name's length has been read, is of this stratum. */
-  boolean isNamedBy(In cell, int length) {
+  boolean isNamedBy(WireReader cell, int length) {
     return cell.isAt(name, length);
   }
 
@@ -137,10 +141,10 @@ public final class StratumSums {
     return addsTo[query][source];
   }
 
-  /** Forgets its tallies and counts, so that it can read one cell after another. */
+  /** Forgets its estimators and counts, so that it can read one cell after another. */
   void clear() {
-    for (Tally tally : tallies) {
-      tally.clear();
+    for (RatioEstimator estimator : estimators) {
+      estimator.clear();
     }
     events = eventsSkipped = 0;
   }
@@ -150,8 +154,8 @@ public final class StratumSums {
     return number;
   }
 
-  public Tally tally(int term) {
-    return tallies[term];
+  public RatioEstimator estimator(int term) {
+    return estimators[term];
   }
 
   RowReservoir rows(int division) {
@@ -184,7 +188,7 @@ public final class StratumSums {
 
   /** Roughly what those events add to a term. */
   double estimatedWorth(int term) {
-    return events() == 0 ? 0 : tallies[term].scannedEstimate() * estimatedEvents() / events();
+    return events() == 0 ? 0 : estimators[term].scannedEstimate() * estimatedEvents() / events();
   }
 
   /** The partition that has most of its events, if any has. */

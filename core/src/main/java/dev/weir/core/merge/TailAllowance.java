@@ -1,6 +1,6 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.TailRates;
+import dev.weir.core.estimate.TailRateEstimator;
 import java.util.function.DoubleUnaryOperator;
 
 /** The largest single event that a bound on one sum allows for among the events it did not see. */
@@ -12,17 +12,17 @@ final class TailAllowance {
   private static final double BY_ROW = 0.6;
   private static final double BY_AMOUNT = 1.4;
 
-  private final History history;
+  private final GroupHistory history;
   private final int source;
   private final double missRate;
   private final DoubleUnaryOperator sizeByRate;
   private final DoubleUnaryOperator sizeByShareOfAmount;
 
-  TailAllowance(History history, int source, double statedConfidence) {
+  TailAllowance(GroupHistory history, int source, double statedConfidence) {
     this.history = history;
     this.source = source;
     missRate = 1 - statedConfidence;
-    TailRates rates = history.tails().getOrDefault(source, new TailRates());
+    TailRateEstimator rates = history.tails().getOrDefault(source, new TailRateEstimator());
     sizeByRate = rates.sizeByRate();
     sizeByShareOfAmount = rates.sizeByShareOfAmount();
   }
@@ -33,7 +33,7 @@ final class TailAllowance {
    * also have what surprised the others. Where such surprises hold much of the whole amount, it
    * allows for them however unlikely they are for it alone.
    */
-  double of(Group group, double seen, double unseen) {
+  double of(GroupSums group, double seen, double unseen) {
     double ofItsOwn =
         history.spread(group.number(), source) * Math.sqrt(unseen / (BY_OWN_RECORD * missRate));
     double unseenShare = unseen / (seen + unseen);

@@ -1,9 +1,9 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.TailRates;
+import dev.weir.core.estimate.TailRateEstimator;
 import dev.weir.core.merge.LargestEvents.OfGroup;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * @param records by {@link OfGroup#key}, for the groups whose largest event stands out
  * @param rates by {@link OfGroup#sum}, what all groups together have shown
  */
-public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> rates) {
+public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRateEstimator> rates) {
 
   static final TailMemory EMPTY = new TailMemory(Map.of(), Map.of());
 
@@ -74,7 +74,8 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
     TailMemory next = new TailMemory(new HashMap<>(records), new TreeMap<>());
     rates.forEach((sum, its) -> next.rates.put(sum, its.faded(KEPT)));
     for (OfGroup seen : window.groups()) {
-      TailRates all = next.rates.computeIfAbsent(seen.sum(), sum -> new TailRates());
+      TailRateEstimator all =
+          next.rates.computeIfAbsent(seen.sum(), sum -> new TailRateEstimator());
       Largest old = records.get(seen.key());
       Largest record =
           old == null ? new Largest(seen.largest(), seen.events(), seen.worth()) : old.plus(seen);
@@ -104,14 +105,16 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
     }
   }
 
-  /** The {@linkplain Largest#spread spreads} of one query's groups, by {@link History#place}. */
-  SortedMap<Long, Float> spreads(int query, List<Group> groups) {
+  /**
+   * The {@linkplain Largest#spread spreads} of one query's groups, by {@link GroupHistory#place}.
+   */
+  SortedMap<Long, Float> spreads(int query, List<GroupSums> groups) {
     SortedMap<Long, Float> spreads = new TreeMap<>();
-    for (Group group : records.isEmpty() ? List.<Group>of() : groups) {
+    for (GroupSums group : records.isEmpty() ? List.<GroupSums>of() : groups) {
       for (int source = 0; source < group.sources(); source++) {
         Largest record = records.get(LargestEvents.key(query, source, group));
         if (record != null) {
-          spreads.put(History.place(group.number(), source), (float) record.spread());
+          spreads.put(GroupHistory.place(group.number(), source), (float) record.spread());
         }
       }
     }
@@ -119,10 +122,10 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
   }
 
   /** By source, the rates of those of a query's sums that have had surprises. */
-  SortedMap<Integer, TailRates> rates(int query, int sources) {
-    SortedMap<Integer, TailRates> bySource = new TreeMap<>();
+  SortedMap<Integer, TailRateEstimator> rates(int query, int sources) {
+    SortedMap<Integer, TailRateEstimator> bySource = new TreeMap<>();
     for (int source = 0; source < sources; source++) {
-      TailRates its = rates.get(LargestEvents.sum(query, source));
+      TailRateEstimator its = rates.get(LargestEvents.sum(query, source));
       if (its != null && its.hasSurprises()) {
         bySource.put(source, its);
       }
@@ -130,7 +133,7 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
     return bySource;
   }
 
-  void write(Out out) {
+  void write(WireWriter out) {
     out.number(records.size());
     records.forEach(
         (key, record) -> {
@@ -141,7 +144,7 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
     rates.forEach((sum, its) -> its.write(out.number(sum)));
   }
 
-  static TailMemory read(In in) {
+  static TailMemory read(WireReader in) {
     TailMemory memory = new TailMemory(new HashMap<>(), new TreeMap<>());
     for (int left = in.count(); left > 0; left--) {
       long entry = in.word();
@@ -150,7 +153,7 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRates> 
       memory.records.put((int) (entry >> Integer.SIZE), record);
     }
     for (int left = in.count(); left > 0; left--) {
-      memory.rates.put(in.integer(), TailRates.read(in));
+      memory.rates.put(in.integer(), TailRateEstimator.read(in));
     }
     return memory;
   }

@@ -1,14 +1,14 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.Tally;
-import dev.weir.core.estimate.Unopened;
+import dev.weir.core.estimate.RatioEstimator;
+import dev.weir.core.estimate.SkippedEvents;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Stratum;
-import dev.weir.core.sample.Counts;
+import dev.weir.core.sample.EventCounts;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.RowReservoir.Capacity;
-import dev.weir.core.wire.In;
+import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,29 +29,32 @@ public final class WindowSums {
 
   private static final int SEVERAL_EVENTS = 3;
 
-  private final Layout layout;
-  private final Roster roster;
+  private final CompiledJob layout;
+  private final GroupMappingCache groupMappings;
   private final StrataByName strata = new StrataByName();
-  private final IdentityHashMap<Layout.Output, List<Group>> groups = new IdentityHashMap<>();
-  private final IdentityHashMap<Layout.Output, Breakdown> breakdowns = new IdentityHashMap<>();
+  private final IdentityHashMap<CompiledJob.Output, List<GroupSums>> groups =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<CompiledJob.Output, BreakdownEstimator> breakdowns =
+      new IdentityHashMap<>();
   private final StratumSums overflow;
   private final int room;
   private final List<Partial> partials = new ArrayList<>();
-  private final IdentityHashMap<StratumSums, PastRates.Rate> pastRates = new IdentityHashMap<>();
-  private Counts counts = Counts.NONE;
+  private final IdentityHashMap<StratumSums, PastStratumRates.Rate> pastRates =
+      new IdentityHashMap<>();
+  private EventCounts counts = EventCounts.NONE;
   private long invalidHere;
   private long roomUsed;
   private long rowsHeld;
   private Capacity rowCapacity;
 
   // Once it is closed.
-  private Coverage coverage;
-  private Homes homes;
-  private PastRates past;
+  private OffsetCoverage coverage;
+  private KeyPartitioningDetector homes;
+  private PastStratumRates past;
 
   // Made when first needed.
-  private BlockSamples samples;
-  private LastPartials lastPartials;
+  private SampledBlockLayout samples;
+  private LastPartialSums lastPartials;
 
   /**
    * Adds up a window's partials, with nothing known of earlier windows or from the log's leaders.
@@ -60,24 +63,28 @@ public final class WindowSums {
    * @param room how many strata it may hold; the rest overflow. It bounds their rows too, and a
    *     long name takes the room of several.
    */
-  public WindowSums(Layout layout, Cover cover, int partitions, int room) {
-    this(layout, cover.partials(), cover.used(partitions), PastRates.NONE, room);
+  public WindowSums(CompiledJob layout, PartialSelection cover, int partitions, int room) {
+    this(layout, cover.partials(), cover.used(partitions), PastStratumRates.NONE, room);
   }
 
-  /** Adds up partials in the order given, as a {@link Decision} records them. */
+  /** Adds up partials in the order given, as a {@link MergeDecision} records them. */
   public WindowSums(
-      Layout layout, List<Partial> partials, List<Decision.Used> used, PastRates past, int room) {
-    this(layout, new Roster(layout, room), room);
+      CompiledJob layout,
+      List<Partial> partials,
+      List<MergeDecision.Used> used,
+      PastStratumRates past,
+      int room) {
+    this(layout, new GroupMappingCache(layout, room), room);
     partials.forEach(this::add);
     close(used, past);
   }
 
   /** Has no partial yet. */
-  WindowSums(Layout layout, Roster roster, int room) {
+  WindowSums(CompiledJob layout, GroupMappingCache groupMappings, int room) {
     this.layout = layout;
-    this.roster = roster;
+    this.groupMappings = groupMappings;
     rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
-    overflow = new StratumSums(layout, Roster.overflow(), -1, Capacity.LEAST);
+    overflow = new StratumSums(layout, GroupMappingCache.overflow(), -1, Capacity.LEAST);
     this.room = room;
   }
 
@@ -85,7 +92,7 @@ public final class WindowSums {
   void add(Partial partial) {
     counts = counts.plus(partial.counts());
     invalidHere += partial.invalidHere();
-    In in = partial.sums();
+    WireReader in = partial.sums();
     for (int i = 0; i < partial.strata(); i++) {
       addCell(in, partial);
     }
@@ -93,11 +100,11 @@ public final class WindowSums {
   }
 
   /** Ends the adding. A stratum that is likely to be in the unread offsets alone gets sums too. */
-  void close(List<Decision.Used> used, PastRates known) {
-    coverage = new Coverage(partials, used, layout.job().bounds() == Job.Bounds.LEARNED);
-    homes = new Homes(strata.all(), coverage);
+  void close(List<MergeDecision.Used> used, PastStratumRates known) {
+    coverage = new OffsetCoverage(partials, used, layout.job().bounds() == Job.Bounds.LEARNED);
+    homes = new KeyPartitioningDetector(strata.all(), coverage);
     past = known.neededBy(coverage);
-    for (PastRates.Rate rate : past.strata()) {
+    for (PastStratumRates.Rate rate : past.strata()) {
       StratumSums sums = strata.get(rate.stratum());
       if (sums != null || roomUsed < room) {
         pastRates.put(sums != null ? sums : enter(rate.stratum()), rate);
@@ -105,7 +112,7 @@ public final class WindowSums {
     }
   }
 
-  private void addCell(In cell, Partial partial) {
+  private void addCell(WireReader cell, Partial partial) {
     StratumSums sums = strata.find(cell);
     if (sums == null) {
       sums = admit(strata.unknown(), cell);
@@ -122,7 +129,7 @@ public final class WindowSums {
     return rowsHeld > (long) ROWS_PER_ROOM * room;
   }
 
-  private StratumSums admit(Stratum stratum, In cell) {
+  private StratumSums admit(Stratum stratum, WireReader cell) {
     if (!hasRoomFor(cell) || hasTooManyRows() || stratum.equals(Stratum.OVERFLOW)) {
       return overflow;
     }
@@ -130,9 +137,10 @@ public final class WindowSums {
   }
 
   private StratumSums enter(Stratum stratum) {
-    var sums = new StratumSums(layout, roster.memberFor(stratum), strata.all().size(), rowCapacity);
+    var sums =
+        new StratumSums(layout, groupMappings.memberFor(stratum), strata.all().size(), rowCapacity);
     strata.add(sums);
-    roomUsed += roster.roomFor(sums.member());
+    roomUsed += groupMappings.roomFor(sums.member());
     return sums;
   }
 
@@ -140,11 +148,11 @@ public final class WindowSums {
    * The last quarter of the room is kept for strata with several events. Otherwise a flood of
    * one-off keys in the first partition would leave none for the real groups in all the others.
    */
-  private boolean hasRoomFor(In cell) {
+  private boolean hasRoomFor(WireReader cell) {
     if (roomUsed < room - room / 4) {
       return true;
     }
-    Tally count = new Tally();
+    RatioEstimator count = new RatioEstimator();
     count.add(cell.ahead());
     return roomUsed < room && count.size() >= SEVERAL_EVENTS;
   }
@@ -162,23 +170,24 @@ public final class WindowSums {
    * A query's groups that have, or may have, events among the offsets that were read, or that
    * earlier windows lead it to expect among the unread ones.
    */
-  List<Group> groups(Layout.Output output) {
+  List<GroupSums> groups(CompiledJob.Output output) {
     return groups.computeIfAbsent(output, this::group);
   }
 
-  Breakdown breakdown(Layout.Output output) {
-    return breakdowns.computeIfAbsent(output, o -> new Breakdown(layout, o, groups(o), unopened()));
+  BreakdownEstimator breakdown(CompiledJob.Output output) {
+    return breakdowns.computeIfAbsent(
+        output, o -> new BreakdownEstimator(layout, o, groups(o), unopened()));
   }
 
-  private List<Group> group(Layout.Output output) {
+  private List<GroupSums> group(CompiledJob.Output output) {
     int query = layout.outputs().indexOf(output);
-    Map<GroupKey, Group> byKey = new HashMap<>(2 * strata.all().size());
-    List<Group> all = new ArrayList<>();
+    Map<GroupKey, GroupSums> byKey = new HashMap<>(2 * strata.all().size());
+    List<GroupSums> all = new ArrayList<>();
     for (StratumSums sums : strata.all()) {
       GroupKey key = sums.member().key(query);
-      Group group = byKey.get(key);
+      GroupSums group = byKey.get(key);
       if (group == null) {
-        group = new Group(key, query);
+        group = new GroupSums(key, query);
         byKey.put(key, group);
         all.add(group);
       }
@@ -189,12 +198,12 @@ public final class WindowSums {
       all.get(number).numbered(number);
     }
     if (skipsAny()) {
-      new Extrapolator(layout, output, this).extrapolate(all);
+      new SkippedRangeExtrapolator(layout, output, this).extrapolate(all);
     }
     return all;
   }
 
-  private boolean isExpected(Group group) {
+  private boolean isExpected(GroupSums group) {
     for (StratumSums stratum : pastRates.isEmpty() ? List.<StratumSums>of() : group.strata()) {
       if (pastRates.containsKey(stratum) && group.addsTo(stratum, 0)) {
         return true;
@@ -218,16 +227,16 @@ public final class WindowSums {
     return empty <= 0 ? 0 : (double) empty / (double) (offsets - unopened().events());
   }
 
-  BlockSamples samples() {
+  SampledBlockLayout samples() {
     if (samples == null) {
-      samples = new BlockSamples(partials);
+      samples = new SampledBlockLayout(partials);
     }
     return samples;
   }
 
-  LastPartials lastPartials() {
+  LastPartialSums lastPartials() {
     if (lastPartials == null) {
-      lastPartials = new LastPartials(layout, this);
+      lastPartials = new LastPartialSums(layout, this);
     }
     return lastPartials;
   }
@@ -237,26 +246,26 @@ public final class WindowSums {
     return partials;
   }
 
-  Coverage coverage() {
+  OffsetCoverage coverage() {
     return coverage;
   }
 
-  Homes homes() {
+  KeyPartitioningDetector homes() {
     return homes;
   }
 
   /** What earlier windows stand in for in this one. */
-  PastRates past() {
+  PastStratumRates past() {
     return past;
   }
 
   /** Null unless the past stands in for the stratum. */
-  PastRates.Rate pastRate(StratumSums stratum) {
+  PastStratumRates.Rate pastRate(StratumSums stratum) {
     return pastRates.isEmpty() ? null : pastRates.get(stratum);
   }
 
   /** Reads a cell's name, and gives null if that stratum has no sums of its own. */
-  StratumSums find(In cell) {
+  StratumSums find(WireReader cell) {
     return strata.find(cell);
   }
 
@@ -264,11 +273,11 @@ public final class WindowSums {
     return strata.all();
   }
 
-  public Counts counts() {
+  public EventCounts counts() {
     return counts;
   }
 
-  Unopened unopened() {
+  SkippedEvents unopened() {
     return counts.unopened();
   }
 
@@ -301,13 +310,13 @@ public final class WindowSums {
         missing().isPresent()
             ? (coverage.gaps() - coverage.unread()) * layout.cap(channel)
             : Double.POSITIVE_INFINITY;
-    return missing + overflow.tally(channel).most() / unopened().leastKeep();
+    return missing + overflow.estimator(channel).most() / unopened().leastKeep();
   }
 
   /** The share of the decoded events that breakdowns have in their sums and samples. */
   double rowsKeptShare() {
     return layout.outputs().stream()
-        .filter(Layout.Output::breakdown)
+        .filter(CompiledJob.Output::breakdown)
         .mapToDouble(output -> breakdown(output).keptShare())
         .average()
         .orElse(1);

@@ -1,6 +1,6 @@
 package dev.weir.core.read;
 
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -41,7 +41,7 @@ public record Checkpoint(
 
   /** One that says nothing of which log it was made in. */
   public Checkpoint(long windowMs, long offset, boolean opens, long owedFromMs) {
-    this(windowMs, offset, opens, owedFromMs, "", Block.UNKNOWN_EPOCH);
+    this(windowMs, offset, opens, owedFromMs, "", EventBatch.UNKNOWN_EPOCH);
   }
 
   public static Checkpoint startOf(long windowMs) {
@@ -66,7 +66,8 @@ public record Checkpoint(
   Checkpoint owed() {
     return owedOffset == UNLOCATED
         ? startOf(owedFromMs)
-        : new Checkpoint(owedFromMs, owedOffset, false, owedFromMs, topicId, Block.UNKNOWN_EPOCH);
+        : new Checkpoint(
+            owedFromMs, owedOffset, false, owedFromMs, topicId, EventBatch.UNKNOWN_EPOCH);
   }
 
   public String toText() {

@@ -1,24 +1,24 @@
 package dev.weir.core.read;
 
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * The partials that a bundle of cursors is filling, one for each window that any of them is in. A
- * partial is sent with a span for every cursor that put events in it, so the checkpoints of all the
- * cursors move together.
+ * The partials that a cursor group of cursors is filling, one for each window that any of them is
+ * in. A partial is sent with a span for every cursor that put events in it, so the checkpoints of
+ * all the cursors move together.
  */
 final class OpenPartials {
 
   /** Takes finished partials. The cursors' checkpoints hold once the last of a batch is saved. */
   interface Sink {
-    void send(Scanner.Output output, boolean isLast);
+    void send(BatchScanner.Output output, boolean isLast);
   }
 
   /** Each open window may hold a table of all strata. */
@@ -27,22 +27,22 @@ final class OpenPartials {
   /** Sending a stratum, and merging it, costs about as much as reading a few events. */
   private static final int EVENTS_WORTH_A_STRATUM = 300;
 
-  /** About how many {@linkplain Scanner#endBlock blocks} a window's sampled ranges make. */
+  /** About how many {@linkplain BatchScanner#endBlock blocks} a window's sampled ranges make. */
   private static final int BLOCKS = 20;
 
   private static final long MOST_DETAIL_BYTES = 4 << 20;
 
   private static final class Window {
-    final List<Span> spans = new ArrayList<>();
-    Scanner scanner;
+    final List<OffsetSpan> spans = new ArrayList<>();
+    BatchScanner scanner;
 
     // The offsets in its sampled ranges: so far, and when the present block of them began.
     long offsetsInRanges;
     long blockFrom;
   }
 
-  private final Scanners scanners;
-  private final List<Cursor> cursors;
+  private final ScannerPool scanners;
+  private final List<PartitionCursor> cursors;
   private final LongSupplier ids;
   private final long source;
   private final Sink sink;
@@ -51,9 +51,9 @@ final class OpenPartials {
   /**
    * Has no window open yet.
    *
-   * @param cursors the bundle's own list, which it keeps up to date
+   * @param cursors the cursor group's own list, which it keeps up to date
    */
-  OpenPartials(Scanners scanners, List<Cursor> cursors, LongSupplier ids, Sink sink) {
+  OpenPartials(ScannerPool scanners, List<PartitionCursor> cursors, LongSupplier ids, Sink sink) {
     this.scanners = scanners;
     this.cursors = cursors;
     this.ids = ids;
@@ -61,35 +61,35 @@ final class OpenPartials {
     source = ids.getAsLong();
   }
 
-  void read(Cursor cursor, Block block, boolean decodesAll) {
-    Scanner scanner = scanner(cursor.windowMs());
+  void read(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
+    BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
-    scanner.read(cursor.partition(), block, decodesAll);
-    count(cursor, block, decodesAll, scanner.eventsDecoded() - decodedBefore);
-    scanners.rehearsal.offer(block);
+    scanner.read(cursor.partition(), batch, decodesAll);
+    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore);
+    scanners.rehearsal.offer(batch);
   }
 
-  void readInRange(Cursor cursor, Block block, boolean decodesAll) {
-    Scanner scanner = scanner(cursor.windowMs());
+  void readInRange(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
+    BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
-    scanner.readInRange(cursor.partition(), block, decodesAll);
-    count(cursor, block, decodesAll, scanner.eventsDecoded() - decodedBefore);
+    scanner.readInRange(cursor.partition(), batch, decodesAll);
+    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore);
   }
 
-  private void count(Cursor cursor, Block block, boolean decodesAll, long decoded) {
-    scanners.read += block.events();
+  private void count(PartitionCursor cursor, EventBatch batch, boolean decodesAll, long decoded) {
+    scanners.read += batch.events();
     scanners.decoded += decoded;
-    scanners.throughput.count(block.events(), decoded, decodesAll);
-    cursor.pace.read(block.nextOffset() - block.baseOffset());
+    scanners.throughput.count(batch.events(), decoded, decodesAll);
+    cursor.pace.read(batch.nextOffset() - batch.baseOffset());
   }
 
-  void endRange(Cursor cursor, Arc arc) {
+  void endRange(PartitionCursor cursor, CircularSample arc) {
     scanners.skipped += arc.skipped();
-    Scanner scanner = scanner(cursor.windowMs());
+    BatchScanner scanner = scanner(cursor.windowMs());
     scanner.endRange(cursor.partition(), arc.rangeFrom(), arc.read(), arc.skipped());
     Window window = window(cursor.windowMs());
     double inAllRanges = (double) window.offsetsInRanges;
-    for (Cursor each : cursors) {
+    for (PartitionCursor each : cursors) {
       inAllRanges += each.windowMs() == cursor.windowMs() ? each.leftOfWindow() : 0;
     }
     window.offsetsInRanges += arc.read() + arc.skipped();
@@ -99,7 +99,7 @@ final class OpenPartials {
     }
   }
 
-  void add(long windowMs, Span span) {
+  void add(long windowMs, OffsetSpan span) {
     window(windowMs).spans.add(span);
   }
 
@@ -115,7 +115,7 @@ final class OpenPartials {
     return windows.computeIfAbsent(windowMs, start -> new Window());
   }
 
-  private Scanner scanner(long windowMs) {
+  private BatchScanner scanner(long windowMs) {
     Window window = window(windowMs);
     if (window.scanner == null) {
       window.scanner = scanners.borrow(windowMs);
@@ -149,7 +149,7 @@ final class OpenPartials {
   /** Sends the windows that every cursor has left. */
   void sendClosed() {
     long oldestMs = Long.MAX_VALUE;
-    for (Cursor cursor : cursors) {
+    for (PartitionCursor cursor : cursors) {
       oldestMs = cursor.isDone() ? oldestMs : Math.min(oldestMs, cursor.windowMs());
     }
     if (!windows.isEmpty() && windows.firstKey() < oldestMs) {
@@ -163,8 +163,10 @@ final class OpenPartials {
 
   /** Sends what has been read of the windows that start before a time, cutting any arc short. */
   void sendBefore(long limitMs) {
-    cursors.stream().filter(cursor -> cursor.windowMs() < limitMs).forEach(Cursor::endSpan);
-    List<Scanner.Output> outputs = new ArrayList<>();
+    cursors.stream()
+        .filter(cursor -> cursor.windowMs() < limitMs)
+        .forEach(PartitionCursor::endSpan);
+    List<BatchScanner.Output> outputs = new ArrayList<>();
     for (long windowMs : List.copyOf(windows.headMap(limitMs).keySet())) {
       Window window = windows.get(windowMs);
       boolean stays =
@@ -187,7 +189,7 @@ final class OpenPartials {
     Long unsentMs = windows.ceilingKey(limitMs);
     cursors.stream()
         .filter(cursor -> unsentMs == null || cursor.windowMs() <= unsentMs)
-        .forEach(Cursor::markReported);
+        .forEach(PartitionCursor::markReported);
     for (int i = 0; i < outputs.size(); i++) {
       sink.send(outputs.get(i), i == outputs.size() - 1);
     }

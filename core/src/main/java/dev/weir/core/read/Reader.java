@@ -1,10 +1,10 @@
 package dev.weir.core.read;
 
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.RescueSchedule;
-import dev.weir.core.job.Schedule;
-import dev.weir.core.sample.Allocation;
-import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Scanner;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.SampleAllocation;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -18,20 +18,21 @@ import java.util.function.LongUnaryOperator;
  * Reads some partitions, and finishes each window by the clock. It is handed the time and does no
  * I/O, so the same code runs on Kafka and in the simulator. One thread owns an instance.
  *
- * <p>It has three {@link Bundle}s of cursors. The <i>live</i> one has a cursor for each partition.
- * When such a cursor's window can no longer be on time, it joins the <i>late</i> bundle, which gets
- * whatever time is spare, and a new live cursor starts at the present. So a backlog never makes a
- * live window late. The <i>rescue</i> bundle finishes one window for readers that have gone silent.
+ * <p>It has three {@link CursorGroup}s of cursors. The <i>live</i> one has a cursor for each
+ * partition. When such a cursor's window can no longer be on time, it joins the <i>late</i> cursor
+ * group, which gets whatever time is spare, and a new live cursor starts at the present. So a
+ * backlog never makes a live window late. The <i>rescue</i> cursor group finishes one window for
+ * readers that have gone silent.
  */
 public final class Reader {
 
   /** Where finished partials go. */
   public interface Outbox {
     /**
-     * Must save the trail before any partial, and may commit the checkpoints, all together, once
-     * this output and all earlier ones are saved.
+     * Must save the sampling record before any partial, and may commit the checkpoints, all
+     * together, once this output and all earlier ones are saved.
      */
-    void send(Scanner.Output output, Map<Integer, Checkpoint> checkpoints);
+    void send(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints);
   }
 
   /**
@@ -41,7 +42,7 @@ public final class Reader {
    * @param ids gives numbers that no other reader will
    */
   public record Setup(
-      Scanner.Setup scanning, boolean keepsOrder, Outbox outbox, LongSupplier ids) {}
+      BatchScanner.Setup scanning, boolean keepsOrder, Outbox outbox, LongSupplier ids) {}
 
   /**
    * Running totals of events, and the state at the last tick.
@@ -78,12 +79,12 @@ public final class Reader {
   private static final int MOST_SPANS_PAST = 50;
 
   private final Setup setup;
-  private final Schedule schedule;
+  private final DeadlineSchedule schedule;
   private final RescueSchedule rescueTimes;
-  private final Scanners scanners;
-  private final Bundle live;
-  private final Bundle late;
-  private final Bundle rescue;
+  private final ScannerPool scanners;
+  private final CursorGroup live;
+  private final CursorGroup late;
+  private final CursorGroup rescue;
 
   private long settledBeforeMs;
   private long tickedMs;
@@ -93,36 +94,36 @@ public final class Reader {
 
   public Reader(Setup setup) {
     this.setup = setup;
-    schedule = new Schedule(setup.scanning().layout().job());
+    schedule = new DeadlineSchedule(setup.scanning().layout().job());
     rescueTimes = new RescueSchedule(schedule);
-    scanners = new Scanners(setup.scanning());
-    live = bundle(null, true);
-    late = bundle(windowMs -> lateDueMs, true);
-    rescue = bundle(rescueTimes::dueMs, false);
+    scanners = new ScannerPool(setup.scanning());
+    live = cursorGroup(null, true);
+    late = cursorGroup(windowMs -> lateDueMs, true);
+    rescue = cursorGroup(rescueTimes::dueMs, false);
   }
 
-  private Bundle bundle(LongUnaryOperator fixedDueMs, boolean movesCheckpoints) {
-    return new Bundle(
+  private CursorGroup cursorGroup(LongUnaryOperator fixedDueMs, boolean movesCheckpoints) {
+    return new CursorGroup(
         schedule,
         scanners,
-        new Pace(schedule, scanners.throughput, fixedDueMs),
+        new LoadShedder(schedule, scanners.throughput, fixedDueMs),
         !setup.keepsOrder(),
         setup.ids(),
         (output, isLast) ->
             setup.outbox().send(output, isLast && movesCheckpoints ? checkpoints() : Map.of()));
   }
 
-  /** The live, rescue and late bundles, in that order. */
-  public List<Bundle> bundles() {
+  /** The live, rescue and late cursor groups, in that order. */
+  public List<CursorGroup> cursorGroups() {
     return List.of(live, rescue, late);
   }
 
-  public List<Cursor> liveCursors() {
+  public List<PartitionCursor> liveCursors() {
     return live.cursors();
   }
 
   public List<Integer> partitions() {
-    return live.cursors().stream().map(Cursor::partition).toList();
+    return live.cursors().stream().map(PartitionCursor::partition).toList();
   }
 
   /** Takes on a partition, from where its last owner got to. */
@@ -132,7 +133,7 @@ public final class Reader {
     release(List.of(partition));
     live.add(cursor(partition, checkpoint));
     if (checkpoint.owedFromMs() < checkpoint.windowMs()) {
-      Cursor behind = cursor(partition, checkpoint.owed());
+      PartitionCursor behind = cursor(partition, checkpoint.owed());
       behind.stopAt(checkpoint.windowMs());
       late.add(behind);
     }
@@ -168,7 +169,7 @@ public final class Reader {
   private Map<Integer, Checkpoint> checkpoints() {
     Map<Integer, Checkpoint> all = new TreeMap<>();
     live.cursors().forEach(c -> all.put(c.partition(), c.reported().owing(c.reported())));
-    for (Cursor behind : late.cursors()) {
+    for (PartitionCursor behind : late.cursors()) {
       Checkpoint owed = behind.reported();
       all.computeIfPresent(
           behind.partition(),
@@ -178,7 +179,7 @@ public final class Reader {
   }
 
   /** Takes the mergers' latest word. Reservoirs change with the next partial. */
-  public void follow(Allocation allocation, long newSettledBeforeMs) {
+  public void follow(SampleAllocation allocation, long newSettledBeforeMs) {
     scanners.allocation = allocation;
     settledBeforeMs = newSettledBeforeMs;
   }
@@ -203,7 +204,7 @@ public final class Reader {
               rescue.cursors().stream()
                   .anyMatch(c -> c.partition() == partition && c.stopsAtMs() == endMs);
           if (!hasIt && !isOver(from.windowMs(), nowMs)) {
-            Cursor cursor = cursor(partition, from);
+            PartitionCursor cursor = cursor(partition, from);
             cursor.stopAt(endMs);
             rescue.add(cursor);
             rescueBeganMs = nowMs;
@@ -216,15 +217,15 @@ public final class Reader {
   }
 
   /**
-   * Chooses each bundle's {@linkplain Bundle#ready ready} cursors. A reader finishes its own part
-   * of a window before it rescues another's, and that before it begins the next window.
+   * Chooses each cursor group's {@linkplain CursorGroup#ready ready} cursors. A reader finishes its
+   * own part of a window before it rescues another's, and that before it begins the next window.
    */
   public void schedule(long nowMs) {
     double roundMs = (double) schedule.roundMs();
     long rescuedMs =
         rescue.cursors().stream()
             .filter(cursor -> !cursor.isDone())
-            .mapToLong(Cursor::windowMs)
+            .mapToLong(PartitionCursor::windowMs)
             .min()
             .orElse(Long.MAX_VALUE);
     boolean isOwnFirst =
@@ -242,17 +243,18 @@ public final class Reader {
     long limitMs =
         settledBeforeMs == 0
             ? Long.MAX_VALUE
-            : settledBeforeMs + LATE_WINDOWS_AHEAD * schedule.windowMs();
+            : settledBeforeMs + LATE_WINDOWS_AHEAD * schedule.windowLengthMs();
     late.choose(c -> isLatesTurn && c.windowMs() < limitMs, roundMs / (isSpare ? 2 : 4), nowMs);
     allowForLateWindow(nowMs);
   }
 
-  /** A late window may take most of a window's length, counted while blocks are arriving. */
+  /** A late window may take most of a window's length, counted while batches are arriving. */
   private void allowForLateWindow(long nowMs) {
-    long oldestMs = late.ready().stream().mapToLong(Cursor::windowMs).min().orElse(lateWindowMs);
+    long oldestMs =
+        late.ready().stream().mapToLong(PartitionCursor::windowMs).min().orElse(lateWindowMs);
     if (oldestMs != lateWindowMs || nowMs - late.deliveredMs() > 4 * LATE_TRICKLE_MS) {
       lateWindowMs = oldestMs;
-      lateDueMs = nowMs + schedule.windowMs() * 4 / 5;
+      lateDueMs = nowMs + schedule.windowLengthMs() * 4 / 5;
     }
   }
 
@@ -260,16 +262,16 @@ public final class Reader {
    * Whether a window that a cursor has no part in is waiting to be published. Its partials and
    * results go through the same brokers as the input, so a cursor on a congested one should wait.
    */
-  public boolean isOtherWindowClosing(Cursor cursor, long nowMs) {
+  public boolean isOtherWindowClosing(PartitionCursor cursor, long nowMs) {
     long closedMs = schedule.windowOf(nowMs);
     return !setup.keepsOrder()
         && cursor.windowEndMs() != closedMs
         && settledBeforeMs < closedMs
-        && nowMs - closedMs < Math.min(schedule.deadlineMs(), schedule.windowMs() / 5);
+        && nowMs - closedMs < Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 5);
   }
 
   /** Whether it is time to {@link #readPast} whatever holds up a cursor that can see no more. */
-  public boolean mayReadPast(Cursor cursor, long nowMs) {
+  public boolean mayReadPast(PartitionCursor cursor, long nowMs) {
     return !setup.keepsOrder()
         && !cursor.isBlind()
         && !live.isSkipping(nowMs)
@@ -278,29 +280,29 @@ public final class Reader {
   }
 
   /**
-   * Reads blocks that lie behind an open transaction, so that only the transaction's own events are
-   * missing. If it ends in time, the cursor's own partial covers more, and is used instead.
+   * Reads batches that lie behind an open transaction, so that only the transaction's own events
+   * are missing. If it ends in time, the cursor's own partial covers more, and is used instead.
    *
-   * @param settled later blocks that are in no transaction, or in one that has committed
+   * @param settled later batches that are in no transaction, or in one that has committed
    */
-  public void readPast(Cursor cursor, List<? extends Block> settled, long nowMs) {
-    Bundle past = bundle(null, false);
-    Cursor scout = cursor(cursor.partition(), Checkpoint.startOf(cursor.windowMs()));
+  public void readPast(PartitionCursor cursor, List<? extends EventBatch> settled, long nowMs) {
+    CursorGroup past = cursorGroup(null, false);
+    PartitionCursor scout = cursor(cursor.partition(), Checkpoint.startOf(cursor.windowMs()));
     past.add(scout);
     int spans = 0;
-    for (Block block : settled) {
-      boolean adjoins = block.baseOffset() == scout.position();
-      if (!block.isSound()
-          || schedule.windowOf(block.timestampMs()) != cursor.windowMs()
+    for (EventBatch batch : settled) {
+      boolean adjoins = batch.baseOffset() == scout.position();
+      if (!batch.isSound()
+          || schedule.windowOf(batch.timestampMs()) != cursor.windowMs()
           || (!adjoins && ++spans > MOST_SPANS_PAST)) {
         break;
       }
       if (!adjoins) {
         past.sendAll();
         scout.moveTo(
-            new Checkpoint(cursor.windowMs(), block.baseOffset(), false, cursor.windowMs()));
+            new Checkpoint(cursor.windowMs(), batch.baseOffset(), false, cursor.windowMs()));
       }
-      scout.take(block, live.decodesAll(), nowMs);
+      scout.take(batch, live.decodesAll(), nowMs);
     }
     past.sendAll();
   }
@@ -316,36 +318,36 @@ public final class Reader {
     }
     tickedMs = nowMs;
     double spare = scanners.throughput.spareDecodesPerMs(live.eventsPerSecond() / 1e3);
-    scanners.spareDecodes = spare * (double) schedule.windowMs();
+    scanners.spareDecodes = spare * (double) schedule.windowLengthMs();
     double affordable = 1e3 * scanners.throughput.eventsPerMs(false) / (1 + live.eventsPerSecond());
     scanners.keptShare = live.isSkipping(nowMs) ? Math.min(1, affordable) : 1;
     keepUp(nowMs);
-    rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowMs(), nowMs));
-    bundles().forEach(bundle -> bundle.tick(nowMs));
+    rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowLengthMs(), nowMs));
+    cursorGroups().forEach(cursorGroup -> cursorGroup.tick(nowMs));
   }
 
   /** Leaves hopeless windows to late cursors, and passes over those that are published already. */
   private void keepUp(long nowMs) {
     long liveMs = schedule.liveWindow(nowMs);
     if (!setup.keepsOrder()) {
-      for (Cursor behind : live.remove(cursor -> cursor.windowMs() < liveMs)) {
-        Cursor successor = cursor(behind.partition(), Checkpoint.startOf(liveMs));
+      for (PartitionCursor behind : live.remove(cursor -> cursor.windowMs() < liveMs)) {
+        PartitionCursor successor = cursor(behind.partition(), Checkpoint.startOf(liveMs));
         successor.arrivals.continueFrom(behind.arrivals);
         live.add(successor);
         leaveForLater(behind, liveMs);
       }
     }
-    for (Cursor cursor : (setup.keepsOrder() ? live : late).cursors()) {
+    for (PartitionCursor cursor : (setup.keepsOrder() ? live : late).cursors()) {
       if (cursor.windowMs() < settledBeforeMs) {
         cursor.moveTo(Checkpoint.startOf(settledBeforeMs));
       }
     }
-    late.remove(Cursor::isSpent);
+    late.remove(PartitionCursor::isSpent);
   }
 
   /** Through a long outage one late cursor does for all the windows that nobody could begin. */
-  private void leaveForLater(Cursor behind, long untilMs) {
-    for (Cursor earlier : late.cursors()) {
+  private void leaveForLater(PartitionCursor behind, long untilMs) {
+    for (PartitionCursor earlier : late.cursors()) {
       if (earlier.partition() == behind.partition()
           && earlier.stopsAtMs() == behind.windowMs()
           && behind.isAtStart()) {
@@ -358,7 +360,7 @@ public final class Reader {
   }
 
   public Stats stats() {
-    Throughput throughput = scanners.throughput;
+    ThroughputEstimator throughput = scanners.throughput;
     return new Stats(
         scanners.read + scanners.skipped,
         scanners.read,
@@ -369,12 +371,12 @@ public final class Reader {
         !late.cursors().isEmpty(),
         throughput.busyShare(),
         live.eventsPerSecond(),
-        live.cursors().stream().mapToLong(Cursor::backlog).sum(),
+        live.cursors().stream().mapToLong(PartitionCursor::backlog).sum(),
         1e6 / throughput.eventsPerMs(true),
         1e6 / throughput.eventsPerMs(false));
   }
 
-  private Cursor cursor(int partition, Checkpoint at) {
-    return new Cursor(partition, schedule.windowMs(), at);
+  private PartitionCursor cursor(int partition, Checkpoint at) {
+    return new PartitionCursor(partition, schedule.windowLengthMs(), at);
   }
 }

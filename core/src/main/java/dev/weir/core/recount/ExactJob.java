@@ -1,12 +1,12 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Doubts;
-import dev.weir.core.merge.PastRates;
+import dev.weir.core.merge.PastStratumRates;
+import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import java.util.List;
@@ -17,8 +17,8 @@ public final class ExactJob {
   private ExactJob() {}
 
   /** Compiles some queries over a job's input, with a sum for every value of a breakdown. */
-  public static Layout layout(Job job, List<Query> queries) {
-    return new Layout(job.with(queries, Integer.MAX_VALUE));
+  public static CompiledJob layout(Job job, List<Query> queries) {
+    return new CompiledJob(job.with(queries, Integer.MAX_VALUE));
   }
 
   /**
@@ -27,18 +27,18 @@ public final class ExactJob {
    * @param room how many strata it may hold
    */
   public static Result result(
-      Layout layout, long windowMs, int shard, List<Partial> partials, int room) {
+      CompiledJob layout, long windowMs, int shard, List<Partial> partials, int room) {
     return result(layout, windowMs, shard, sums(layout, partials, room));
   }
 
   /** The first half of that. */
-  public static WindowSums sums(Layout layout, List<Partial> partials, int room) {
-    return new WindowSums(layout, partials, List.of(), PastRates.NONE, room);
+  public static WindowSums sums(CompiledJob layout, List<Partial> partials, int room) {
+    return new WindowSums(layout, partials, List.of(), PastStratumRates.NONE, room);
   }
 
   /** The second half. */
-  public static Result result(Layout layout, long windowMs, int shard, WindowSums sums) {
-    return Answering.result(layout, windowMs, shard, sums, Doubts.none(layout));
+  public static Result result(CompiledJob layout, long windowMs, int shard, WindowSums sums) {
+    return ResultBuilder.result(layout, windowMs, shard, sums, PriorWindowEvidence.none(layout));
   }
 
   /** False if something did not fit: a group, a name or a sum. */

@@ -1,28 +1,28 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.control.Plans;
-import dev.weir.core.merge.Extent;
-import dev.weir.core.sample.Allocation;
-import dev.weir.core.sample.Block;
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
+import dev.weir.core.sample.SampleAllocation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Decodes every event that one partition holds for a window, into partials for its recount. */
-public final class ExactScan implements CheckedRead.Receiver {
+public final class ExactScan implements CompletenessCheckedRead.Receiver {
 
   // A partial must fit in one Kafka record. It is sent when half of its room is used.
   private static final int ROOM = 1 << 16;
   private static final long MOST_ROW_BYTES = 2 << 20;
 
-  private final CheckedRead.Range range;
-  private final CheckedRead read;
+  private final CompletenessCheckedRead.Range range;
+  private final CompletenessCheckedRead read;
   private final long spanId;
-  private final Scanner scanner;
-  private final Allocation allocation;
+  private final BatchScanner scanner;
+  private final SampleAllocation allocation;
   private final Consumer<List<Partial>> sink;
 
   private long position;
@@ -38,20 +38,23 @@ public final class ExactScan implements CheckedRead.Receiver {
    * @param sink gets each span's partials, one for each shard; they are void if an obstacle follows
    */
   public ExactScan(
-      Scanner.Setup setup, WorkList.Task task, long spanId, Consumer<List<Partial>> sink) {
-    long lengthMs = setup.layout().job().windowMs();
+      BatchScanner.Setup setup,
+      RecountWorkList.Task task,
+      long spanId,
+      Consumer<List<Partial>> sink) {
+    long lengthMs = setup.layout().job().windowLengthMs();
     long fromMs = task.windowMs();
     range =
-        new CheckedRead.Range(
+        new CompletenessCheckedRead.Range(
             task.partition(), fromMs, fromMs + lengthMs, lengthMs, w -> task.known());
-    read = new CheckedRead(range, this);
+    read = new CompletenessCheckedRead(range, this);
     this.spanId = spanId;
     this.sink = sink;
-    scanner = new Scanner(setup);
-    allocation = new Plans(setup.layout(), setup.shards());
+    scanner = new BatchScanner(setup);
+    allocation = new SamplePlans(setup.layout(), setup.shards());
   }
 
-  public CheckedRead read() {
+  public CompletenessCheckedRead read() {
     return read;
   }
 
@@ -59,26 +62,26 @@ public final class ExactScan implements CheckedRead.Receiver {
    * Why the window cannot be recounted, once the read is done. Stragglers just before it are in no
    * result and no recount, so it must stay open, or totals would be exact without them.
    */
-  public Optional<Obstacle> obstacle() {
-    return followsStragglers ? Optional.of(Obstacle.INPUT_LOST) : read.obstacle();
+  public Optional<UnrecountableReason> obstacle() {
+    return followsStragglers ? Optional.of(UnrecountableReason.INPUT_LOST) : read.obstacle();
   }
 
   @Override
-  public void take(long windowMs, Block block) {
-    position = block.baseOffset();
+  public void take(long windowMs, EventBatch batch) {
+    position = batch.baseOffset();
     if (!started) {
       beginSpan();
     } else if (scanner.strata() > ROOM / 2 || scanner.detailBytes() > MOST_ROW_BYTES) {
       finishSpan(false);
       beginSpan();
     }
-    scanner.read(range.partition(), block, true);
+    scanner.read(range.partition(), batch, true);
   }
 
   @Override
   public void finish(long from, long to) {
     long knownStart = range.known().apply(range.fromMs()).from();
-    followsStragglers = knownStart != Extent.UNKNOWN_START && from > knownStart;
+    followsStragglers = knownStart != WindowExtent.UNKNOWN_START && from > knownStart;
     position = to;
     if (!started) {
       beginSpan();
@@ -93,7 +96,8 @@ public final class ExactScan implements CheckedRead.Receiver {
   }
 
   private void finishSpan(boolean closes) {
-    Span span = new Span(range.partition(), spanFrom, position, spanOpens, closes, false);
+    OffsetSpan span =
+        new OffsetSpan(range.partition(), spanFrom, position, spanOpens, closes, false);
     var header = new Partial.Header(spanId + spanFrom, spanId, range.fromMs(), List.of(span));
     spanOpens = false;
     sink.accept(scanner.finish(header).partials());

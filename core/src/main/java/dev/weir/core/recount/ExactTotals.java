@@ -1,12 +1,12 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -27,7 +27,7 @@ public final class ExactTotals {
   private static final int NULL = -1;
   private static final int NUMBER = -2;
 
-  private final Layout layout;
+  private final CompiledJob layout;
   private final Query query;
   private final Decoder decoder;
   private final int[] stratumFields;
@@ -43,7 +43,7 @@ public final class ExactTotals {
   private long events;
   private long invalid;
 
-  public ExactTotals(Layout layout, Query query, Decoder decoder) {
+  public ExactTotals(CompiledJob layout, Query query, Decoder decoder) {
     this.layout = layout;
     this.query = query;
     this.decoder = decoder;
@@ -59,15 +59,15 @@ public final class ExactTotals {
     keyFields = new Event(layout.job().fields().size());
   }
 
-  public void add(Block block) {
-    if (block.events() > 0) {
-      for (Block.Events at = block.open(); at.next(); ) {
+  public void add(EventBatch batch) {
+    if (batch.events() > 0) {
+      for (EventBatch.Events at = batch.open(); at.next(); ) {
         addEvent(at);
       }
     }
   }
 
-  private void addEvent(Block.Events at) {
+  private void addEvent(EventBatch.Events at) {
     events++;
     boolean valid = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event) == null;
     if (!valid) {

@@ -1,9 +1,9 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.merge.Ledger;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -52,14 +52,14 @@ public final class RecountBacklog {
   private final Map<Need, NavigableSet<Long>> waiting = new EnumMap<>(Need.class);
 
   /** Its resume offset is in shard 0's partition of the recounts topic. */
-  private Ledger settled;
+  private PublicationLedger settled;
 
   /** An empty backlog, for the recounts topic that Kafka knows by this id. */
   public RecountBacklog(Job job, int shards, long firstWindowMs, String recountsId) {
     this.job = job;
     this.recountsId = recountsId;
     resultOffsets = new long[shards];
-    settled = Ledger.startingAt(firstWindowMs);
+    settled = PublicationLedger.startingAt(firstWindowMs);
     Stream.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED).forEach(n -> waiting.put(n, new TreeSet<>()));
   }
 
@@ -96,7 +96,7 @@ public final class RecountBacklog {
     incomplete.remove(windowMs);
     waiting.values().forEach(windows -> windows.remove(windowMs));
     if (!settled.has(windowMs)) {
-      settled = settled.plus(windowMs, windowMs + job.windowMs(), recountsOffset);
+      settled = settled.plus(windowMs, windowMs + job.windowLengthMs(), recountsOffset);
     }
   }
 
@@ -134,7 +134,7 @@ public final class RecountBacklog {
   }
 
   public byte[] toBytes() {
-    Out out = new Out().number(VERSION).bytes(settled.toBytes());
+    WireWriter out = new WireWriter().number(VERSION).bytes(settled.toBytes());
     for (long offset : resultOffsets) {
       out.number(offset);
     }
@@ -159,7 +159,7 @@ public final class RecountBacklog {
    */
   public static Optional<RecountBacklog> parse(
       Job job, int shards, String recountsId, byte[] bytes) {
-    return In.parse(
+    return WireReader.parse(
         bytes,
         in ->
             in.number() == VERSION
@@ -167,8 +167,8 @@ public final class RecountBacklog {
                 : null);
   }
 
-  private RecountBacklog read(In in) {
-    settled = Ledger.parse(in.bytes()).orElseThrow();
+  private RecountBacklog read(WireReader in) {
+    settled = PublicationLedger.parse(in.bytes()).orElseThrow();
     for (int shard = 0; shard < resultOffsets.length; shard++) {
       resultOffsets[shard] = in.number();
     }

@@ -3,8 +3,8 @@ package dev.weir.core.rescue;
 import static java.util.Objects.requireNonNull;
 
 import dev.weir.core.read.Checkpoint;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -45,7 +45,7 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks) {
   }
 
   public byte[] toBytes() {
-    Out out = new Out().number(VERSION).number(madeMs).number(tasks.size());
+    WireWriter out = new WireWriter().number(VERSION).number(madeMs).number(tasks.size());
     tasks.forEach(
         (partition, task) -> out.number(partition).text(task.node()).text(task.from().toText()));
     return out.seal();
@@ -53,11 +53,11 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks) {
 
   /** Empty if it is corrupt, or of another version. */
   public static Optional<RescuePlan> parse(byte[] bytes) {
-    return In.parse(
+    return WireReader.parse(
         bytes, in -> in.number() == VERSION ? new RescuePlan(in.number(), tasks(in)) : null);
   }
 
-  private static Map<Integer, Task> tasks(In in) {
+  private static Map<Integer, Task> tasks(WireReader in) {
     Map<Integer, Task> tasks = new TreeMap<>();
     for (int left = in.integer(); left > 0; left--) {
       int partition = in.integer();

@@ -14,9 +14,9 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Reads all nodes' {@link Progress}, notices partitions whose readers are dead or frozen, and gives
- * them to other nodes. A reader that is only slow sheds, and needs no help. One thread owns an
- * instance.
+ * Reads all nodes' {@link ReadProgress}, notices partitions whose readers are dead or frozen, and
+ * gives them to other nodes. A reader that is only slow sheds, and needs no help. One thread owns
+ * an instance.
  *
  * <p>It has no clock: time is what the log stamped on the reports. So two planners that read the
  * same reports make the same plans, and either may die. A node's silence is counted in rounds in
@@ -35,10 +35,10 @@ public final class RescuePlanner {
 
   private static final long FORGET_AFTER_MS = 60_000;
 
-  private record Heard(Progress progress, long round, long atMs) {}
+  private record Heard(ReadProgress progress, long round, long atMs) {}
 
   /** A node that may be asked, and how many partitions it has been given. */
-  private record Candidate(Progress progress, int tasks) {
+  private record Candidate(ReadProgress progress, int tasks) {
     double strain() {
       return (tasks + 1 + OWN_PARTITION_WEIGHT * progress.checkpoints().size()) / progress.cpus();
     }
@@ -65,7 +65,7 @@ public final class RescuePlanner {
    *
    * @param loggedMs the log's stamp on the report
    */
-  public Optional<RescuePlan> hear(Progress progress, long loggedMs) {
+  public Optional<RescuePlan> hear(ReadProgress progress, long loggedMs) {
     boolean startsRound = loggedMs >= roundEndMs || loggedMs < roundEndMs - 2 * times.roundMs();
     if (startsRound) {
       round++;
@@ -130,13 +130,13 @@ public final class RescuePlanner {
 
   /** Gives each partition to the node with least to do, so that those without any come first. */
   private static void share(
-      Map<Integer, Checkpoint> needy, List<Progress> able, Map<Integer, Task> into) {
+      Map<Integer, Checkpoint> needy, List<ReadProgress> able, Map<Integer, Task> into) {
     Map<String, Integer> given = new HashMap<>();
     into.values().forEach(task -> given.merge(task.node(), 1, Integer::sum));
     PriorityQueue<Candidate> candidates =
         new PriorityQueue<>(
             Comparator.comparingDouble(Candidate::strain).thenComparing(c -> c.progress().node()));
-    for (Progress node : able) {
+    for (ReadProgress node : able) {
       if (node.cpus() > 0) {
         candidates.add(new Candidate(node, given.getOrDefault(node.node(), 0)));
       }
@@ -150,7 +150,7 @@ public final class RescuePlanner {
     }
   }
 
-  private List<Progress> alive() {
+  private List<ReadProgress> alive() {
     return nodes.values().stream().map(Heard::progress).filter(n -> isAlive(n.node())).toList();
   }
 

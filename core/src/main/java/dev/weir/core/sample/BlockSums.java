@@ -1,7 +1,7 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.estimate.BlockWorth;
-import dev.weir.core.wire.Out;
+import dev.weir.core.estimate.BlockEstimate;
+import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -39,7 +39,7 @@ final class BlockSums {
   }
 
   /** Moves the sums into their cells, and gives the bytes that they take there. */
-  long end(int block, List<Cell> cells) {
+  long end(int block, List<StratumCell> cells) {
     long bytes = 0;
     for (int number = 0; number < Math.min(touched.length, cells.size()); number++) {
       if (touched[number]) {
@@ -49,14 +49,14 @@ final class BlockSums {
     return bytes;
   }
 
-  private int moveTo(Cell cell, int block) {
+  private int moveTo(StratumCell cell, int block) {
     int row = cell.number * width;
-    Out out = cell.blocks();
+    WireWriter out = cell.blocks();
     int before = out.size();
     out.number(block);
     cell.eventsSkipped += sums[row] + sums[row + 1];
     for (int at = row; at < row + width; at += 2) {
-      BlockWorth.write(out, sums[at], sums[at + 1]);
+      BlockEstimate.write(out, sums[at], sums[at + 1]);
       sums[at] = sums[at + 1] = 0;
     }
     touched[cell.number] = false;

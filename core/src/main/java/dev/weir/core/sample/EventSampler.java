@@ -1,8 +1,8 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
-import dev.weir.core.job.Layout;
 import java.util.stream.IntStream;
 
 /**
@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
  */
 final class EventSampler {
 
-  private final Scanner.Setup setup;
-  private final Layout layout;
+  private final BatchScanner.Setup setup;
+  private final CompiledJob layout;
   private final Decoder decoder;
-  private final Gates gates;
-  private final Strata strata;
+  private final ThresholdCache gates;
+  private final StratumTable strata;
   private final RowSampler rows;
-  private final Layout.Term[] terms;
+  private final CompiledJob.Term[] terms;
   private final int[] channelOfTerm;
   private final int[] fieldOfChannel;
   private final boolean testsFields;
@@ -40,15 +40,16 @@ final class EventSampler {
   long decoded;
   long invalid;
 
-  EventSampler(Scanner.Setup setup, Gates gates, Strata strata, RowSampler rows) {
+  EventSampler(
+      BatchScanner.Setup setup, ThresholdCache gates, StratumTable strata, RowSampler rows) {
     this.setup = setup;
     this.gates = gates;
     this.strata = strata;
     this.rows = rows;
     layout = setup.layout();
     decoder = setup.decoder();
-    terms = layout.terms().toArray(Layout.Term[]::new);
-    channelOfTerm = layout.terms().stream().mapToInt(Layout.Term::channel).toArray();
+    terms = layout.terms().toArray(CompiledJob.Term[]::new);
+    channelOfTerm = layout.terms().stream().mapToInt(CompiledJob.Term::channel).toArray();
     fieldOfChannel =
         IntStream.range(0, layout.channels()).map(c -> c == 0 ? -1 : layout.fieldOf(c)).toArray();
     testsFields = terms.length > layout.channels();
@@ -63,13 +64,13 @@ final class EventSampler {
    *
    * @param inRange where to note them if they might have been skipped; otherwise null
    */
-  void scan(int ofPartition, Block.Events events, boolean all, UnweightedEvents inRange) {
+  void scan(int ofPartition, EventBatch.Events events, boolean all, UnweightedEvents inRange) {
     if (all != decodesAll) {
       gates.closeAll();
     }
     partition = ofPartition;
-    decodeStream = Stage.DECODE.stream(setup.seed(), partition);
-    rowStream = Stage.MERGE.stream(setup.seed(), partition);
+    decodeStream = SamplingStage.DECODE.stream(setup.seed(), partition);
+    rowStream = SamplingStage.MERGE.stream(setup.seed(), partition);
     decodesAll = all;
     range = inRange;
     if (all) {
@@ -81,14 +82,14 @@ final class EventSampler {
 
   // The two loops are separate methods so that the compiler profiles each by itself.
 
-  private void decodeAll(Block.Events at) {
+  private void decodeAll(EventBatch.Events at) {
     for (int ready = 0; at.next(); ready--) {
       ready = ready > 0 ? ready : strata.prefetch(at);
       decodeOne(at, numberOfKey(at));
     }
   }
 
-  private void sample(Block.Events at) {
+  private void sample(EventBatch.Events at) {
     for (int ready = 0; at.next(); ready--) {
       ready = ready > 0 ? ready : strata.prefetch(at);
       int number = numberOfKey(at);
@@ -100,7 +101,7 @@ final class EventSampler {
     }
   }
 
-  private void decodeOne(Block.Events at, int numberOfKey) {
+  private void decodeOne(EventBatch.Events at, int numberOfKey) {
     boolean valid = decode(at);
     if (valid && valuesAreSizes) {
       takeSizes();
@@ -114,8 +115,8 @@ final class EventSampler {
     addUnpeeked(cellOfKey(at, numberOfKey), valid, at.offset());
   }
 
-  private void sampleOne(Block.Events at, int numberOfKey) {
-    boolean keyed = numberOfKey != CellTable.ABSENT || cellOfKey(at, numberOfKey) != null;
+  private void sampleOne(EventBatch.Events at, int numberOfKey) {
+    boolean keyed = numberOfKey != CellHashTable.ABSENT || cellOfKey(at, numberOfKey) != null;
     int number = numberOfKey;
     if (keyed) {
       decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);
@@ -126,7 +127,7 @@ final class EventSampler {
       return;
     }
     takeSizes();
-    double rank = Stage.rank(decodeStream, at.offset());
+    double rank = SamplingStage.rank(decodeStream, at.offset());
     if (gates.sheds(number, sizes, rank)) {
       gates.pass(number, sizes, partition);
       noteShed(number, keyed);
@@ -136,8 +137,8 @@ final class EventSampler {
   }
 
   /** Decodes or sheds a peeked event that its gate could not settle. */
-  private void draw(Block.Events at, boolean keyed, double rank) {
-    Cell cell = keyed ? cellOfKey(at, numberOfKey(at)) : strata.ofFields(event, partition);
+  private void draw(EventBatch.Events at, boolean keyed, double rank) {
+    StratumCell cell = keyed ? cellOfKey(at, numberOfKey(at)) : strata.ofFields(event, partition);
     if (cell.sheds(sizes, rank)) {
       cell.shed(sizes, sizes, keyed);
       noteShed(cell.number, keyed);
@@ -149,11 +150,11 @@ final class EventSampler {
   }
 
   /** Adds an event that was certain to be decoded. Sizes are what a peek would have found. */
-  private void addUnpeeked(Cell ofKey, boolean valid, long offset) {
+  private void addUnpeeked(StratumCell ofKey, boolean valid, long offset) {
     if (ofKey == null && !valid) {
       return;
     }
-    Cell cell = ofKey != null ? ofKey : strata.ofFields(event, partition);
+    StratumCell cell = ofKey != null ? ofKey : strata.ofFields(event, partition);
     for (int channel = 1; channel < sizes.length; channel++) {
       if (!layout.job().peek()) {
         sizes[channel] = layout.cap(channel);
@@ -167,7 +168,7 @@ final class EventSampler {
   }
 
   /** Finishes with a cell that has taken an event, and lets its gate take the next ones. */
-  private void leave(Cell cell) {
+  private void leave(StratumCell cell) {
     if (strata.isOverflow(cell)) {
       return;
     }
@@ -179,11 +180,11 @@ final class EventSampler {
     }
   }
 
-  private int numberOfKey(Block.Events at) {
+  private int numberOfKey(EventBatch.Events at) {
     return strata.numberOfKey(at.buffer(), at.keyStart(), at.keyLength());
   }
 
-  private Cell cellOfKey(Block.Events at, int number) {
+  private StratumCell cellOfKey(EventBatch.Events at, int number) {
     return strata.ofKey(number, at.buffer(), at.keyStart(), at.keyLength(), partition);
   }
 
@@ -193,7 +194,7 @@ final class EventSampler {
     }
   }
 
-  private boolean decode(Block.Events at) {
+  private boolean decode(EventBatch.Events at) {
     decoded++;
     String reason = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
     if (reason != null) {
@@ -204,7 +205,7 @@ final class EventSampler {
     return reason == null;
   }
 
-  private void add(Cell cell, boolean keyed, boolean valid, double keep, long offset) {
+  private void add(StratumCell cell, boolean keyed, boolean valid, double keep, long offset) {
     boolean counts = keyed || valid;
     boolean anyGroup = strata.isOverflow(cell);
     if (!valid && !anyGroup) {
@@ -222,13 +223,13 @@ final class EventSampler {
       addTerm(cell, term, passes ? value(channelOfTerm[term]) : 0, keep);
     }
     if (testsFields && counts && !anyGroup) {
-      rows.offer(cell, event, keep, Stage.rank(rowStream, offset), range);
+      rows.offer(cell, event, keep, SamplingStage.rank(rowStream, offset), range);
     }
   }
 
-  private void addTerm(Cell cell, int term, double value, double keep) {
+  private void addTerm(StratumCell cell, int term, double value, double keep) {
     double size = sizes[channelOfTerm[term]];
-    cell.tallies[term].addDecoded(value, size, keep);
+    cell.estimators[term].addDecoded(value, size, keep);
     if (range != null) {
       range.set(term, value / keep, size - size / keep);
     }

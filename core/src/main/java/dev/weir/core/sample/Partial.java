@@ -1,7 +1,7 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -19,35 +19,35 @@ public final class Partial {
    * @param id is the same for every shard, and differs from that of any other report
    * @param source is the same in the reports that one reader makes in a row of the same partitions
    */
-  public record Header(long id, long source, long windowMs, List<Span> spans) {
+  public record Header(long id, long source, long windowMs, List<OffsetSpan> spans) {
 
     /** How many offsets it accounts for. */
     public long offsets() {
-      return spans.stream().mapToLong(Span::length).sum();
+      return spans.stream().mapToLong(OffsetSpan::length).sum();
     }
 
     /** How many partitions the input must have. */
     public int partitions() {
-      return spans.stream().mapToInt(Span::partition).max().orElse(-1) + 1;
+      return spans.stream().mapToInt(OffsetSpan::partition).max().orElse(-1) + 1;
     }
 
-    void write(Out out) {
-      out.word(id).word(source).number(windowMs).list(spans, Span::write);
+    void write(WireWriter out) {
+      out.word(id).word(source).number(windowMs).list(spans, OffsetSpan::write);
     }
 
-    static Header read(In in) {
-      return new Header(in.word(), in.word(), in.number(), in.list(Span::read));
+    static Header read(WireReader in) {
+      return new Header(in.word(), in.word(), in.number(), in.list(OffsetSpan::read));
     }
   }
 
   private static final int VERSION = 6;
 
   private final Header header;
-  private final Counts counts;
+  private final EventCounts counts;
   private final List<SampledRange> ranges;
-  private final Strata.Share share;
+  private final StratumTable.Share share;
 
-  Partial(Header header, Counts counts, List<SampledRange> ranges, Strata.Share share) {
+  Partial(Header header, EventCounts counts, List<SampledRange> ranges, StratumTable.Share share) {
     this.header = header;
     this.counts = counts;
     this.ranges = ranges;
@@ -56,19 +56,19 @@ public final class Partial {
 
   /** Empty if the bytes are corrupt. The offsets are then missing, like any other gap. */
   public static Optional<Partial> parse(byte[] bytes) {
-    return In.parse(bytes, in -> in.number() == VERSION ? in.last(read(in)) : null);
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? in.last(read(in)) : null);
   }
 
-  private static Partial read(In in) {
+  private static Partial read(WireReader in) {
     return new Partial(
         Header.read(in),
-        Counts.read(in),
+        EventCounts.read(in),
         in.list(SampledRange::read),
-        new Strata.Share(in.number(), in.integer(), in.compressed()));
+        new StratumTable.Share(in.number(), in.integer(), in.compressed()));
   }
 
   public byte[] toBytes() {
-    Out out = new Out(bytes()).number(VERSION);
+    WireWriter out = new WireWriter(bytes()).number(VERSION);
     header.write(out);
     counts.write(out);
     out.list(ranges, SampledRange::write);
@@ -79,7 +79,7 @@ public final class Partial {
   static long checksum(List<Partial> partials) {
     CRC32C crc = new CRC32C();
     for (Partial partial : partials) {
-      Out counts = new Out().number(partial.invalidHere());
+      WireWriter counts = new WireWriter().number(partial.invalidHere());
       partial.counts.write(counts);
       crc.update(counts.toBytes());
       crc.update(partial.share.sums());
@@ -95,11 +95,11 @@ public final class Partial {
     return header.windowMs();
   }
 
-  public List<Span> spans() {
+  public List<OffsetSpan> spans() {
     return header.spans();
   }
 
-  public Counts counts() {
+  public EventCounts counts() {
     return counts;
   }
 
@@ -118,11 +118,12 @@ public final class Partial {
   }
 
   /**
-   * For each stratum, in the order of their names: its name, a tally for each term, rows for each
-   * division, its home partition and, if there are any {@link #ranges}, its worth in each block.
+   * For each stratum, in the order of their names: its name, a estimator for each term, rows for
+   * each division, its home partition and, if there are any {@link #ranges}, its worth in each
+   * block.
    */
-  public In sums() {
-    return new In(share.sums());
+  public WireReader sums() {
+    return new WireReader(share.sums());
   }
 
   /** About how much memory it takes. */

@@ -1,8 +1,8 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.estimate.RowTally;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.estimate.HorvitzThompsonEstimator;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -36,10 +36,11 @@ public final class RowReservoir {
     }
   }
 
-  private static final Comparator<Row> BY_PRIORITY = Comparator.comparingDouble(Row::priority);
+  private static final Comparator<BreakdownRow> BY_PRIORITY =
+      Comparator.comparingDouble(BreakdownRow::priority);
 
-  private final Map<Label, Row> sums = new LinkedHashMap<>();
-  private final PriorityQueue<Row> sample = new PriorityQueue<>(BY_PRIORITY);
+  private final Map<BreakdownLabel, BreakdownRow> sums = new LinkedHashMap<>();
+  private final PriorityQueue<BreakdownRow> sample = new PriorityQueue<>(BY_PRIORITY);
   private Capacity capacity;
   private double threshold;
   private int longestLabelBytes;
@@ -49,19 +50,19 @@ public final class RowReservoir {
   }
 
   /** Copies what it keeps. Rows of a block that might have been shed share its luck: no sums. */
-  void add(Row row) {
-    Row sum = row.blockKeep < 1 ? null : sums.get(row.label);
+  void add(BreakdownRow row) {
+    BreakdownRow sum = row.blockKeep < 1 ? null : sums.get(row.label);
     if (sum != null) {
       sum.add(row);
     } else if (row.blockKeep == 1 && sums.size() < capacity.labels()) {
-      Row first = row.copy();
+      BreakdownRow first = row.copy();
       sums.put(first.label, first);
     } else {
       draw(row);
     }
   }
 
-  private void draw(Row row) {
+  private void draw(BreakdownRow row) {
     double priority = row.priority();
     if (sample.size() == capacity.rows() && priority <= sample.peek().priority()) {
       threshold = Math.max(threshold, priority);
@@ -97,39 +98,39 @@ public final class RowReservoir {
   }
 
   /**
-   * Adds every row to the tally for its labels: a value, which may be null, for each of the
+   * Adds every row to the estimator for its labels: a value, which may be null, for each of the
    * division's fields, or none if one was too long to keep.
    */
-  public void addTo(Function<List<String>, RowTally> tallies) {
-    sums.values().forEach(sum -> sum.addTo(tallies.apply(sum.label.values()), 0));
-    survivors().forEach(row -> row.addTo(tallies.apply(row.label.values()), threshold));
+  public void addTo(Function<List<String>, HorvitzThompsonEstimator> estimators) {
+    sums.values().forEach(sum -> sum.addTo(estimators.apply(sum.label.values()), 0));
+    survivors().forEach(row -> row.addTo(estimators.apply(row.label.values()), threshold));
   }
 
   /** In an order that does not depend on how the queue is built. */
-  private List<Row> survivors() {
-    List<Row> survivors = new ArrayList<>(sample);
+  private List<BreakdownRow> survivors() {
+    List<BreakdownRow> survivors = new ArrayList<>(sample);
     survivors.removeIf(row -> row.priority() <= threshold);
     survivors.sort(BY_PRIORITY);
     return survivors;
   }
 
-  void write(Out out) {
+  void write(WireWriter out) {
     out.real(threshold);
     write(sums.values(), out);
     write(survivors(), out);
   }
 
-  private static void write(Collection<Row> rows, Out out) {
+  private static void write(Collection<BreakdownRow> rows, WireWriter out) {
     out.number(rows.size());
-    for (Row row : rows) {
+    for (BreakdownRow row : rows) {
       row.write(out);
     }
   }
 
   /** Merges a reservoir that {@link #write} wrote. */
-  public void add(In in) {
+  public void add(WireReader in) {
     threshold = Math.max(threshold, in.real());
-    Row row = new Row();
+    BreakdownRow row = new BreakdownRow();
     for (int left = in.integer(); left > 0; left--) {
       add(read(in, row));
     }
@@ -138,7 +139,7 @@ public final class RowReservoir {
     }
   }
 
-  private Row read(In in, Row into) {
+  private BreakdownRow read(WireReader in, BreakdownRow into) {
     into.read(in);
     longestLabelBytes = Math.max(longestLabelBytes, into.label.bytesInJson());
     return into;

@@ -1,7 +1,7 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Event;
-import dev.weir.core.job.Layout;
 import dev.weir.core.sample.UnweightedEvents.PendingRow;
 import java.util.List;
 
@@ -10,21 +10,22 @@ final class RowSampler {
 
   private static final int ROW_BYTES = 40;
 
-  private final Layout layout;
-  private final Layout.Term[] terms;
+  private final CompiledJob layout;
+  private final CompiledJob.Term[] terms;
   private final int[][] fields;
-  private final Row row = new Row();
+  private final BreakdownRow row = new BreakdownRow();
   private long bytes;
 
-  RowSampler(Layout layout) {
+  RowSampler(CompiledJob layout) {
     this.layout = layout;
     var divisions = layout.divisions();
-    terms = divisions.stream().map(d -> layout.terms().get(d.term())).toArray(Layout.Term[]::new);
+    terms =
+        divisions.stream().map(d -> layout.terms().get(d.term())).toArray(CompiledJob.Term[]::new);
     fields =
         divisions.stream()
             .map(d -> d.fields().stream().mapToInt(Integer::intValue).toArray())
             .toArray(int[][]::new);
-    row.label = Label.withRoomFor(layout.job().fields().size());
+    row.label = BreakdownLabel.withRoomFor(layout.job().fields().size());
   }
 
   void reset() {
@@ -36,7 +37,8 @@ final class RowSampler {
    *
    * @param range where rows wait for their weight; null if the event was certain to be read
    */
-  void offer(Cell cell, Event event, double decodeKeep, double rank, UnweightedEvents range) {
+  void offer(
+      StratumCell cell, Event event, double decodeKeep, double rank, UnweightedEvents range) {
     for (int division = 0; division < terms.length; division++) {
       int channel = terms[division].channel();
       row.value = channel == 0 ? 1 : (double) event.number(layout.fieldOf(channel));
@@ -57,7 +59,7 @@ final class RowSampler {
   /** Weights and offers the rows of a range that has ended. The name tells it from all others. */
   void offerAll(List<PendingRow> pending, long rangeName, double keep) {
     for (PendingRow each : pending) {
-      Row weighted = each.row();
+      BreakdownRow weighted = each.row();
       weighted.block = rangeName;
       weighted.blockKeep = keep;
       weighted.weight /= keep;
@@ -66,7 +68,7 @@ final class RowSampler {
     }
   }
 
-  private void add(RowReservoir reservoir, Row offered) {
+  private void add(RowReservoir reservoir, BreakdownRow offered) {
     long before = reservoir.size();
     reservoir.add(offered);
     bytes += (reservoir.size() - before) * (ROW_BYTES + offered.label.length());

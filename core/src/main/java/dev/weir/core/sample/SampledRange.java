@@ -1,7 +1,7 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 
 /**
  * A range of one partition's offsets of which only an arc, from a seeded start, was read. Each of
@@ -22,11 +22,11 @@ public record SampledRange(int block, int partition, long read, long skipped) {
     return (double) skipped / (double) read;
   }
 
-  void write(Out out) {
+  void write(WireWriter out) {
     out.number(block).number(partition).number(read).number(skipped);
   }
 
-  static SampledRange read(In in) {
+  static SampledRange read(WireReader in) {
     return new SampledRange(in.integer(), in.integer(), in.number(), in.number());
   }
 }

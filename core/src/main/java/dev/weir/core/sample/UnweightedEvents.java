@@ -9,13 +9,13 @@ import java.util.List;
  * stops, so they are noted here and weighted then.
  *
  * <p>An entry is a cell's number and, for each term, the value that was decoded and the size that
- * was not. These are the X and G − Ĝ of a {@link dev.weir.core.estimate.BlockWorth}, before the
+ * was not. These are the X and G − Ĝ of a {@link dev.weir.core.estimate.BlockEstimate}, before the
  * weight. They are floats, which is precise enough for an estimate and halves the memory.
  */
 final class UnweightedEvents {
 
   /** A breakdown's row, and the reservoir that it is meant for. */
-  record PendingRow(RowReservoir reservoir, Row row) {}
+  record PendingRow(RowReservoir reservoir, BreakdownRow row) {}
 
   private static final int FIRST_ENTRIES = 1024;
 

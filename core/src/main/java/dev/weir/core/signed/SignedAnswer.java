@@ -4,7 +4,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.Scale;
+import dev.weir.core.job.RationalFactor;
 import dev.weir.core.job.SignedPart;
 import dev.weir.core.merge.Result;
 import java.util.ArrayList;
@@ -93,7 +93,8 @@ public record SignedAnswer(Result.Answer answer, Map<String, Double> leastUnlist
         : difference(positiveRatio, negativeRatio, 1, measure.factor());
   }
 
-  private static Bound difference(Bound positive, Bound negative, double divisor, Scale scale) {
+  private static Bound difference(
+      Bound positive, Bound negative, double divisor, RationalFactor scale) {
     if (Double.isNaN(positive.low()) || Double.isNaN(negative.low())) {
       return Bound.UNDEFINED;
     }
@@ -106,7 +107,7 @@ public record SignedAnswer(Result.Answer answer, Map<String, Double> leastUnlist
         : new Bound(estimate, Math.nextDown(low), Math.nextUp(high));
   }
 
-  private static double scaled(double value, double divisor, Scale scale) {
+  private static double scaled(double value, double divisor, RationalFactor scale) {
     double size = scale.apply(Math.abs(value), divisor);
     return value < 0 ? Math.max(NO_LOW, -size) : size;
   }

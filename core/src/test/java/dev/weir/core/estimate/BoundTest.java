@@ -2,7 +2,7 @@ package dev.weir.core.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.job.Scale;
+import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +24,8 @@ class BoundTest {
 
   @Test
   void aRatioOverExactlyZeroIsUndefinedButNotInaccurate() {
-    Bound ratio = Bound.exact(3).over(Bound.exact(0)).times(Scale.of(BigDecimal.valueOf(100)));
+    Bound ratio =
+        Bound.exact(3).over(Bound.exact(0)).times(RationalFactor.of(BigDecimal.valueOf(100)));
 
     assertThat(ratio).isEqualTo(Bound.UNDEFINED);
     assertThat(ratio.isWithin(0.01)).isTrue();

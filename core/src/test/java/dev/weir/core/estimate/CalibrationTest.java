@@ -8,20 +8,20 @@ import org.junit.jupiter.api.Test;
 
 class CalibrationTest {
 
-  private static final Confidence SURE = Confidence.stated(0.95);
+  private static final ConfidenceConstants SURE = ConfidenceConstants.stated(0.95);
 
   /** The worked example in docs/bounds.md. */
   @Test
   void allowsForPhantomsWhenTheSampleLooksPerfect() {
-    Tally tally = new Tally();
+    RatioEstimator estimator = new RatioEstimator();
     for (int event = 0; event < 10_000; event++) {
       if (event % 20 == 0) {
-        tally.addDecoded(100, 100, 0.05);
+        estimator.addDecoded(100, 100, 0.05);
       } else {
-        tally.addShed(100, Tally.reach(100, 0.05));
+        estimator.addShed(100, RatioEstimator.reach(100, 0.05));
       }
     }
-    Bound bound = tally.bound(SURE);
+    Bound bound = estimator.bound(SURE);
     assertThat(bound.estimate()).isEqualTo(1_000_000);
     assertThat(bound.high()).isEqualTo(1_000_000);
     assertThat(bound.low()).isCloseTo(993_162, within(1.0));
@@ -34,17 +34,17 @@ class CalibrationTest {
     int held = 0;
     double estimates = 0;
     for (int run = 0; run < runs; run++) {
-      Tally tally = new Tally();
+      RatioEstimator estimator = new RatioEstimator();
       for (int event = 0; event < 2_000; event++) {
         boolean early = event < 1_000;
         double keep = early ? 0.5 : 0.05;
         if (random.nextDouble() < keep) {
-          tally.addDecoded(early || event % 2 == 0 ? 100 : 0, 100, keep);
+          estimator.addDecoded(early || event % 2 == 0 ? 100 : 0, 100, keep);
         } else {
-          tally.addShed(100, Tally.reach(100, keep));
+          estimator.addShed(100, RatioEstimator.reach(100, keep));
         }
       }
-      Bound bound = tally.bound(SURE);
+      Bound bound = estimator.bound(SURE);
       held += bound.low() <= 150_000 && 150_000 <= bound.high() ? 1 : 0;
       estimates += bound.estimate();
     }

@@ -3,12 +3,12 @@ package dev.weir.core.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.job.Schedule;
+import dev.weir.core.job.DeadlineSchedule;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
 
-  private static final Schedule SCHEDULE = new Schedule(10_000, 2000);
+  private static final DeadlineSchedule SCHEDULE = new DeadlineSchedule(10_000, 2000);
   private static final long CLOSE_MS = 10_000;
 
   private final FailureDetector detector = new FailureDetector("standby");

@@ -4,13 +4,13 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.control.Plan;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Edges;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Span;
+import dev.weir.core.sample.OffsetSpan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -160,7 +160,7 @@ class MergerReplicaTest {
   }
 
   private void finish(int window) {
-    Span span = new Span(0, 0, 10, true, true, false);
+    OffsetSpan span = new OffsetSpan(0, 0, 10, true, true, false);
     log.unread.add(
         listener ->
             listener.partial(Optional.of(Toy.partial(window, window(window), span)), window));
@@ -191,7 +191,7 @@ class MergerReplicaTest {
     }
 
     @Override
-    public void published(Result result, Decision decision) {}
+    public void published(Result result, MergeDecision decision) {}
 
     @Override
     public void corruptPartial(long offset) {}
@@ -207,8 +207,8 @@ class MergerReplicaTest {
     boolean holdsClaim;
     private long claims;
     private long claimsRead;
-    private Decision openDecision;
-    private Ledger openLedger;
+    private MergeDecision openDecision;
+    private PublicationLedger openLedger;
 
     @Override
     public long nowMs() {
@@ -251,7 +251,7 @@ class MergerReplicaTest {
     }
 
     @Override
-    public Map<Integer, Edges> edges(Edges.Request request) {
+    public Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request) {
       return Map.of();
     }
 
@@ -275,10 +275,10 @@ class MergerReplicaTest {
     }
 
     @Override
-    public void render(Result result, Decision decision) {}
+    public void render(Result result, MergeDecision decision) {}
 
     @Override
-    public Reply write(Result result, Decision decision, Ledger ledger) {
+    public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
       openDecision = decision;
       openLedger = ledger;
       long stampMs = nowMs() + logAheadMs;
@@ -289,7 +289,7 @@ class MergerReplicaTest {
     @Override
     public Reply commit() {
       visible.add(openDecision.late().get(0) ? "late" : "on time");
-      Ledger committed = openLedger;
+      PublicationLedger committed = openLedger;
       unread.add(to -> to.published(committed));
       if (losesCommitReply) {
         throw new LostReply();
@@ -306,6 +306,6 @@ class MergerReplicaTest {
     public void resign() {}
 
     @Override
-    public void announce(Plan plan) {}
+    public void announce(SamplePlan plan) {}
   }
 }

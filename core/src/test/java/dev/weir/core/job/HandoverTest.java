@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class HandoverTest {
 
-  private final Schedule schedule = new Schedule(10_000, 2000);
+  private final DeadlineSchedule schedule = new DeadlineSchedule(10_000, 2000);
 
   @Test
   void aPartitionIsLetGoAtOnceInTheMiddleOfAWindow() {

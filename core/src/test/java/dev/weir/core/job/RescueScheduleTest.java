@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class RescueScheduleTest {
 
-  private final RescueSchedule times = new RescueSchedule(new Schedule(10_000, 2000));
+  private final RescueSchedule times = new RescueSchedule(new DeadlineSchedule(10_000, 2000));
 
   @Test
   void aPartitionThatIsGivenNearACloseIsTakenOnAfterIt() {
@@ -18,7 +18,7 @@ class RescueScheduleTest {
 
   @Test
   void withALongDeadlineTheGroupComesFirstAndRescueLast() {
-    RescueSchedule patient = new RescueSchedule(new Schedule(10_000, 30_000));
+    RescueSchedule patient = new RescueSchedule(new DeadlineSchedule(10_000, 30_000));
 
     assertThat(patient.takeoverMs(19_000)).isEqualTo(19_000);
     assertThat(patient.rescueFromMs(10_000)).isEqualTo(20_000 + 19_500 - 1300);

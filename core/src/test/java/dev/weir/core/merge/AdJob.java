@@ -3,13 +3,13 @@ package dev.weir.core.merge;
 import static dev.weir.core.Toy.window;
 import static dev.weir.core.merge.AdTraffic.STEPS;
 
-import dev.weir.core.control.Plans;
+import dev.weir.core.control.SamplePlans;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +71,7 @@ final class AdJob {
   private static final int STEPS_IN_BLOCK = 4;
   private static final int STEPS_IN_PARTIAL = 40;
 
-  final Layout layout;
+  final CompiledJob layout;
   final Merger merger;
 
   /** The last window's. */
@@ -79,7 +79,7 @@ final class AdJob {
 
   private final AdTraffic traffic;
   private final int readers;
-  private final Scanner scanner;
+  private final BatchScanner scanner;
   private final SplittableRandom random = new SplittableRandom(1);
   private int window = -1;
   private long offset;
@@ -89,9 +89,11 @@ final class AdJob {
     this.readers = readers;
     layout = AdTraffic.layout(bounds);
     var decoder = new AdTraffic.NumberDecoder();
-    scanner = new Scanner(new Scanner.Setup(layout, decoder, 1, 1, (p, o, why) -> {}));
+    scanner = new BatchScanner(new BatchScanner.Setup(layout, decoder, 1, 1, (p, o, why) -> {}));
     var settings = new Merger.Settings(0, false, ROOM, Integer.MAX_VALUE);
-    merger = new Merger(layout, settings, Ledger.startingAt(window(0)), traffic.partitions, 0);
+    merger =
+        new Merger(
+            layout, settings, PublicationLedger.startingAt(window(0)), traffic.partitions, 0);
   }
 
   /** Publishes the next window, with whatever the readers had read when it ended. */
@@ -109,11 +111,11 @@ final class AdJob {
   Merger.Draft publish() {
     long endMs = window(window + 1);
     partials.forEach(partial -> merger.accept(partial, offset++, endMs));
-    for (Edges.Request request : merger.edgesWanted(endMs + 1000)) {
-      Map<Integer, Edges> found = new HashMap<>();
+    for (LeaderWindowOffsets.Request request : merger.edgesWanted(endMs + 1000)) {
+      Map<Integer, LeaderWindowOffsets> found = new HashMap<>();
       for (int p : request.partitions()) {
         long from = request.lackingStart().contains(p) ? traffic.offset(p, 0) : -1;
-        found.put(p, new Edges(from, traffic.offset(p, STEPS), 0, true));
+        found.put(p, new LeaderWindowOffsets(from, traffic.offset(p, STEPS), 0, true));
       }
       merger.hear(request.windowMs(), found);
     }
@@ -150,7 +152,7 @@ final class AdJob {
     int[] own = IntStream.range(0, traffic.partitions).filter(p -> p % readers == reader).toArray();
     int sent = 0;
     int done = 0;
-    scanner.begin(window(window), ROOM, new Plans(layout, 1));
+    scanner.begin(window(window), ROOM, new SamplePlans(layout, 1));
     for (int step = 0; step < STEPS; step++) {
       double keep = reading.keep(reader, step);
       boolean waits = step + 1 < STEPS && reading.keep(reader, step + 1) == keep;
@@ -186,14 +188,14 @@ final class AdJob {
   }
 
   private void send(int reader, int[] own, int from, int to) {
-    List<Span> spans = new ArrayList<>();
+    List<OffsetSpan> spans = new ArrayList<>();
     for (int p : own) {
       spans.add(
-          new Span(
+          new OffsetSpan(
               p, traffic.offset(p, from), traffic.offset(p, to), from == 0, to == STEPS, false));
     }
     var header = new Partial.Header(random.nextLong(), reader, window(window), spans);
     partials.add(scanner.finish(header).partials().get(0));
-    scanner.begin(window(window), ROOM, new Plans(layout, 1));
+    scanner.begin(window(window), ROOM, new SamplePlans(layout, 1));
   }
 }

@@ -1,15 +1,15 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -72,7 +72,7 @@ final class AdTraffic {
     offsets = new long[partitions][STEPS + 1];
   }
 
-  static Layout layout(Job.Bounds bounds) {
+  static CompiledJob layout(Job.Bounds bounds) {
     Aggregate impressions = Aggregate.count(new Condition.Between(1, 0, 0, false));
     Aggregate clicks = Aggregate.count(new Condition.Between(1, 1, 1, false));
     List<Measure> measures =
@@ -81,7 +81,7 @@ final class AdTraffic {
             Measure.of("impressions", impressions),
             Measure.of("clicks", clicks),
             Measure.ratio("ctr", clicks, impressions));
-    return new Layout(
+    return new CompiledJob(
         new Job(
             "ads",
             "ads",
@@ -149,7 +149,7 @@ final class AdTraffic {
     return measure < sums.length ? sums[measure] : sums[1] == 0 ? Double.NaN : sums[2] / sums[1];
   }
 
-  Block block(int partition, long from, long to) {
+  EventBatch block(int partition, long from, long to) {
     return new Run(log[partition], offsets[partition][0], from, to);
   }
 
@@ -180,7 +180,7 @@ final class AdTraffic {
     }
   }
 
-  private static final class Run implements Block, Block.Events {
+  private static final class Run implements EventBatch, EventBatch.Events {
     private final ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + Decoder.PADDING);
     private final long[] events;
     private final long firstOffset;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Schedule;
-import dev.weir.core.sample.Span;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.sample.OffsetSpan;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,34 +15,34 @@ import org.junit.jupiter.api.Test;
 /** How a merger counts what its readers left, from what the input's leaders say. */
 class CountingTest {
 
-  private static final long CUTOFF_MS = new Schedule(Toy.LAYOUT.job()).cutoffMs(window(0));
-  private static final long NO_START = Extent.UNKNOWN_START;
+  private static final long CUTOFF_MS = new DeadlineSchedule(Toy.LAYOUT.job()).cutoffMs(window(0));
+  private static final long NO_START = WindowExtent.UNKNOWN_START;
 
   private final Merger merger =
       new Merger(
           Toy.LAYOUT,
           new Merger.Settings(0, false, 10, 1 << 20),
-          Ledger.startingAt(window(0)),
+          PublicationLedger.startingAt(window(0)),
           2,
           0);
   private long offset;
 
   @BeforeEach
   void finishOnePartition() {
-    send(0, new Span(0, 0, 100, true, true, false));
+    send(0, new OffsetSpan(0, 0, 100, true, true, false));
   }
 
   @Test
   void asksOnlyAboutUnfinishedPartitionsAndOnlyWhenTheyAreOverdue() {
     assertThat(merger.edgesWanted(window(1) + 100)).isEmpty();
     assertThat(merger.edgesWanted(window(1) + 800))
-        .containsExactly(new Edges.Request(window(0), Set.of(1), Set.of(1)));
+        .containsExactly(new LeaderWindowOffsets.Request(window(0), Set.of(1), Set.of(1)));
 
-    send(0, new Span(1, 0, 5, true, false, false));
+    send(0, new OffsetSpan(1, 0, 5, true, false, false));
     assertThat(merger.edgesWanted(window(1) + 810))
-        .containsExactly(new Edges.Request(window(0), Set.of(1), Set.of()));
+        .containsExactly(new LeaderWindowOffsets.Request(window(0), Set.of(1), Set.of()));
 
-    send(0, new Span(1, 5, 9, false, true, false));
+    send(0, new OffsetSpan(1, 5, 9, false, true, false));
     assertThat(merger.edgesWanted(window(1) + 820)).isEmpty();
   }
 
@@ -56,9 +56,9 @@ class CountingTest {
 
   @Test
   void unreadOffsetsAreCountedImputedAndRecorded() {
-    send(0, new Span(1, 0, 90, true, false, false));
+    send(0, new OffsetSpan(1, 0, 90, true, false, false));
     assertThat(sum(0).high()).isInfinite();
-    hear(0, new Edges(NO_START, 100, 0, true));
+    hear(0, new LeaderWindowOffsets(NO_START, 100, 0, true));
 
     double read = Toy.sum(0, 100) + Toy.sum(0, 90);
     assertThat(result(0).events()).isEqualTo(200);
@@ -67,24 +67,24 @@ class CountingTest {
     assertThat(sum(0).estimate()).isBetween(read * 1.05, read * 1.06);
     assertThat(sum(0).high()).isBetween(2 * Toy.sum(0, 100), 1.5 * read);
     assertThat(merger.draft(window(0)).decision().used().get(1))
-        .isEqualTo(new Decision.Used(1, false, new Extent(0, 100, true), true));
+        .isEqualTo(new MergeDecision.Used(1, false, new WindowExtent(0, 100, true), true));
   }
 
   @Test
   void offsetsBehindAnOpenTransactionOrAlreadyDeletedKeepTheirWorstCase() {
-    send(0, new Span(1, 0, 90, true, false, false));
+    send(0, new OffsetSpan(1, 0, 90, true, false, false));
     double read = Toy.sum(0, 100) + Toy.sum(0, 90);
 
-    hear(0, new Edges(NO_START, 100, 0, false));
+    hear(0, new LeaderWindowOffsets(NO_START, 100, 0, false));
     assertThat(sum(0)).isEqualTo(new Bound(read, read, read + 10 * Toy.CAP));
-    hear(0, new Edges(NO_START, 100, 95, true));
+    hear(0, new LeaderWindowOffsets(NO_START, 100, 95, true));
     assertThat(sum(0)).isEqualTo(new Bound(read, read, read + 10 * Toy.CAP));
   }
 
   @Test
   void anEndThatContradictsAReaderCountsNothing() {
-    send(0, new Span(1, 50, 90, true, false, false));
-    hear(0, new Edges(NO_START, 80, 0, true));
+    send(0, new OffsetSpan(1, 50, 90, true, false, false));
+    hear(0, new LeaderWindowOffsets(NO_START, 80, 0, true));
 
     assertThat(result(0).eventsMissing()).isEmpty();
     assertThat(sum(0).high()).isInfinite();
@@ -92,32 +92,32 @@ class CountingTest {
 
   @Test
   void aLossIsNotCountedAway() {
-    send(0, new Span(1, 0, 90, true, false, true));
-    hear(0, new Edges(0, 100, 0, true));
+    send(0, new OffsetSpan(1, 0, 90, true, false, true));
+    hear(0, new LeaderWindowOffsets(0, 100, 0, true));
 
     assertThat(result(0).eventsMissing()).isEmpty();
   }
 
   @Test
   void theNextWindowBeginsWhereTheLeaderSaidThatThisOneEnds() {
-    hear(0, new Edges(0, 70, 0, true));
+    hear(0, new LeaderWindowOffsets(0, 70, 0, true));
     assertThat(result(0).eventsMissing()).hasValue(70);
     merger.settle(merger.ledgerWith(window(0)), CUTOFF_MS);
-    send(1, new Span(0, 100, 200, true, true, false));
+    send(1, new OffsetSpan(0, 100, 200, true, true, false));
 
     assertThat(merger.edgesWanted(window(2) + 800))
-        .containsExactly(new Edges.Request(window(1), Set.of(1), Set.of()));
-    hear(1, new Edges(NO_START, 100, 0, true));
+        .containsExactly(new LeaderWindowOffsets.Request(window(1), Set.of(1), Set.of()));
+    hear(1, new LeaderWindowOffsets(NO_START, 100, 0, true));
     assertThat(result(1).eventsMissing()).hasValue(30);
-    hear(1, new Edges(NO_START, 60, 0, true));
+    hear(1, new LeaderWindowOffsets(NO_START, 60, 0, true));
     assertThat(result(1).eventsMissing()).as("misled by an old record").isEmpty();
   }
 
-  private void send(int n, Span span) {
+  private void send(int n, OffsetSpan span) {
     merger.accept(Toy.partial(offset, window(n), span), offset++, window(n + 1));
   }
 
-  private void hear(int n, Edges edges) {
+  private void hear(int n, LeaderWindowOffsets edges) {
     merger.hear(window(n), Map.of(1, edges));
   }
 

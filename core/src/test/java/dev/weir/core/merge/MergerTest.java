@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Schedule;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,12 +16,12 @@ import org.junit.jupiter.api.Test;
 
 class MergerTest {
 
-  private static final Schedule SCHEDULE = new Schedule(Toy.LAYOUT.job());
+  private static final DeadlineSchedule SCHEDULE = new DeadlineSchedule(Toy.LAYOUT.job());
   private static final long MAX_BYTES = 20_000;
   private static final long CUTOFF_MS = SCHEDULE.cutoffMs(window(0));
 
   private final List<Partial> topic = new ArrayList<>();
-  private Merger merger = merger(false, Ledger.startingAt(window(0)), window(-5));
+  private Merger merger = merger(false, PublicationLedger.startingAt(window(0)), window(-5));
 
   @Test
   void aWindowIsDueAsSoonAsEveryPartitionIsCovered() {
@@ -47,7 +47,7 @@ class MergerTest {
   @Test
   void aPartitionThatWasAddedAndThenWithdrawnIsNotCounted() {
     send(0, 1, 0, 20, true, true);
-    Span withdrawal = new Span(1, 0, 0, true, true, true);
+    OffsetSpan withdrawal = new OffsetSpan(1, 0, 0, true, true, true);
     merger.accept(Toy.partial(99, window(0), withdrawal), 1, window(1));
     send(0, 0, 0, 10, true, true);
 
@@ -133,13 +133,13 @@ class MergerTest {
     assertThat(sum(0).isExact()).isTrue();
 
     merger.accept(
-        Toy.partial(99, window(0), new Span(1, 10, 10, false, false, true)), 2, window(1));
+        Toy.partial(99, window(0), new OffsetSpan(1, 10, 10, false, false, true)), 2, window(1));
     assertThat(sum(0).high()).isInfinite();
   }
 
   @Test
   void anExactJobIsLateRatherThanIncomplete() {
-    merger = merger(true, Ledger.startingAt(window(0)), window(-5));
+    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
     send(0, 0, 0, 10, true, true);
 
     assertThat(due(CUTOFF_MS + 100)).isEmpty();
@@ -147,7 +147,7 @@ class MergerTest {
 
   @Test
   void aMergerThatHasJustStartedGivesItsReadersTime() {
-    merger = merger(false, Ledger.startingAt(window(0)), window(1));
+    merger = merger(false, PublicationLedger.startingAt(window(0)), window(1));
 
     assertThat(due(CUTOFF_MS)).isEmpty();
   }
@@ -155,7 +155,8 @@ class MergerTest {
   @Test
   void aLateWindowWaitsWhileReadersMakeProgressButNotForEver() {
     long heardMs = window(10) + 3000;
-    merger.accept(Toy.partial(1, window(0), new Span(0, 0, 5, true, false, false)), 0, heardMs);
+    merger.accept(
+        Toy.partial(1, window(0), new OffsetSpan(0, 0, 5, true, false, false)), 0, heardMs);
 
     assertThat(due(heardMs + Merger.PATIENCE_MS)).isEmpty();
     assertThat(due(heardMs + Merger.PATIENCE_MS + 1)).contains(window(0));
@@ -171,7 +172,7 @@ class MergerTest {
     send(0, 0, 0, 10, true, true);
     send(0, 1, 5, 10, false, true);
     long nowMs = window(9) - 5000;
-    Span trickle = new Span(0, 10, 11, true, false, false);
+    OffsetSpan trickle = new OffsetSpan(0, 10, 11, true, false, false);
     merger.accept(Toy.partial(99, window(1), trickle), topic.size(), nowMs);
 
     assertThat(due(nowMs)).contains(window(0));
@@ -185,7 +186,7 @@ class MergerTest {
     }
 
     assertThat(merger.edgesWanted(window(40)))
-        .extracting(Edges.Request::windowMs)
+        .extracting(LeaderWindowOffsets.Request::windowMs)
         .contains(window(0), window(30));
   }
 
@@ -250,7 +251,7 @@ class MergerTest {
     send(1, 0, 10, 15, true, true);
     send(0, 1, 0, 10, true, true);
     send(1, 1, 10, 20, true, true);
-    Ledger ledger = merger.ledgerWith(window(0));
+    PublicationLedger ledger = merger.ledgerWith(window(0));
     assertThat(ledger.resumeOffset()).isEqualTo(1);
 
     merger = merger(false, ledger, window(1));
@@ -281,12 +282,12 @@ class MergerTest {
   void aCommitInsideTheMarginIsMarkedLateAndTheMarkIsRecorded() {
     sendWhole(0);
     Merger.Draft draft = merger.draft(window(0));
-    long lastMs = window(1) + 2000 - Schedule.LATE_MARGIN_MS;
+    long lastMs = window(1) + 2000 - DeadlineSchedule.LATE_MARGIN_MS;
 
     assertThat(merger.decide(draft, lastMs).late()).containsExactly(false);
-    Decision late = merger.decide(draft, lastMs + 1);
+    MergeDecision late = merger.decide(draft, lastMs + 1);
     assertThat(late.late()).containsExactly(true);
-    assertThat(Decision.parse(late.toBytes())).contains(late);
+    assertThat(MergeDecision.parse(late.toBytes())).contains(late);
   }
 
   @Test
@@ -304,7 +305,8 @@ class MergerTest {
   void eventsThatCameForAPublishedWindowFlagTheNextEvenAfterATakeover() {
     sendWhole(0);
     merger.draft(window(0));
-    Ledger saved = Ledger.parse(merger.ledgerWith(window(0)).toBytes()).orElseThrow();
+    PublicationLedger saved =
+        PublicationLedger.parse(merger.ledgerWith(window(0)).toBytes()).orElseThrow();
     merger = merger(false, saved, window(1));
     sendWhole(3);
     publish(window(3));
@@ -314,8 +316,8 @@ class MergerTest {
 
     assertThat(result(1).eventsMissing()).isEmpty();
     assertThat(merger.draft(window(1)).decision().used())
-        .filteredOn(Decision.Used::lossy)
-        .extracting(Decision.Used::partition)
+        .filteredOn(MergeDecision.Used::lossy)
+        .extracting(MergeDecision.Used::partition)
         .containsExactly(1);
     assertThat(result(2).eventsMissing()).as("the window after that").hasValue(0);
   }
@@ -344,10 +346,10 @@ class MergerTest {
   void aReplacedInputIsRecordedAsLostEvenIfNoReaderReported() {
     merger.inputWasReplaced(window(1), 2);
 
-    assertThat(merger.draft(window(0)).decision().used()).allMatch(Decision.Used::lossy);
+    assertThat(merger.draft(window(0)).decision().used()).allMatch(MergeDecision.Used::lossy);
   }
 
-  private static Merger merger(boolean waitsForAll, Ledger ledger, long nowMs) {
+  private static Merger merger(boolean waitsForAll, PublicationLedger ledger, long nowMs) {
     return new Merger(
         Toy.LAYOUT, new Merger.Settings(0, waitsForAll, 10, MAX_BYTES), ledger, 2, nowMs);
   }
@@ -362,7 +364,7 @@ class MergerTest {
   }
 
   private void send(int n, int partition, long from, long to, boolean opens, boolean closes) {
-    Span span = new Span(partition, from, to, opens, closes, false);
+    OffsetSpan span = new OffsetSpan(partition, from, to, opens, closes, false);
     topic.add(Partial.parse(Toy.partial(topic.size(), window(n), span).toBytes()).orElseThrow());
     merger.accept(topic.get(topic.size() - 1), topic.size() - 1, window(n + 1));
   }

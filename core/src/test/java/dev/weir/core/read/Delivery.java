@@ -1,20 +1,22 @@
 package dev.weir.core.read;
 
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.util.List;
 
-/** Hands a cursor the blocks of one response, as the fetch scheduler does. */
+/** Hands a cursor the batches of one response, as the fetch scheduler does. */
 final class Delivery {
 
   private Delivery() {}
 
-  static void to(Reader reader, Cursor cursor, List<? extends Block> blocks, long nowMs) {
-    Bundle bundle = reader.bundles().stream().filter(b -> b.owns(cursor)).findAny().orElseThrow();
-    for (Block block : blocks) {
-      if (!bundle.take(cursor, block, nowMs)) {
+  static void to(
+      Reader reader, PartitionCursor cursor, List<? extends EventBatch> blocks, long nowMs) {
+    CursorGroup cursorGroup =
+        reader.cursorGroups().stream().filter(b -> b.owns(cursor)).findAny().orElseThrow();
+    for (EventBatch batch : blocks) {
+      if (!cursorGroup.take(cursor, batch, nowMs)) {
         break;
       }
     }
-    bundle.sendDue(nowMs);
+    cursorGroup.sendDue(nowMs);
   }
 }

@@ -6,19 +6,19 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.control.Plans;
+import dev.weir.core.control.SamplePlans;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Cover;
-import dev.weir.core.merge.Doubts;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
-import dev.weir.core.sample.Trail;
+import dev.weir.core.sample.SamplingRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -132,7 +132,9 @@ class ReaderTest {
 
   @Test
   void aCursorThatIsHandedOverWhileItSeeksItsWindowFindsNoStragglers() {
-    Block[] log = {block(0, 5, window(0) - 2), block(5, 8, window(0) - 1), block(8, 9, window(0))};
+    EventBatch[] log = {
+      block(0, 5, window(0) - 2), block(5, 8, window(0) - 1), block(8, 9, window(0))
+    };
     read(log[0]);
     reader = reader(Toy.LAYOUT, reader.release(List.of(0)).get(0));
     read(log);
@@ -307,21 +309,21 @@ class ReaderTest {
   }
 
   @Test
-  void aTrailTellsWhenItsOffsetsHoldOtherEvents() {
-    assertThat(trailOf(block(0, 5, window(0))).checksum())
-        .isEqualTo(trailOf(block(0, 5, window(0))).checksum())
-        .isNotEqualTo(trailOf(block(1, 6, window(0))).checksum());
+  void aSamplingRecordTellsWhenItsOffsetsHoldOtherEvents() {
+    assertThat(samplingRecordOf(block(0, 5, window(0))).checksum())
+        .isEqualTo(samplingRecordOf(block(0, 5, window(0))).checksum())
+        .isNotEqualTo(samplingRecordOf(block(1, 6, window(0))).checksum());
   }
 
-  private static Trail trailOf(Block block) {
-    Scanner scanner = new Scanner(Toy.scanning(Toy.LAYOUT));
-    scanner.begin(window(0), 1, new Plans(Toy.LAYOUT, 1));
+  private static SamplingRecord samplingRecordOf(EventBatch block) {
+    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
+    scanner.begin(window(0), 1, new SamplePlans(Toy.LAYOUT, 1));
     scanner.read(0, block, true);
-    Span span = new Span(0, 0, 6, true, true, false);
-    return scanner.finish(new Partial.Header(1, 1, window(0), List.of(span))).trail();
+    OffsetSpan span = new OffsetSpan(0, 0, 6, true, true, false);
+    return scanner.finish(new Partial.Header(1, 1, window(0), List.of(span))).samplingRecord();
   }
 
-  private record Odd(Block plain, boolean isSound, int leaderEpoch) implements Block {
+  private record Odd(EventBatch plain, boolean isSound, int leaderEpoch) implements EventBatch {
     @Override
     public long baseOffset() {
       return plain.baseOffset();
@@ -350,7 +352,7 @@ class ReaderTest {
 
   @Test
   void aBacklogIsLeftToALateCursorWhileTheLiveOneMovesToThePresent() {
-    Block[] log = {
+    EventBatch[] log = {
       block(0, 5, window(0)),
       block(5, 9, window(1)),
       block(9, 12, window(3)),
@@ -374,14 +376,14 @@ class ReaderTest {
 
   @Test
   void aSuccessorCarriesOnWithALateWindowWhereItWas() {
-    Block[] log = {block(0, 5, window(0)), block(5, 9, window(0)), block(9, 12, window(1))};
+    EventBatch[] log = {block(0, 5, window(0)), block(5, 9, window(0)), block(9, 12, window(1))};
     read(log[0]);
     nowMs = window(1) + 5000;
     reader.tick(nowMs, 1);
     Checkpoint next = reader.release(List.of(0)).get(0);
     reader = reader(Toy.LAYOUT, Checkpoint.parse(next.toText()).orElseThrow());
 
-    assertThat(ready(LATE, nowMs)).extracting(Cursor::position).containsExactly(5L);
+    assertThat(ready(LATE, nowMs)).extracting(PartitionCursor::position).containsExactly(5L);
     read(ready(LATE, nowMs).get(0), log);
     assertExact(0, 0, 9);
   }
@@ -392,16 +394,16 @@ class ReaderTest {
       reader.tick(nowMs, 0);
     }
 
-    assertThat(reader.bundles().get(LATE).cursors()).hasSize(1);
+    assertThat(reader.cursorGroups().get(LATE).cursors()).hasSize(1);
   }
 
   @Test
   void windowsThatArePublishedAlreadyAreNotReadAgain() {
     nowMs = window(9) + 5000;
-    reader.follow(new Plans(Toy.LAYOUT, 1), window(7));
+    reader.follow(new SamplePlans(Toy.LAYOUT, 1), window(7));
     reader.tick(nowMs, 1);
 
-    assertThat(ready(LATE, nowMs)).extracting(Cursor::windowMs).containsExactly(window(7));
+    assertThat(ready(LATE, nowMs)).extracting(PartitionCursor::windowMs).containsExactly(window(7));
   }
 
   @Test
@@ -410,7 +412,7 @@ class ReaderTest {
     live().sawEnd(100, nowMs);
     reader.assign(1, Checkpoint.startOf(window(1)));
 
-    assertThat(ready(LIVE, nowMs)).extracting(Cursor::partition).containsExactly(0);
+    assertThat(ready(LIVE, nowMs)).extracting(PartitionCursor::partition).containsExactly(0);
     assertThat(ready(LIVE, nowMs + 1000)).hasSize(2);
   }
 
@@ -438,7 +440,7 @@ class ReaderTest {
     partialsAtCheckpoint.clear();
     nowMs = window(0);
     reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
-    List<Block> log = new ArrayList<>();
+    List<EventBatch> log = new ArrayList<>();
     for (long offset = 0; nowMs < window(6); offset = log.get(log.size() - 1).nextOffset()) {
       nowMs += random.nextInt(20) == 0 ? 12_000 : random.nextInt(1500);
       log.add(block(offset, offset + 1 + random.nextInt(5), nowMs - random.nextInt(2000)));
@@ -448,11 +450,11 @@ class ReaderTest {
       reader.tick(nowMs, 1);
       cursors()
           .filter(cursor -> random.nextBoolean())
-          .forEach(c -> read(c, log.toArray(Block[]::new)));
+          .forEach(c -> read(c, log.toArray(EventBatch[]::new)));
     }
     long end = log.get(log.size() - 1).nextOffset();
     log.add(block(end, end + 1, nowMs + Toy.WINDOW_MS));
-    cursors().forEach(cursor -> read(cursor, log.toArray(Block[]::new)));
+    cursors().forEach(cursor -> read(cursor, log.toArray(EventBatch[]::new)));
 
     for (int n = 0; n < 6; n++) {
       assertExact(n, firstOffset(log, window(n)), firstOffset(log, window(n + 1)));
@@ -482,7 +484,7 @@ class ReaderTest {
         reader(Toy.LAYOUT, Checkpoint.parse(checkpoints.get(checkpoint).toText()).orElseThrow());
   }
 
-  private Reader reader(Layout layout, Checkpoint from) {
+  private Reader reader(CompiledJob layout, Checkpoint from) {
     Reader.Outbox outbox =
         (output, reached) -> {
           partials.add(output.partials().get(0));
@@ -497,53 +499,55 @@ class ReaderTest {
     return made;
   }
 
-  private List<Cursor> ready(int bundle, long atMs) {
+  private List<PartitionCursor> ready(int cursorGroup, long atMs) {
     reader.schedule(atMs);
-    return reader.bundles().get(bundle).ready();
+    return reader.cursorGroups().get(cursorGroup).ready();
   }
 
-  private Cursor live() {
+  private PartitionCursor live() {
     return reader.liveCursors().get(0);
   }
 
   private void proveEnd(long offset, long clockMs) {
     live().provenEnd(offset, clockMs);
-    reader.bundles().get(LIVE).sendDue(nowMs);
+    reader.cursorGroups().get(LIVE).sendDue(nowMs);
   }
 
-  private Stream<Cursor> cursors() {
-    return reader.bundles().stream().flatMap(bundle -> bundle.cursors().stream());
+  private Stream<PartitionCursor> cursors() {
+    return reader.cursorGroups().stream().flatMap(cursorGroup -> cursorGroup.cursors().stream());
   }
 
-  private void read(Block... log) {
+  private void read(EventBatch... log) {
     read(live(), log);
   }
 
-  private void read(Cursor cursor, Block... log) {
+  private void read(PartitionCursor cursor, EventBatch... log) {
     if (!cursor.isLocated()) {
       boolean late = cursor.windowMs() > window(0);
       cursor.located(late ? firstOffset(List.of(log), cursor.windowMs()) : 0, 0, nowMs);
     }
-    List<Block> unread = Stream.of(log).filter(b -> b.nextOffset() > cursor.position()).toList();
+    List<EventBatch> unread =
+        Stream.of(log).filter(b -> b.nextOffset() > cursor.position()).toList();
     Delivery.to(reader, cursor, unread, nowMs);
   }
 
   /** The contract's definition of where a window starts; the log's end if it has not. */
-  private static long firstOffset(List<Block> log, long timeMs) {
+  private static long firstOffset(List<EventBatch> log, long timeMs) {
     return log.stream()
         .filter(block -> block.timestampMs() >= timeMs)
-        .mapToLong(Block::baseOffset)
+        .mapToLong(EventBatch::baseOffset)
         .findFirst()
         .orElse(log.get(log.size() - 1).nextOffset());
   }
 
-  private Cover cover(int n) {
-    return Cover.of(partials.stream().filter(p -> p.windowMs() == window(n)).toList());
+  private PartialSelection cover(int n) {
+    return PartialSelection.of(partials.stream().filter(p -> p.windowMs() == window(n)).toList());
   }
 
   private Result result(int n) {
     WindowSums sums = new WindowSums(Toy.LAYOUT, cover(n), 1, 10);
-    return Answering.result(Toy.LAYOUT, window(n), 0, sums, Doubts.none(Toy.LAYOUT));
+    return ResultBuilder.result(
+        Toy.LAYOUT, window(n), 0, sums, PriorWindowEvidence.none(Toy.LAYOUT));
   }
 
   private void assertExact(int n, long from, long to) {

@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Cover;
-import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,22 +26,22 @@ class RescueTest {
   private static final int LIVE = 0;
   private static final int RESCUE = 1;
   private static final long CLOSE_MS = window(1);
-  private static final Block FIRST = block(0, 10, window(0));
-  private static final Block SECOND = block(10, 20, window(0) + 1);
-  private static final Block THIRD = block(20, 30, window(0) + 2);
-  private static final Block NEXT_WINDOW = block(30, 40, window(1));
+  private static final EventBatch FIRST = block(0, 10, window(0));
+  private static final EventBatch SECOND = block(10, 20, window(0) + 1);
+  private static final EventBatch THIRD = block(20, 30, window(0) + 2);
+  private static final EventBatch NEXT_WINDOW = block(30, 40, window(1));
 
   private final List<Partial> partials = new ArrayList<>();
   private final List<Checkpoint> checkpoints = new ArrayList<>();
   private long spanIds;
   private final Reader owner = reader();
   private final Reader rescuer = reader();
-  private final Cursor own = start(owner, 0, window(0));
+  private final PartitionCursor own = start(owner, 0, window(0));
 
   @Test
   void aRescueTilesWithWhatTheOwnerReportedAndWithWhatItReportsLater() {
     report(FIRST);
-    Cursor rescue = rescue(checkpoints.get(0));
+    PartitionCursor rescue = rescue(checkpoints.get(0));
     report(SECOND);
     Delivery.to(rescuer, rescue, List.of(SECOND, THIRD, NEXT_WINDOW), CLOSE_MS);
     assertWhole();
@@ -72,7 +72,7 @@ class RescueTest {
   @Test
   void aRescuerFinishesItsOwnPartOfTheWindowFirstButNotForEver() {
     start(rescuer, 1, window(0)).sawEnd(1000, CLOSE_MS);
-    Cursor rescue = rescue(Checkpoint.startOf(window(0)));
+    PartitionCursor rescue = rescue(Checkpoint.startOf(window(0)));
 
     assertThat(ready(RESCUE, CLOSE_MS + 100)).isEmpty();
     assertThat(ready(RESCUE, CLOSE_MS + 700)).containsExactly(rescue);
@@ -80,13 +80,13 @@ class RescueTest {
 
   @Test
   void aRescueIsDroppedOnceNoPlanHasItOrItsCutoffHasCome() {
-    Cursor withdrawn = rescue(Checkpoint.startOf(window(0)));
+    PartitionCursor withdrawn = rescue(Checkpoint.startOf(window(0)));
     rescuer.rescue(Map.of(), Set.of(), CLOSE_MS);
-    assertThat(rescuer.bundles().get(RESCUE).owns(withdrawn)).isFalse();
+    assertThat(rescuer.cursorGroups().get(RESCUE).owns(withdrawn)).isFalse();
 
-    Cursor overdue = rescue(Checkpoint.startOf(window(0)));
+    PartitionCursor overdue = rescue(Checkpoint.startOf(window(0)));
     rescuer.tick(CLOSE_MS + 1300, 1);
-    assertThat(rescuer.bundles().get(RESCUE).owns(overdue)).isFalse();
+    assertThat(rescuer.cursorGroups().get(RESCUE).owns(overdue)).isFalse();
   }
 
   @Test
@@ -96,7 +96,10 @@ class RescueTest {
     assertThat(partials).isEmpty();
 
     owner.tick(CLOSE_MS + 1000, 1);
-    assertThat(partials).flatExtracting(Partial::spans).extracting(Span::to).containsExactly(10L);
+    assertThat(partials)
+        .flatExtracting(Partial::spans)
+        .extracting(OffsetSpan::to)
+        .containsExactly(10L);
 
     report(SECOND, THIRD, NEXT_WINDOW);
     assertWhole();
@@ -128,30 +131,32 @@ class RescueTest {
     return new Reader(new Reader.Setup(Toy.scanning(Toy.LAYOUT), false, outbox, () -> ++spanIds));
   }
 
-  private List<Cursor> ready(int bundle, long nowMs) {
+  private List<PartitionCursor> ready(int cursorGroup, long nowMs) {
     rescuer.schedule(nowMs);
-    return rescuer.bundles().get(bundle).ready();
+    return rescuer.cursorGroups().get(cursorGroup).ready();
   }
 
-  private static Cursor start(Reader reader, int partition, long windowMs) {
+  private static PartitionCursor start(Reader reader, int partition, long windowMs) {
     reader.assign(partition, new Checkpoint(windowMs, 0, true, windowMs));
     return reader.liveCursors().get(0);
   }
 
-  private Cursor rescue(Checkpoint from) {
+  private PartitionCursor rescue(Checkpoint from) {
     rescuer.rescue(Map.of(0, from), Set.of(0), CLOSE_MS);
-    return rescuer.bundles().get(RESCUE).cursors().get(0);
+    return rescuer.cursorGroups().get(RESCUE).cursors().get(0);
   }
 
-  private void report(Block... blocks) {
+  private void report(EventBatch... blocks) {
     Delivery.to(owner, own, List.of(blocks), CLOSE_MS);
-    owner.bundles().get(LIVE).sendAll();
+    owner.cursorGroups().get(LIVE).sendAll();
   }
 
   private Result result() {
-    Cover cover = Cover.of(partials.stream().filter(p -> p.windowMs() == window(0)).toList());
+    PartialSelection cover =
+        PartialSelection.of(partials.stream().filter(p -> p.windowMs() == window(0)).toList());
     WindowSums sums = new WindowSums(Toy.LAYOUT, cover, 1, 10);
-    return Answering.result(Toy.LAYOUT, window(0), 0, sums, Doubts.none(Toy.LAYOUT));
+    return ResultBuilder.result(
+        Toy.LAYOUT, window(0), 0, sums, PriorWindowEvidence.none(Toy.LAYOUT));
   }
 
   private List<Bound> sums() {
@@ -166,7 +171,7 @@ class RescueTest {
   private void assertMissing(long events, double seen) {
     assertThat(partials)
         .flatExtracting(Partial::spans)
-        .containsExactly(new Span(0, events, 30, false, false, false));
+        .containsExactly(new OffsetSpan(0, events, 30, false, false, false));
     assertThat(sums()).hasSize(1).allMatch(sum -> sum.low() == seen);
   }
 }

@@ -6,12 +6,12 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.merge.Cover;
-import dev.weir.core.sample.Block;
+import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
-import dev.weir.core.sample.Trail;
+import dev.weir.core.sample.SamplingRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,8 +30,8 @@ class SheddingTest {
   private static final int WINDOWS = 3;
   private static final double EVENTS_PER_MS = 30;
 
-  private final List<List<Block>> logs = new ArrayList<>();
-  private final List<Scanner.Output> outputs = new ArrayList<>();
+  private final List<List<EventBatch>> logs = new ArrayList<>();
+  private final List<BatchScanner.Output> outputs = new ArrayList<>();
   private final Map<Long, Long> lastSentMs = new HashMap<>();
   private double nowMs = (double) window(0);
   private long pauseAtMs = Long.MAX_VALUE;
@@ -83,32 +83,32 @@ class SheddingTest {
     for (int n = 0; n < WINDOWS; n++) {
       long windowMs = window(n);
       List<Partial> all = partials().stream().filter(p -> p.windowMs() == windowMs).toList();
-      assertThat(Cover.of(all).isFinished(PARTITIONS)).isTrue();
-      assertThat(Cover.of(all).partials()).hasSameSizeAs(all);
+      assertThat(PartialSelection.of(all).isFinished(PARTITIONS)).isTrue();
+      assertThat(PartialSelection.of(all).partials()).hasSameSizeAs(all);
       long events = 0;
       for (int partition = 0; partition < PARTITIONS; partition++) {
         events += firstOffset(partition, n + 1) - firstOffset(partition, n);
       }
       assertThat(all.stream().mapToLong(p -> p.counts().events()).sum()).isEqualTo(events);
-      assertThat(all).flatExtracting(Partial::spans).noneMatch(Span::lossy);
+      assertThat(all).flatExtracting(Partial::spans).noneMatch(OffsetSpan::lossy);
     }
   }
 
-  /** Replay is given every block, markers included, and so sees what the reader never did. */
+  /** Replay is given every batch, markers included, and so sees what the reader never did. */
   @Property(tries = 30)
   void replayMakesTheSamePartials(@ForAll long seed) {
     Random random = new Random(seed);
     play(random, 0.2, Math.pow(0.5, 1 + random.nextInt(4)));
 
     assertThat(partials()).anyMatch(partial -> !partial.ranges().isEmpty());
-    for (Scanner.Output output : outputs) {
-      Scanner.Output again =
-          Trail.parse(output.trail().toBytes())
+    for (BatchScanner.Output output : outputs) {
+      BatchScanner.Output again =
+          SamplingRecord.parse(output.samplingRecord().toBytes())
               .orElseThrow()
               .replay(
-                  new Scanner(Toy.scanning(Toy.LAYOUT)),
+                  new BatchScanner(Toy.scanning(Toy.LAYOUT)),
                   (partition, from, to, each) -> blocks(partition, from, to).forEach(each));
-      assertThat(again.trail().toBytes()).isEqualTo(output.trail().toBytes());
+      assertThat(again.samplingRecord().toBytes()).isEqualTo(output.samplingRecord().toBytes());
       assertThat(again.partials().get(0).toBytes()).isEqualTo(output.partials().get(0).toBytes());
     }
   }
@@ -116,7 +116,7 @@ class SheddingTest {
   @Test
   void anEndThatMayRestOnAProducersStampClosesNothing() {
     Reader reader = reader();
-    Cursor cursor = reader.liveCursors().get(0);
+    PartitionCursor cursor = reader.liveCursors().get(0);
     Delivery.to(reader, cursor, List.of(block(0, 10, window(0))), window(0));
     cursor.searched(window(0), 50_000, 100_000, false);
     cursor.beginArc(cursor.passable(), 1);
@@ -131,7 +131,7 @@ class SheddingTest {
   @Test
   void nothingIsSkippedUntilANewLeaderHasConfirmedThePosition() {
     Reader reader = reader();
-    Cursor cursor = reader.liveCursors().get(0);
+    PartitionCursor cursor = reader.liveCursors().get(0);
     Delivery.to(reader, cursor, List.of(block(0, 10, window(0))), window(0));
     cursor.follows("input", 2, window(0));
     cursor.searched(window(0), 50_000, 50_000, true);
@@ -149,11 +149,11 @@ class SheddingTest {
   private void play(Random random, double markerShare, double speed) {
     IntStream.range(0, PARTITIONS).forEach(partition -> logs.add(log(random, markerShare)));
     Reader reader = reader();
-    Bundle live = reader.bundles().get(0);
+    CursorGroup live = reader.cursorGroups().get(0);
     double busyMs = 0;
     for (double tickedMs = nowMs; nowMs < window(WINDOWS) + 1500; nowMs += 1) {
       reader.schedule((long) nowMs);
-      for (Cursor cursor : live.ready()) {
+      for (PartitionCursor cursor : live.ready()) {
         double tookMs = (double) fetch(reader, live, cursor) / (speed * EVENTS_PER_MS);
         busyMs += tookMs;
         nowMs += tookMs;
@@ -170,8 +170,8 @@ class SheddingTest {
     }
   }
 
-  private static List<Block> log(Random random, double markerShare) {
-    List<Block> log = new ArrayList<>();
+  private static List<EventBatch> log(Random random, double markerShare) {
+    List<EventBatch> log = new ArrayList<>();
     long offset = 0;
     for (long ms = window(0); ms < window(WINDOWS) + 2000; ms += random.nextInt(5)) {
       boolean isMarker = random.nextDouble() < markerShare;
@@ -182,13 +182,13 @@ class SheddingTest {
   }
 
   /** Gives a cursor its turn, and says how many offsets were fetched. */
-  private long fetch(Reader reader, Bundle live, Cursor cursor) {
+  private long fetch(Reader reader, CursorGroup live, PartitionCursor cursor) {
     int partition = cursor.partition();
     long visibleEnd = offsetAt(partition, (long) nowMs);
     cursor.sawEnd(visibleEnd, (long) nowMs);
     long until = Math.min(visibleEnd, offsetAt(partition, cursor.windowEndMs()));
     cursor.searched(cursor.windowMs(), until, visibleEnd, true);
-    List<Block> blocks =
+    List<EventBatch> blocks =
         live.next(cursor, null, 1, (long) nowMs)
             .map(f -> blocks(partition, f.offset(), Math.min(visibleEnd, f.offset() + f.offsets())))
             .orElse(List.of());
@@ -202,7 +202,7 @@ class SheddingTest {
     Reader.Outbox outbox =
         (output, checkpoints) -> {
           outputs.add(output);
-          lastSentMs.put(output.trail().header().windowMs(), (long) nowMs);
+          lastSentMs.put(output.samplingRecord().header().windowMs(), (long) nowMs);
         };
     Reader reader =
         new Reader(new Reader.Setup(Toy.scanning(Toy.LAYOUT), false, outbox, () -> ++ids));
@@ -231,8 +231,8 @@ class SheddingTest {
         .sum();
   }
 
-  private List<Block> blocks(int partition, long from, long to) {
-    List<Block> log = logs.get(partition);
+  private List<EventBatch> blocks(int partition, long from, long to) {
+    List<EventBatch> log = logs.get(partition);
     int first = firstWhere(log, block -> block.nextOffset() > from);
     return log.subList(first, Math.max(first, firstWhere(log, b -> b.baseOffset() >= to)));
   }
@@ -242,12 +242,12 @@ class SheddingTest {
   }
 
   private long offsetAt(int partition, long timeMs) {
-    List<Block> log = logs.get(partition);
+    List<EventBatch> log = logs.get(partition);
     int index = firstWhere(log, block -> block.timestampMs() >= timeMs);
     return index < log.size() ? log.get(index).baseOffset() : log.get(index - 1).nextOffset();
   }
 
-  private static int firstWhere(List<Block> log, Predicate<Block> holds) {
+  private static int firstWhere(List<EventBatch> log, Predicate<EventBatch> holds) {
     int low = 0;
     for (int high = log.size(); low < high; ) {
       int middle = (low + high) >>> 1;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Cover;
-import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,7 +57,7 @@ class TakeoverTest {
     final double[] sums = new double[WINDOWS];
 
     private final Random random;
-    private final List<List<Block>> logs = new ArrayList<>();
+    private final List<List<EventBatch>> logs = new ArrayList<>();
     private final List<Partial> partials = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
 
@@ -109,7 +109,7 @@ class TakeoverTest {
       checkpoints.get(reader).forEach(earlier -> earlier.put(partition, from));
     }
 
-    private void append(List<Block> log) {
+    private void append(List<EventBatch> log) {
       long from = log.isEmpty() ? 0 : log.get(log.size() - 1).nextOffset();
       long to = from + 1 + random.nextInt(200);
       log.add(block(from, to, nowMs));
@@ -122,11 +122,11 @@ class TakeoverTest {
 
     private void read(Reader reader) {
       reader.tick(nowMs, 1);
-      for (Cursor cursor : List.copyOf(reader.liveCursors())) {
+      for (PartitionCursor cursor : List.copyOf(reader.liveCursors())) {
         if (!cursor.isLocated()) {
           cursor.located(0, 0, nowMs);
         }
-        List<Block> log = logs.get(cursor.partition());
+        List<EventBatch> log = logs.get(cursor.partition());
         if (nowMs >= window(WINDOWS) + 3000 || random.nextInt(4) > 0) {
           var unread = log.stream().filter(b -> b.nextOffset() > cursor.position()).toList();
           Delivery.to(reader, cursor, unread, nowMs);
@@ -153,9 +153,11 @@ class TakeoverTest {
     }
 
     Result result(int n) {
-      Cover cover = Cover.of(partials.stream().filter(p -> p.windowMs() == window(n)).toList());
+      PartialSelection cover =
+          PartialSelection.of(partials.stream().filter(p -> p.windowMs() == window(n)).toList());
       WindowSums all = new WindowSums(Toy.LAYOUT, cover, PARTITIONS, 10);
-      return Answering.result(Toy.LAYOUT, window(n), 0, all, Doubts.none(Toy.LAYOUT));
+      return ResultBuilder.result(
+          Toy.LAYOUT, window(n), 0, all, PriorWindowEvidence.none(Toy.LAYOUT));
     }
 
     Bound sum(int n) {

@@ -5,11 +5,11 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Doubts;
-import dev.weir.core.merge.Extent;
-import dev.weir.core.merge.PastRates;
-import dev.weir.core.sample.Block;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PastStratumRates;
+import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.sample.EventBatch;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,17 +22,17 @@ class BillTest {
   private final ExactTotals totals =
       new ExactTotals(
           Toy.LAYOUT, Toy.LAYOUT.job().queries().get(0), Toy.scanning(Toy.LAYOUT).decoder());
-  private KnownExtents known = knownIn(TOPIC, true);
+  private PublishedExtents known = knownIn(TOPIC, true);
 
   @Test
   void aLogThatHasGrownBackPastItsOldEndIsStillShortInTheWindowThatWasCut() {
     published(1, closed(0, 10));
     published(2, closed(10, 20));
 
-    CheckedRead read =
+    CompletenessCheckedRead read =
         read(block(0, 10, window(1)), block(10, 15, window(2)), block(15, 90, window(3)));
 
-    assertThat(read.obstacle()).contains(Obstacle.INPUT_LOST);
+    assertThat(read.obstacle()).contains(UnrecountableReason.INPUT_LOST);
     assertThat(read.windowMs()).isEqualTo(window(2));
   }
 
@@ -41,7 +41,7 @@ class BillTest {
     published(0, closed(0, 20));
 
     assertThat(read(block(0, 5, window(0)), block(5, 90, window(2))).obstacle())
-        .contains(Obstacle.INPUT_LOST);
+        .contains(UnrecountableReason.INPUT_LOST);
   }
 
   @Test
@@ -50,7 +50,7 @@ class BillTest {
     known.add(decision(2, TOPIC, true, closed(14, 20)));
     published(3, closed(20, 20));
 
-    CheckedRead read =
+    CompletenessCheckedRead read =
         read(
             block(0, 10, window(1)),
             block(10, 14, window(1)),
@@ -76,7 +76,7 @@ class BillTest {
   @Test
   void aPartitionThatWasAddedBeginsAtItsFirstOffsetThoughNoReaderReportedIt() {
     published(1, closed(0, 10));
-    published(2, closed(10, 20), Extent.UNKNOWN);
+    published(2, closed(10, 20), WindowExtent.UNKNOWN);
 
     assertThat(known.of(window(2), 1).from()).isZero();
   }
@@ -94,41 +94,45 @@ class BillTest {
     assertThat(known.has(window(3))).as("a decision that names no topic").isFalse();
   }
 
-  private static KnownExtents knownIn(String topicId, boolean isOriginal) {
-    return new KnownExtents(
-        window(1), window(4), Toy.WINDOW_MS, new KnownExtents.Input(topicId, isOriginal, 2));
+  private static PublishedExtents knownIn(String topicId, boolean isOriginal) {
+    return new PublishedExtents(
+        window(1), window(4), Toy.WINDOW_MS, new PublishedExtents.Input(topicId, isOriginal, 2));
   }
 
-  private static Extent closed(long from, long to) {
-    return new Extent(from, to, true);
+  private static WindowExtent closed(long from, long to) {
+    return new WindowExtent(from, to, true);
   }
 
-  private void published(int window, Extent... extents) {
+  private void published(int window, WindowExtent... extents) {
     known.add(decision(window, TOPIC, false, extents));
   }
 
-  private static Decision decision(int window, String topicId, boolean lossy, Extent... extents) {
-    List<Decision.Used> used =
+  private static MergeDecision decision(
+      int window, String topicId, boolean lossy, WindowExtent... extents) {
+    List<MergeDecision.Used> used =
         IntStream.range(0, extents.length)
-            .mapToObj(p -> new Decision.Used(p, lossy, extents[p], false))
+            .mapToObj(p -> new MergeDecision.Used(p, lossy, extents[p], false))
             .toList();
-    return new Decision(
+    return new MergeDecision(
         window(window),
         0,
-        Decision.METHOD,
+        MergeDecision.METHOD,
         topicId,
         used,
         List.of(),
         1,
-        Doubts.none(Toy.LAYOUT),
-        PastRates.NONE,
+        PriorWindowEvidence.none(Toy.LAYOUT),
+        PastStratumRates.NONE,
         List.of());
   }
 
   /** Reads a log that ends with these blocks. */
-  private CheckedRead read(Block... blocks) {
-    var range = new CheckedRead.Range(0, window(1), window(4), Toy.WINDOW_MS, w -> known.of(w, 0));
-    CheckedRead read = new CheckedRead(range, (windowMs, block) -> totals.add(block));
+  private CompletenessCheckedRead read(EventBatch... blocks) {
+    var range =
+        new CompletenessCheckedRead.Range(
+            0, window(1), window(4), Toy.WINDOW_MS, w -> known.of(w, 0));
+    CompletenessCheckedRead read =
+        new CompletenessCheckedRead(range, (windowMs, block) -> totals.add(block));
     read.located(0, 0, true);
     for (int i = 0; i < blocks.length && !read.isDone(); i++) {
       read.take(blocks[i]);

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.merge.Cover;
-import dev.weir.core.merge.Extent;
+import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.Block;
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ class ExactScanTest {
   private static final long BEFORE = window(1) - 1;
   private static final long INSIDE = window(1);
   private static final long AFTER = window(2);
-  private static final Block EARLIER = block(5, 10, BEFORE);
+  private static final EventBatch EARLIER = block(5, 10, BEFORE);
 
   private final List<Partial> partials = new ArrayList<>();
 
@@ -48,7 +48,7 @@ class ExactScanTest {
 
   @Test
   void whatLiveReadersProvedNeedsNoBlockOutsideTheWindow() {
-    ExactScan scan = scan(new Extent(10, 20, true));
+    ExactScan scan = scan(new WindowExtent(10, 20, true));
     scan.read().located(10, 10, true);
     take(scan, block(10, 20, INSIDE));
     assertThat(scan.read().isAtKnownEnd()).isTrue();
@@ -68,12 +68,12 @@ class ExactScanTest {
 
   @Test
   void aWindowThatIsKnownToBeEmptyNeedsNoReadingEvenIfAllElseHasExpired() {
-    ExactScan scan = scan(new Extent(10, 10, true));
+    ExactScan scan = scan(new WindowExtent(10, 10, true));
     scan.read().located(50, 50, true);
 
     assertThat(scan.read().isDone()).isTrue();
     assertThat(scan.obstacle()).isEmpty();
-    assertThat(Cover.of(partials).isFinished(1)).isTrue();
+    assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
   }
 
   @Test
@@ -87,7 +87,7 @@ class ExactScanTest {
 
   @Test
   void theWindowAfterStragglersStaysOpen() {
-    ExactScan scan = scan(new Extent(10, 10, false));
+    ExactScan scan = scan(new WindowExtent(10, 10, false));
     scan.read().located(15, 0, true);
 
     assertLost(scan, block(10, 15, BEFORE), block(15, 20, INSIDE), block(20, 21, AFTER));
@@ -95,7 +95,7 @@ class ExactScanTest {
 
   @Test
   void aWindowThatBeginsAtTheStartOfWhatRetentionLeftMayHaveBeenLonger() {
-    assertThat(located(10, 10, true).obstacle()).contains(Obstacle.INPUT_DELETED);
+    assertThat(located(10, 10, true).obstacle()).contains(UnrecountableReason.INPUT_DELETED);
   }
 
   @Test
@@ -117,7 +117,7 @@ class ExactScanTest {
   @Test
   void aWindowThatBeginsBeforeItsKnownStartIsInAnotherLog() {
     assertLost(known(10, 30, true), block(5, 30, INSIDE));
-    ExactScan early = scan(new Extent(10, 30, true));
+    ExactScan early = scan(new WindowExtent(10, 30, true));
     early.read().located(5, 0, true);
     assertLost(early, block(0, 5, BEFORE), block(5, 30, INSIDE));
   }
@@ -144,7 +144,7 @@ class ExactScanTest {
     assertExact(scan, Toy.sum(10, 20));
   }
 
-  private record Unsound(Block block) implements Block {
+  private record Unsound(EventBatch block) implements EventBatch {
     @Override
     public long baseOffset() {
       return block.baseOffset();
@@ -176,40 +176,40 @@ class ExactScanTest {
     }
   }
 
-  private ExactScan scan(Extent known) {
-    var task = new WorkList.Task(1, window(1), 0, known);
+  private ExactScan scan(WindowExtent known) {
+    var task = new RecountWorkList.Task(1, window(1), 0, known);
     return new ExactScan(Toy.scanning(Toy.LAYOUT), task, 7, partials::addAll);
   }
 
   /** One whose search found the start that live readers did. */
   private ExactScan known(long from, long to, boolean closed) {
-    ExactScan scan = scan(new Extent(from, to, closed));
+    ExactScan scan = scan(new WindowExtent(from, to, closed));
     scan.read().located(from, 0, true);
     return scan;
   }
 
   private ExactScan located(long offset, long logStart, boolean originalTopic) {
-    ExactScan scan = scan(Extent.UNKNOWN);
+    ExactScan scan = scan(WindowExtent.UNKNOWN);
     scan.read().located(offset, logStart, originalTopic);
     return scan;
   }
 
-  private static void take(ExactScan scan, Block... blocks) {
-    for (Block block : blocks) {
+  private static void take(ExactScan scan, EventBatch... blocks) {
+    for (EventBatch block : blocks) {
       assertThat(scan.read().isDone()).isFalse();
       scan.read().take(block);
     }
   }
 
-  private static void assertLost(ExactScan scan, Block... blocks) {
+  private static void assertLost(ExactScan scan, EventBatch... blocks) {
     take(scan, blocks);
-    assertThat(scan.obstacle()).contains(Obstacle.INPUT_LOST);
+    assertThat(scan.obstacle()).contains(UnrecountableReason.INPUT_LOST);
   }
 
   private void assertExact(ExactScan scan, double sum) {
     assertThat(scan.read().isDone()).isTrue();
     assertThat(scan.obstacle()).isEmpty();
-    assertThat(Cover.of(partials).isFinished(1)).isTrue();
+    assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
     Result.Answer answer = ExactJob.result(Toy.LAYOUT, window(1), 0, partials, 10).answers().get(0);
     assertThat(ExactJob.isExact(answer)).isTrue();
     assertThat(answer.rows().get(0).measures()).containsExactly(Bound.exact(sum));

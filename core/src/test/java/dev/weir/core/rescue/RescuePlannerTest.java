@@ -43,7 +43,12 @@ class RescuePlannerTest {
   @Test
   void aNodeWithoutPartitionsIsAskedFirstAndOneThatOffersNothingNever() {
     rounds(-3000, -2900, node("dead", READING, 0));
-    rounds(-400, 100, node("a", READING, 1), new Progress("cold", 0, Map.of()), node("z", READING));
+    rounds(
+        -400,
+        100,
+        node("a", READING, 1),
+        new ReadProgress("cold", 0, Map.of()),
+        node("z", READING));
 
     assertThat(last().tasksOf("z")).containsOnlyKeys(0);
   }
@@ -101,27 +106,29 @@ class RescuePlannerTest {
 
   @Test
   void whenATenthOfHundredsOfNodesDieEachRescuerGetsOnePartition() {
-    Progress[] all =
-        IntStream.range(0, 400).mapToObj(p -> node("n" + p, READING, p)).toArray(Progress[]::new);
+    ReadProgress[] all =
+        IntStream.range(0, 400)
+            .mapToObj(p -> node("n" + p, READING, p))
+            .toArray(ReadProgress[]::new);
     rounds(-400, 0, all);
-    rounds(0, 400, List.of(all).subList(40, 400).toArray(Progress[]::new));
+    rounds(0, 400, List.of(all).subList(40, 400).toArray(ReadProgress[]::new));
 
     assertThat(last().tasks()).hasSize(40);
     assertThat(last().tasks().values()).extracting(RescuePlan.Task::node).doesNotHaveDuplicates();
   }
 
-  private static Progress node(String name, Checkpoint at, int... partitions) {
+  private static ReadProgress node(String name, Checkpoint at, int... partitions) {
     Map<Integer, Checkpoint> checkpoints = new HashMap<>();
     IntStream.of(partitions).forEach(partition -> checkpoints.put(partition, at));
-    return new Progress(name, 1, checkpoints);
+    return new ReadProgress(name, 1, checkpoints);
   }
 
   /** The nodes report in every round of [from, to), which is counted from the close. */
-  private void rounds(long fromMs, long toMs, Progress... nodes) {
+  private void rounds(long fromMs, long toMs, ReadProgress... nodes) {
     for (long ms = fromMs; ms < toMs; ms += 100) {
-      for (Progress node : nodes) {
+      for (ReadProgress node : nodes) {
         planner
-            .hear(Progress.parse(node.toBytes()).orElseThrow(), CLOSE_MS + ms)
+            .hear(ReadProgress.parse(node.toBytes()).orElseThrow(), CLOSE_MS + ms)
             .ifPresent(plan -> plans.add(RescuePlan.parse(plan.toBytes()).orElseThrow()));
       }
     }

@@ -3,11 +3,11 @@ package dev.weir.core.sample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.weir.core.estimate.RowTally;
+import dev.weir.core.estimate.HorvitzThompsonEstimator;
 import dev.weir.core.job.Event;
 import dev.weir.core.sample.RowReservoir.Capacity;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,12 +26,12 @@ class RowReservoirTest {
   @Property(tries = 200)
   void survivorsAreTheHighestPrioritiesHoweverTheRowsWereSplitMergedAndShrunk(@ForAll long seed) {
     Random random = new Random(seed);
-    List<Row> all = new ArrayList<>();
+    List<BreakdownRow> all = new ArrayList<>();
     RowReservoir merged = new RowReservoir(new Capacity(0, 4 * ROWS));
     for (int partial = random.nextInt(5); partial > 0; partial--) {
       RowReservoir own = new RowReservoir(new Capacity(0, ROWS + random.nextInt(20)));
       for (int left = random.nextInt(30); left > 0; left--) {
-        Row row = row(all.size(), 1 + random.nextInt(9), random);
+        BreakdownRow row = row(all.size(), 1 + random.nextInt(9), random);
         all.add(row);
         own.add(row);
       }
@@ -39,9 +39,9 @@ class RowReservoirTest {
     }
     merged.shrinkTo(new Capacity(0, ROWS));
 
-    all.sort(Comparator.comparingDouble(Row::priority));
+    all.sort(Comparator.comparingDouble(BreakdownRow::priority));
     int turnedAway = Math.max(0, all.size() - ROWS);
-    assertThat(tallies(merged).keySet())
+    assertThat(estimators(merged).keySet())
         .containsExactlyInAnyOrderElementsOf(
             all.stream().skip(turnedAway).map(row -> row.label.values()).toList());
     assertThat(merged.threshold())
@@ -61,7 +61,9 @@ class RowReservoirTest {
     }
 
     assertThat(merged.size()).isEqualTo(3);
-    assertThat(tallies(merged).values()).extracting(RowTally::estimate).containsOnly(70_000.0);
+    assertThat(estimators(merged).values())
+        .extracting(HorvitzThompsonEstimator::estimate)
+        .containsOnly(70_000.0);
   }
 
   @Test
@@ -75,7 +77,8 @@ class RowReservoirTest {
         reservoir.add(row(event % 20, 1 + event % 20, random));
       }
       reservoir.shrinkTo(new Capacity(2, ROWS / 2));
-      estimates += tallies(reservoir).getOrDefault(labels(4), new RowTally()).estimate();
+      estimates +=
+          estimators(reservoir).getOrDefault(labels(4), new HorvitzThompsonEstimator()).estimate();
     }
 
     assertThat(estimates / runs).isCloseTo(5 * 5, withinPercentage(6));
@@ -85,31 +88,32 @@ class RowReservoirTest {
   void stagesMultiplyButARowThresholdOnlyRaisesTheWeight() {
     double weight = 10 / (0.5 * 0.1);
 
-    assertThat(Stage.keep(10, weight, 100)).isEqualTo(0.05);
-    assertThat(Stage.keep(10, weight, 1000)).isEqualTo(0.01);
+    assertThat(SamplingStage.keep(10, weight, 100)).isEqualTo(0.05);
+    assertThat(SamplingStage.keep(10, weight, 1000)).isEqualTo(0.01);
   }
 
   private static void send(RowReservoir from, RowReservoir to) {
-    Out out = new Out();
+    WireWriter out = new WireWriter();
     from.write(out);
-    to.add(new In(out.toBytes()));
+    to.add(new WireReader(out.toBytes()));
   }
 
-  private static Map<List<String>, RowTally> tallies(RowReservoir reservoir) {
-    Map<List<String>, RowTally> tallies = new HashMap<>();
-    reservoir.addTo(labels -> tallies.computeIfAbsent(labels, any -> new RowTally()));
-    return tallies;
+  private static Map<List<String>, HorvitzThompsonEstimator> estimators(RowReservoir reservoir) {
+    Map<List<String>, HorvitzThompsonEstimator> estimators = new HashMap<>();
+    reservoir.addTo(
+        labels -> estimators.computeIfAbsent(labels, any -> new HorvitzThompsonEstimator()));
+    return estimators;
   }
 
   private static List<String> labels(int number) {
     return Arrays.asList(null, Integer.toString(number));
   }
 
-  private static Row row(int label, int value, Random random) {
+  private static BreakdownRow row(int label, int value, Random random) {
     Event event = new Event(2);
     event.setNumber(1, label);
-    Row row = new Row();
-    row.label = Label.withRoomFor(2);
+    BreakdownRow row = new BreakdownRow();
+    row.label = BreakdownLabel.withRoomFor(2);
     row.label.spell(new int[] {0, 1}, event);
     row.rank = 1 - random.nextDouble();
     row.value = value;

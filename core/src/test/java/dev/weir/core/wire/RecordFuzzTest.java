@@ -2,8 +2,8 @@ package dev.weir.core.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.control.Plan;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +38,8 @@ class RecordFuzzTest {
       for (int i = 0; i < TRIES; i++) {
         byte[] sample = (i % 2 == 0 ? reader : kinds.get(random.nextInt(kinds.size()))).sample();
         byte[] body = damage(Arrays.copyOf(sample, sample.length - Integer.BYTES));
-        assertThat(reader.parser().apply(new Out().copy(body, 0, body.length).seal())).isNotNull();
+        assertThat(reader.parser().apply(new WireWriter().copy(body, 0, body.length).seal()))
+            .isNotNull();
       }
     }
   }
@@ -48,8 +49,9 @@ class RecordFuzzTest {
     for (RecordKind other : kinds) {
       byte[] bytes = other.sample();
       assertThat(Partial.parse(bytes).isPresent()).isEqualTo(other.name().equals("partial"));
-      assertThat(Ledger.parse(bytes).isPresent()).isEqualTo(other.name().equals("ledger"));
-      assertThat(Plan.parse(bytes).isPresent()).isEqualTo(other.name().equals("plan"));
+      assertThat(PublicationLedger.parse(bytes).isPresent())
+          .isEqualTo(other.name().equals("ledger"));
+      assertThat(SamplePlan.parse(bytes).isPresent()).isEqualTo(other.name().equals("plan"));
     }
   }
 

@@ -3,8 +3,8 @@ package dev.weir.core.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PublicationLedger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,10 +53,11 @@ class StoredRecordsTest {
   @Test
   void lastingRecordsOfEveryVersionKeepTheirMeaning() throws IOException {
     for (byte[] example : stored("ledger")) {
-      assertThat(Ledger.parse(example).orElseThrow().settledBeforeMs()).isEqualTo(Toy.window(0));
+      assertThat(PublicationLedger.parse(example).orElseThrow().settledBeforeMs())
+          .isEqualTo(Toy.window(0));
     }
     for (byte[] example : stored("decision")) {
-      Decision decision = Decision.parse(example).orElseThrow();
+      MergeDecision decision = MergeDecision.parse(example).orElseThrow();
       assertThat(decision.windowMs()).isEqualTo(Toy.window(0));
       assertThat(decision.inputId()).isEqualTo("topic");
       assertThat(decision.used()).hasSize(1);
@@ -74,7 +75,7 @@ class StoredRecordsTest {
   /** The version is the first number in a record, but for two that gained theirs later. */
   private static long version(RecordKind kind, byte[] record) {
     int numbersBefore = List.of("ledger", "decision").indexOf(kind.name()) + 1;
-    In in = new In(record);
+    WireReader in = new WireReader(record);
     for (int i = 0; i < numbersBefore; i++) {
       in.number();
     }

@@ -14,8 +14,10 @@ class WireTest {
   @Property(tries = 2000)
   void whatIsWrittenIsReadBack(
       @ForAll long number, @ForAll double real, @ForAll float shortReal, @ForAll byte[] bytes) {
-    Out out = new Out().number(number).word(number).real(real).shortReal(shortReal).bytes(bytes);
-    In in = In.unseal(out.text("näme 🌊").text(null).text("").flag(true).seal()).orElseThrow();
+    WireWriter out =
+        new WireWriter().number(number).word(number).real(real).shortReal(shortReal).bytes(bytes);
+    WireReader in =
+        WireReader.unseal(out.text("näme 🌊").text(null).text("").flag(true).seal()).orElseThrow();
 
     assertThat(in.number()).isEqualTo(number);
     assertThat(in.word()).isEqualTo(number);
@@ -29,26 +31,26 @@ class WireTest {
   @ParameterizedTest
   @CsvSource({"0,1", "127,1", "128,2", "16383,2", "16384,3", "-1,10"})
   void smallNumbersTakeFewBytes(long number, int bytes) {
-    assertThat(new Out().number(number).toBytes()).hasSize(bytes);
+    assertThat(new WireWriter().number(number).toBytes()).hasSize(bytes);
   }
 
   @Test
   void anyFlippedBitBreaksTheSeal() {
-    byte[] sealed = new Out().text("a message").number(42).seal();
+    byte[] sealed = new WireWriter().text("a message").number(42).seal();
     for (int bit = 0; bit < 8 * sealed.length; bit++) {
       byte[] damaged = sealed.clone();
       damaged[bit / 8] ^= (byte) (1 << (bit % 8));
-      assertThat(In.unseal(damaged)).as("bit %d", bit).isEmpty();
+      assertThat(WireReader.unseal(damaged)).as("bit %d", bit).isEmpty();
     }
   }
 
   @Test
   void aMessageThatIsCutShortOrAbsentDoesNotOpen() {
-    byte[] sealed = new Out().text("a message").seal();
+    byte[] sealed = new WireWriter().text("a message").seal();
     for (int length = 0; length < sealed.length; length++) {
-      assertThat(In.unseal(Arrays.copyOf(sealed, length))).isEmpty();
+      assertThat(WireReader.unseal(Arrays.copyOf(sealed, length))).isEmpty();
     }
-    assertThat(In.unseal(null)).isEmpty();
-    assertThat(In.unseal(new byte[4])).as("zeros, the checksum of nothing").isEmpty();
+    assertThat(WireReader.unseal(null)).isEmpty();
+    assertThat(WireReader.unseal(new byte[4])).as("zeros, the checksum of nothing").isEmpty();
   }
 }

@@ -106,7 +106,7 @@ public final class KafkaSettings {
   public List<Integer> liveBrokers(Admin admin, Duration patience) {
     var options = new DescribeClusterOptions().timeoutMs((int) patience.toMillis());
     try {
-      Collection<Node> live = Replies.await(admin.describeCluster(options).nodes());
+      Collection<Node> live = KafkaFutures.await(admin.describeCluster(options).nodes());
       if (!live.isEmpty()) {
         return live.stream().map(Node::id).toList();
       }

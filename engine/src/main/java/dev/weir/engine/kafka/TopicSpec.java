@@ -28,8 +28,8 @@ public record TopicSpec(
     required.put("message.timestamp.type", "LogAppendTime");
   }
 
-  /** The topics that are needed to agree a charter. */
-  public static List<TopicSpec> unsharded(Topics topics) {
+  /** The topics that are needed to agree a manifest. */
+  public static List<TopicSpec> unsharded(TopicNames topics) {
     return List.of(
         keptFor(Duration.ofMinutes(10), topics.clock(), 1)
             .preferring("min.insync.replicas", "1")
@@ -39,8 +39,8 @@ public record TopicSpec(
         keptFor(Duration.ofDays(7), topics.deadLetters(), 1));
   }
 
-  /** The rest, which depend on the charter. */
-  public static List<TopicSpec> sharded(Topics topics, int shards) {
+  /** The rest, which depend on the manifest. */
+  public static List<TopicSpec> sharded(TopicNames topics, int shards) {
     return List.of(
         keptFor(Duration.ofHours(6), topics.partials(), shards),
         keptFor(Duration.ofMinutes(10), topics.rescue(), 2),
@@ -54,7 +54,7 @@ public record TopicSpec(
         keptFor(Duration.ofHours(1), topics.recountPartials(), shards));
   }
 
-  public static List<TopicSpec> all(Topics topics, int shards) {
+  public static List<TopicSpec> all(TopicNames topics, int shards) {
     List<TopicSpec> all = new ArrayList<>(unsharded(topics));
     all.addAll(sharded(topics, shards));
     return all;

@@ -34,23 +34,23 @@ public final class Fetcher {
 
   private static final int PARTITION_BYTES = 2 << 20;
 
-  private final Brokers brokers;
+  private final BrokerClient brokers;
   private final String topicName;
   private final IsolationLevel isolation;
-  private final Unpacker unpacker = new Unpacker();
+  private final RecordIterator unpacker = new RecordIterator();
 
-  public Fetcher(Brokers brokers) {
+  public Fetcher(BrokerClient brokers) {
     this(brokers, IsolationLevel.READ_COMMITTED);
   }
 
-  private Fetcher(Brokers brokers, IsolationLevel isolation) {
+  private Fetcher(BrokerClient brokers, IsolationLevel isolation) {
     this.brokers = brokers;
     topicName = brokers.topic();
     this.isolation = isolation;
   }
 
   /** Also fetches open and aborted transactions, which the caller must judge by their markers. */
-  public static Fetcher ofUncommitted(Brokers brokers) {
+  public static Fetcher ofUncommitted(BrokerClient brokers) {
     return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED);
   }
 
@@ -58,21 +58,26 @@ public final class Fetcher {
    * Asks a broker for what it has now, filling the response in the order given. The handler gets
    * each partition that was answered; none if the request failed.
    */
-  public void fetch(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<Batch>>> handler) {
+  public void fetch(
+      Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     fetch(broker, wants, 0, handler);
   }
 
   /** The same, but a broker that has nothing may wait this long for something. */
   public void fetch(
-      Node broker, List<Want> wants, int waitMs, Consumer<Map<Integer, Fetched<Batch>>> handler) {
-    fetch(broker, wants, waitMs, Brokers.FETCH_BYTES, handler);
+      Node broker,
+      List<Want> wants,
+      int waitMs,
+      Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
+    fetch(broker, wants, waitMs, BrokerClient.FETCH_BYTES, handler);
   }
 
   /**
    * Fetches at most one batch, only to learn the outcomes. Of all that a client may ask, only a
    * fetch is checked against the topic's id and the last epoch.
    */
-  public void probe(Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<Batch>>> handler) {
+  public void probe(
+      Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     fetch(broker, wants, 0, 1, handler);
   }
 
@@ -81,7 +86,7 @@ public final class Fetcher {
       List<Want> wants,
       int waitMs,
       int maxBytes,
-      Consumer<Map<Integer, Fetched<Batch>>> handler) {
+      Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
     for (Want want : wants) {
       data.put(
@@ -90,7 +95,8 @@ public final class Fetcher {
               brokers.topicId(topicName),
               want.offset(),
               FetchRequest.INVALID_LOG_START_OFFSET,
-              Math.min(want.mostBytes(), wants.size() == 1 ? Brokers.FETCH_BYTES : PARTITION_BYTES),
+              Math.min(
+                  want.mostBytes(), wants.size() == 1 ? BrokerClient.FETCH_BYTES : PARTITION_BYTES),
               Optional.of(want.leaderEpoch()),
               want.lastEpoch()));
     }
@@ -103,7 +109,7 @@ public final class Fetcher {
         request,
         FetchResponse.class,
         response -> {
-          Map<Integer, Fetched<Batch>> answers = new HashMap<>();
+          Map<Integer, Fetched<FetchedBatch>> answers = new HashMap<>();
           for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
             topic.partitions().forEach(part -> answers.put(part.partitionIndex(), parse(part)));
           }
@@ -111,7 +117,7 @@ public final class Fetcher {
         });
   }
 
-  private Fetched<Batch> parse(FetchResponseData.PartitionData data) {
+  private Fetched<FetchedBatch> parse(FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
       throw error.exception("Not authorised to read " + topicName);
@@ -127,11 +133,11 @@ public final class Fetcher {
   }
 
   /** Splits a partition's bytes into batches. The last may have been cut short, and is left out. */
-  static Fetched<Batch> read(FetchResponseData.PartitionData data, Unpacker unpacker) {
+  static Fetched<FetchedBatch> read(FetchResponseData.PartitionData data, RecordIterator unpacker) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     Aborts aborts = new Aborts(data.abortedTransactions());
     ByteBuffer bytes = records.buffer();
-    List<Batch> batches = new ArrayList<>();
+    List<FetchedBatch> batches = new ArrayList<>();
     int at = bytes.position();
     try {
       for (RecordBatch any : records.batches()) {
@@ -140,11 +146,11 @@ public final class Fetcher {
         }
         int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
         ByteBuffer body = bytes.slice(at + header, batch.sizeInBytes() - header);
-        batches.add(new Batch(batch, body, aborts.isVisible(batch), unpacker));
+        batches.add(new FetchedBatch(batch, body, aborts.isVisible(batch), unpacker));
         at += batch.sizeInBytes();
       }
     } catch (CorruptRecordException e) {
-      long until = Damage.endOffset(bytes.slice(at, bytes.limit() - at));
+      long until = CorruptBatchSkipper.endOffset(bytes.slice(at, bytes.limit() - at));
       return new Fetched<>(Outcome.READ, batches, data.lastStableOffset(), until);
     }
     return new Fetched<>(Outcome.READ, batches, data.lastStableOffset(), -1);

@@ -2,9 +2,9 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.MergerReplica;
-import dev.weir.engine.Context;
-import dev.weir.engine.Worker;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.kafka.TopicNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -13,18 +13,18 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * Sends a replica's heartbeats. It has a thread of its own, so that a leader that is busy with a
  * large result or a slow commit is not taken for dead.
  */
-final class HeartbeatSender implements Worker.Task {
+final class HeartbeatSender implements WorkerThread.Task {
 
   private static final long OVERDUE_MS = 900;
 
-  private final Context context;
+  private final NodeContext context;
   private final MergerReplica replica;
   private final KafkaShardLog log;
   private final int shard;
   private long overdueAtMs;
   private Future<?> last = CompletableFuture.completedFuture(null);
 
-  HeartbeatSender(Context context, MergerReplica replica, KafkaShardLog log, int shard) {
+  HeartbeatSender(NodeContext context, MergerReplica replica, KafkaShardLog log, int shard) {
     this.context = context;
     this.replica = replica;
     this.log = log;
@@ -33,7 +33,7 @@ final class HeartbeatSender implements Worker.Task {
 
   @Override
   public void step() {
-    Worker.rest(replica.untilHeartbeatMs(log.nowMs()));
+    WorkerThread.rest(replica.untilHeartbeatMs(log.nowMs()));
     if (last.isDone()) {
       overdueAtMs = log.nowMs() + OVERDUE_MS;
       send(replica.heartbeat(log.nowMs()));
@@ -48,7 +48,7 @@ final class HeartbeatSender implements Worker.Task {
 
   private void send(Heartbeat heartbeat) {
     String topic = context.topics().partials();
-    var record = new ProducerRecord<>(topic, shard, Topics.pulseKey(), heartbeat.toBytes());
+    var record = new ProducerRecord<>(topic, shard, TopicNames.heartbeatKey(), heartbeat.toBytes());
     last =
         context
             .producer()

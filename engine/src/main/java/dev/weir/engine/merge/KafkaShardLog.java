@@ -1,14 +1,14 @@
 package dev.weir.engine.merge;
 
-import dev.weir.core.control.Plan;
+import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.ShardLog;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Edges;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
-import dev.weir.engine.CloseReport;
-import dev.weir.engine.Context;
-import dev.weir.engine.Worker;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WindowCloseReport;
+import dev.weir.engine.WorkerThread;
 import dev.weir.engine.log.KafkaConventions;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +25,16 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private static final int MOST_CLAIMS_AT_ONCE = 50;
   private static final long NONE = Long.MAX_VALUE;
 
-  private record Rendered(Decision decision, List<byte[]> records) {}
+  private record Rendered(MergeDecision decision, List<byte[]> records) {}
 
-  private final Context context;
+  private final NodeContext context;
   private final int shard;
   private final ShardConsumer consumer;
-  private final InputWidth width;
-  private final EdgeLookups edges;
+  private final PartitionCountWatcher width;
+  private final WindowOffsetLookups edges;
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
-  private Publisher publisher;
+  private TransactionalPublisher publisher;
   private boolean holdsClaim;
   private int staleEpochs;
   private Rendered rendered;
@@ -43,12 +43,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** The offset of its claim, until it is sure to know all that was published before that. */
   private long unvouchedClaim = NONE;
 
-  KafkaShardLog(Context context, int shard, EdgeLookups edges) {
+  KafkaShardLog(NodeContext context, int shard, WindowOffsetLookups edges) {
     this.edges = edges;
     this.context = context;
     this.shard = shard;
     consumer = ShardConsumer.open(context, shard);
-    width = new InputWidth(context);
+    width = new PartitionCountWatcher(context);
   }
 
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
@@ -58,7 +58,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   /** The broker that leads the shard's topics. */
   int brokerId() {
-    return broker == null ? CloseReport.NO_BROKER : broker.id();
+    return broker == null ? WindowCloseReport.NO_BROKER : broker.id();
   }
 
   @Override
@@ -82,14 +82,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
-  public Map<Integer, Edges> edges(Edges.Request request) {
+  public Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request) {
     return edges.find(request);
   }
 
   @Override
   public void letGather(long waitMs) {
     if (!consumer.mayBeBehind()) {
-      Worker.rest(waitMs);
+      WorkerThread.rest(waitMs);
     }
   }
 
@@ -101,8 +101,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     consumer.poll(timeoutMs, listener);
     if (unvouchedClaim != NONE && consumer.ledgerPosition() > unvouchedClaim) {
       if (consumer.ledgerIsInDoubt()) {
-        Ledger known =
-            consumer.lastLedger().orElse(Ledger.startingAt(context.charter().firstWindowMs()));
+        PublicationLedger known =
+            consumer
+                .lastLedger()
+                .orElse(PublicationLedger.startingAt(context.manifest().firstWindowMs()));
         listener.published(LedgerRecovery.recover(context, shard, known));
       }
       unvouchedClaim = NONE;
@@ -126,7 +128,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     broker = leader;
     if (publisher == null) {
       String address = KafkaConventions.address(leader);
-      publisher = Publisher.open(context, context.kafka().at(address), shard);
+      publisher = TransactionalPublisher.open(context, context.kafka().at(address), shard);
       publisher.prepare();
     }
   }
@@ -169,7 +171,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private long claimInANewEpoch(String node) {
     while (true) {
       if (publisher == null) {
-        publisher = Publisher.open(context, context.kafka(), shard);
+        publisher = TransactionalPublisher.open(context, context.kafka(), shard);
       }
       try {
         long offset = publisher.claim(node);
@@ -190,9 +192,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
-  public void render(Result result, Decision decision) {
+  public void render(Result result, MergeDecision decision) {
     if (rendered == null || !rendered.decision().equals(decision)) {
-      int shards = context.charter().shards();
+      int shards = context.manifest().shards();
       rendered =
           new Rendered(
               decision,
@@ -201,7 +203,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
-  public Reply write(Result result, Decision decision, Ledger ledger) {
+  public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
     render(result, decision);
     return Reply.of(
         publisher.write(rendered.records(), decision.withInputId(width.topicId()), ledger));
@@ -231,7 +233,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
-  public void announce(Plan plan) {
+  public void announce(SamplePlan plan) {
     lastPlan = plan.toBytes();
     sendLastPlan();
   }

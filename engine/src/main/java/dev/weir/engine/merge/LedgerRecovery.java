@@ -1,9 +1,8 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.merge.Ledger;
-import dev.weir.engine.Context;
-import dev.weir.engine.replay.DecisionLog;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.engine.NodeContext;
 import java.time.Instant;
 import java.util.List;
 import org.slf4j.Logger;
@@ -28,14 +27,14 @@ final class LedgerRecovery {
    *
    * @param known the last ledger that could be read
    */
-  static Ledger recover(Context context, int shard, Ledger known) {
+  static PublicationLedger recover(NodeContext context, int shard, PublicationLedger known) {
     Job job = context.layout().job();
     try (DecisionLog log = DecisionLog.ofShard(context.kafka(), context.topics(), shard)) {
       for (long backMs = FIRST_LOOK_BACK_MS; ; backMs *= 8) {
         long fromMs =
             Math.max(known.settledBeforeMs(), job.windowOf(context.clock().nowMs() - backMs));
         List<Long> found = List.copyOf(log.results(fromMs, Long.MAX_VALUE).keySet());
-        Ledger recovered = known.including(fromMs, found, job.windowMs());
+        PublicationLedger recovered = known.including(fromMs, found, job.windowLengthMs());
         if (!found.isEmpty() && !recovered.equals(known)) {
           LOG.warn(
               "The ledger of shard {} is lost or unreadable. Its decisions show that windows before {} are published",

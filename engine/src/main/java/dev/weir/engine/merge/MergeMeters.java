@@ -1,7 +1,7 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -73,7 +73,7 @@ final class MergeMeters {
     return corruptPartials;
   }
 
-  void published(Result result, Decision decision, long delayMs) {
+  void published(Result result, MergeDecision decision, long delayMs) {
     Set<Result.Reason> reasons = EnumSet.noneOf(Result.Reason.class);
     for (int query = 0; query < rowsByQuery.size(); query++) {
       Result.Answer answer = result.answers().get(query);

@@ -2,8 +2,8 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.merge.Merger;
-import dev.weir.engine.Context;
-import dev.weir.engine.Worker;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,18 +19,18 @@ public final class MergerReplicas implements AutoCloseable {
 
   private static final int MOST_ROOM = 200_000;
 
-  private record Running(MergerReplica replica, List<Worker> workers) {}
+  private record Running(MergerReplica replica, List<WorkerThread> workers) {}
 
-  private final Context context;
+  private final NodeContext context;
   private final MergeMeters meters;
   private final long startedMs;
   private final Map<Integer, Running> running = new TreeMap<>();
 
   // Started with the first shard, since a node may never have one.
-  private EdgeLookups edges;
-  private Worker edgeWorker;
+  private WindowOffsetLookups edges;
+  private WorkerThread edgeWorker;
 
-  public MergerReplicas(Context context) {
+  public MergerReplicas(NodeContext context) {
     this.context = context;
     meters = new MergeMeters(context.meters(), context.layout().job().queries());
     startedMs = context.clock().nowMs();
@@ -40,7 +40,7 @@ public final class MergerReplicas implements AutoCloseable {
   public synchronized void take(Map<Integer, List<String>> shards) {
     for (int shard : shards()) {
       if (!shards.containsKey(shard)) {
-        running.remove(shard).workers().forEach(Worker::stop);
+        running.remove(shard).workers().forEach(WorkerThread::stop);
       }
     }
     long heapEach = Runtime.getRuntime().maxMemory() / 3 / Math.max(1, shards.size());
@@ -68,11 +68,11 @@ public final class MergerReplicas implements AutoCloseable {
             context.node(),
             context.layout(),
             settings,
-            context.charter().firstWindowMs(),
+            context.manifest().firstWindowMs(),
             startedMs,
             ThreadLocalRandom.current().nextLong());
     var log = new KafkaShardLog(context, shard, edges());
-    var task = new ReplicaTask(setup, nodes, log, meters, context.closeTimes());
+    var task = new MergerReplicaTask(setup, nodes, log, meters, context.closeTimes());
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
         task.replica(),
@@ -81,9 +81,9 @@ public final class MergerReplicas implements AutoCloseable {
             context.start("heartbeat-" + shard, heartbeats)));
   }
 
-  private EdgeLookups edges() {
+  private WindowOffsetLookups edges() {
     if (edges == null) {
-      edges = new EdgeLookups(context);
+      edges = new WindowOffsetLookups(context);
       edgeWorker = context.start("edges", edges);
     }
     return edges;
@@ -106,8 +106,8 @@ public final class MergerReplicas implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    running.values().forEach(each -> each.workers().forEach(Worker::stop));
-    running.values().forEach(each -> each.workers().forEach(Worker::close));
+    running.values().forEach(each -> each.workers().forEach(WorkerThread::stop));
+    running.values().forEach(each -> each.workers().forEach(WorkerThread::close));
     running.clear();
     if (edgeWorker != null) {
       edgeWorker.close();

@@ -9,7 +9,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.core.recount.Obstacle;
+import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.signed.SignedAnswer;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -43,7 +43,7 @@ public final class ResultJson {
   private final Result result;
   private final Query query;
   private final boolean late;
-  private final JsonText json = new JsonText();
+  private final JsonRecordBuilder json = new JsonRecordBuilder();
 
   // The text of a row around its values.
   private final byte[] rowStart;
@@ -104,7 +104,7 @@ public final class ResultJson {
 
   /** A window record that promises nothing, and says why there will be no recount. */
   public static byte[] unrecountable(
-      Job job, int shards, long windowMs, int shard, Query asked, Obstacle why) {
+      Job job, int shards, long windowMs, int shard, Query asked, UnrecountableReason why) {
     Query query = SignedAnswer.stated(job, asked);
     Map<String, Double> least = new LinkedHashMap<>();
     Map<String, Result.Unlisted> open = new LinkedHashMap<>();
@@ -147,10 +147,10 @@ public final class ResultJson {
   }
 
   private byte[] rowEnd(Set<Result.Reason> reasons) {
-    return end(new JsonText(), reasons).take();
+    return end(new JsonRecordBuilder(), reasons).take();
   }
 
-  private JsonText window(SignedAnswer signed, int shards) {
+  private JsonRecordBuilder window(SignedAnswer signed, int shards) {
     Result.Answer answer = signed.answer();
     boolean first = result.shard() == 0;
     start("window");
@@ -184,19 +184,19 @@ public final class ResultJson {
     return json.raw("}");
   }
 
-  private JsonText start(String kind) {
+  private JsonRecordBuilder start(String kind) {
     json.raw("{\"kind\":").string(kind);
     field("query").string(query.name());
     field("window_start").number(result.windowMs());
-    field("window_end").number(result.windowMs() + job.windowMs());
+    field("window_end").number(result.windowMs() + job.windowLengthMs());
     return field("shard").number(result.shard());
   }
 
-  private JsonText field(String name) {
+  private JsonRecordBuilder field(String name) {
     return json.raw(",").string(name).raw(":");
   }
 
-  private JsonText end(JsonText text, Set<Result.Reason> reasons) {
+  private JsonRecordBuilder end(JsonRecordBuilder text, Set<Result.Reason> reasons) {
     String names =
         reasons.stream()
             .map(reason -> '"' + reason.name().toLowerCase(Locale.ROOT) + '"')

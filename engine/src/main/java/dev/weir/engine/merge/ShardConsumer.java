@@ -6,11 +6,11 @@ import static java.util.Map.entry;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.LargestEvents;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.Context;
+import dev.weir.engine.NodeContext;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.log.KafkaConventions;
 import java.time.Duration;
 import java.util.Arrays;
@@ -63,7 +63,7 @@ final class ShardConsumer implements AutoCloseable {
 
   private Consumer<byte[], byte[]> consumer;
   private Node restartedFrom;
-  private Optional<Ledger> lastLedger = Optional.empty();
+  private Optional<PublicationLedger> lastLedger = Optional.empty();
   private boolean inDoubt = true;
   private long polledBytes;
 
@@ -71,7 +71,7 @@ final class ShardConsumer implements AutoCloseable {
   ShardConsumer(
       Function<String, Consumer<byte[], byte[]>> consumerFrom,
       String bootstrap,
-      Topics topics,
+      TopicNames topics,
       int shard) {
     this.consumerFrom = consumerFrom;
     ledger = new TopicPartition(topics.ledger(), shard);
@@ -80,7 +80,7 @@ final class ShardConsumer implements AutoCloseable {
     connect(bootstrap);
   }
 
-  static ShardConsumer open(Context context, int shard) {
+  static ShardConsumer open(NodeContext context, int shard) {
     KafkaSettings kafka = context.kafka();
     return new ShardConsumer(
         address -> kafka.at(address).consumer(SETTINGS),
@@ -162,9 +162,9 @@ final class ShardConsumer implements AutoCloseable {
         hearLedger(record, listener);
       } else {
         heardTo.put(partials, record.offset() + 1);
-        if (Arrays.equals(record.key(), Topics.pulseKey())) {
+        if (Arrays.equals(record.key(), TopicNames.heartbeatKey())) {
           Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
-        } else if (Arrays.equals(record.key(), Topics.largestEventsKey())) {
+        } else if (Arrays.equals(record.key(), TopicNames.largestEventsKey())) {
           LargestEvents.parse(record.value()).ifPresent(listener::recounted);
         } else {
           listener.partial(Partial.parse(record.value()), record.offset());
@@ -179,10 +179,11 @@ final class ShardConsumer implements AutoCloseable {
 
   private void hearLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
     inDoubt |= record.offset() < heardTo.put(ledger, record.offset() + 1);
-    if (isKeyed(record, Publisher.CLAIM_KEY) && record.value() != null) {
+    if (isKeyed(record, TransactionalPublisher.CLAIM_KEY) && record.value() != null) {
       listener.claimed(new String(record.value(), UTF_8), record.offset());
-    } else if (isKeyed(record, Publisher.LEDGER_KEY)) {
-      Optional<Ledger> read = Ledger.parse(record.value()).filter(this::isNoOlder);
+    } else if (isKeyed(record, TransactionalPublisher.LEDGER_KEY)) {
+      Optional<PublicationLedger> read =
+          PublicationLedger.parse(record.value()).filter(this::isNoOlder);
       inDoubt = read.isEmpty();
       if (inDoubt) {
         LOG.warn(
@@ -194,8 +195,8 @@ final class ShardConsumer implements AutoCloseable {
     }
   }
 
-  private boolean isNoOlder(Ledger read) {
-    return read.windowsMs() >= lastLedger.map(Ledger::windowsMs).orElse(0L);
+  private boolean isNoOlder(PublicationLedger read) {
+    return read.windowsMs() >= lastLedger.map(PublicationLedger::windowsMs).orElse(0L);
   }
 
   private static boolean isKeyed(ConsumerRecord<byte[], byte[]> record, String key) {
@@ -216,7 +217,7 @@ final class ShardConsumer implements AutoCloseable {
     return inDoubt;
   }
 
-  Optional<Ledger> lastLedger() {
+  Optional<PublicationLedger> lastLedger() {
     return lastLedger;
   }
 

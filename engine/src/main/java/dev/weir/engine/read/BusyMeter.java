@@ -1,14 +1,14 @@
 package dev.weir.engine.read;
 
 import dev.weir.engine.CpuLimit;
-import dev.weir.engine.Worker;
+import dev.weir.engine.WorkerThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 
 /**
- * Measures the share of its time that a lane spends working and not waiting for the network. It
- * also holds the lane to its part of a {@code --cpus} limit that nothing else enforces, by
- * sleeping. To the reader that looks like any other slow CPU.
+ * Measures the share of its time that a reader thread spends working and not waiting for the
+ * network. It also holds the reader thread to its part of a {@code --cpus} limit that nothing else
+ * enforces, by sleeping. To the reader that looks like any other slow CPU.
  */
 final class BusyMeter {
 
@@ -37,18 +37,18 @@ final class BusyMeter {
   /**
    * Gives the busy share of the time since the last call.
    *
-   * @param lanes how many lanes share the node's CPU
+   * @param readerThreads how many reader threads share the node's CPU
    */
-  double lap(int lanes) {
+  double lap(int readerThreads) {
     long spentNs = THREADS.getCurrentThreadCpuTime() - lapStartCpuNs;
-    double cores = Math.min(1, cpu.forLanes() / lanes);
+    double cores = Math.min(1, cpu.forReaderThreads() / readerThreads);
     boolean limits = !cpu.isEnforced() && cores < 1;
     if (limits) {
       double earnedNs = cores * (double) (System.nanoTime() - lapStartNs);
       creditNs = Math.min(MOST_CREDIT_NS * cores, creditNs + earnedNs - (double) spentNs);
       if (creditNs < 0) {
         long sleepMs = (long) (-creditNs / cores / 1e6);
-        Worker.rest(sleepMs);
+        WorkerThread.rest(sleepMs);
         creditNs += cores * 1e6 * (double) sleepMs;
       }
     }

@@ -1,18 +1,18 @@
 package dev.weir.engine.read;
 
-import dev.weir.core.control.Plans;
+import dev.weir.core.control.SamplePlans;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
-import dev.weir.core.job.Layout;
-import dev.weir.core.sample.Scanner;
-import dev.weir.engine.Context;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.CpuLimit;
-import dev.weir.engine.Worker;
-import dev.weir.engine.log.Batch;
-import dev.weir.engine.log.Brokers;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.log.BrokerClient;
+import dev.weir.engine.log.FetchedBatch;
 import dev.weir.engine.log.Fetcher;
-import dev.weir.engine.log.Offsets;
+import dev.weir.engine.log.OffsetRequests;
 import dev.weir.query.Decoders;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * minute, this fetches the last few thousand events again in bulk, as a busy reader would, and
  * times their decoding. See journal/capacity-figure.md.
  */
-public final class CapacityProbe implements Worker.Task {
+public final class CapacityProbe implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(CapacityProbe.class);
 
@@ -58,20 +58,20 @@ public final class CapacityProbe implements Worker.Task {
   /** Once it has a figure, a node with less of its CPU idle than this keeps that figure. */
   private static final double LEAST_IDLE_SHARE = 0.2;
 
-  private final Context context;
+  private final NodeContext context;
   private final CpuLimit cpu;
   private final Supplier<Collection<Integer>> partitions;
   private final BooleanSupplier isQuietMoment;
   private final Deque<Double> measuredNs = new ArrayDeque<>();
 
   private volatile double nsPerEvent = Double.POSITIVE_INFINITY;
-  private Brokers brokers;
+  private BrokerClient brokers;
   private Fetcher fetcher;
   private int turn;
   private long restMs = FIRST_REST_MS;
 
   public CapacityProbe(
-      Context context,
+      NodeContext context,
       CpuLimit cpu,
       Supplier<Collection<Integer>> partitions,
       BooleanSupplier isQuietMoment) {
@@ -92,7 +92,7 @@ public final class CapacityProbe implements Worker.Task {
     List<Integer> held = List.copyOf(partitions.get());
     boolean isBusy = cpu.idleCores() < LEAST_IDLE_SHARE * cpu.cpus();
     if (held.isEmpty() || !isQuietMoment.getAsBoolean() || (isBusy && !measuredNs.isEmpty())) {
-      Worker.rest(LOOK_MS);
+      WorkerThread.rest(LOOK_MS);
       return;
     }
     try {
@@ -101,17 +101,17 @@ public final class CapacityProbe implements Worker.Task {
       LOG.debug("Capacity was not measured this time: {}", e.toString());
       finish();
     }
-    Worker.rest(restMs);
+    WorkerThread.rest(restMs);
     restMs = Math.min(2 * restMs, EVERY_MS);
   }
 
   private void measure(List<Integer> held) {
     if (brokers == null) {
-      brokers = new Brokers(context.kafka(), context.layout().job().topic());
+      brokers = new BrokerClient(context.kafka(), context.layout().job().topic());
       fetcher = new Fetcher(brokers);
     }
     brokers.poll(0);
-    List<Batch> sample = new ArrayList<>();
+    List<FetchedBatch> sample = new ArrayList<>();
     long fetchNs = 0;
     for (int i = 0;
         i < Math.min(MOST_PARTITIONS, held.size()) && events(sample) < EVENTS / 2;
@@ -131,25 +131,27 @@ public final class CapacityProbe implements Worker.Task {
   }
 
   /** Adds a partition's latest batches to the sample, and gives the CPU time of the fetch. */
-  private long fetchLatest(int partition, List<Batch> sample) {
-    Brokers.Leader leader = brokers.leaderOf(partition).orElse(null);
+  private long fetchLatest(int partition, List<FetchedBatch> sample) {
+    BrokerClient.Leader leader = brokers.leaderOf(partition).orElse(null);
     if (leader == null) {
       brokers.exchange(LOOK_MS);
       return 0;
     }
     List<Question> question = List.of(new Question(partition, leader.epoch(), 0));
     Optional<Long> end =
-        ask(partition, handler -> new Offsets(brokers).ends(leader.node(), question, handler));
+        ask(
+            partition,
+            handler -> new OffsetRequests(brokers).ends(leader.node(), question, handler));
     if (end.isEmpty()) {
       return 0;
     }
     var want =
         new Want(partition, leader.epoch(), Math.max(0, end.get() - EVENTS), Optional.empty());
     long beforeNs = cpuNs();
-    Optional<Fetched<Batch>> fetched =
+    Optional<Fetched<FetchedBatch>> fetched =
         ask(partition, handler -> fetcher.fetch(leader.node(), List.of(want), handler));
     long tookNs = cpuNs() - beforeNs;
-    for (Batch batch : fetched.map(Fetched<Batch>::batches).orElse(List.of())) {
+    for (FetchedBatch batch : fetched.map(Fetched<FetchedBatch>::batches).orElse(List.of())) {
       if (batch.baseOffset() < end.get()) {
         sample.add(batch);
       }
@@ -167,11 +169,12 @@ public final class CapacityProbe implements Worker.Task {
   }
 
   /** The CPU time of the fastest pass. */
-  private long timeDecoding(List<Batch> sample) {
-    Layout layout = context.layout();
-    var setup = new Scanner.Setup(layout, Decoders.of(layout.job()), 0, 1, (p, offset, why) -> {});
-    Scanner scanner = new Scanner(setup);
-    scanner.begin(0, MOST_STRATA, new Plans(layout, 1));
+  private long timeDecoding(List<FetchedBatch> sample) {
+    CompiledJob layout = context.layout();
+    var setup =
+        new BatchScanner.Setup(layout, Decoders.of(layout.job()), 0, 1, (p, offset, why) -> {});
+    BatchScanner scanner = new BatchScanner(setup);
+    scanner.begin(0, MOST_STRATA, new SamplePlans(layout, 1));
     long leastNs = Long.MAX_VALUE;
     for (int pass = 0; pass < PASSES; pass++) {
       long beforeNs = cpuNs();
@@ -181,8 +184,8 @@ public final class CapacityProbe implements Worker.Task {
     return leastNs;
   }
 
-  private static int events(List<Batch> sample) {
-    return sample.stream().mapToInt(Batch::events).sum();
+  private static int events(List<FetchedBatch> sample) {
+    return sample.stream().mapToInt(FetchedBatch::events).sum();
   }
 
   private static long cpuNs() {

@@ -1,14 +1,14 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.fetch.InputLog;
-import dev.weir.core.sample.Block;
-import dev.weir.engine.InputWatch;
-import dev.weir.engine.LogClock;
-import dev.weir.engine.log.Batch;
-import dev.weir.engine.log.Brokers;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.log.BrokerClient;
+import dev.weir.engine.log.FetchedBatch;
 import dev.weir.engine.log.Fetcher;
-import dev.weir.engine.log.Locator;
-import dev.weir.engine.log.Offsets;
+import dev.weir.engine.log.OffsetRequests;
+import dev.weir.engine.log.WindowStartLocator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,33 +16,33 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Node;
 
-/** The input topic in Kafka. Handlers are called from {@link Brokers#exchange}. */
+/** The input topic in Kafka. Handlers are called from {@link BrokerClient#exchange}. */
 public final class KafkaInputLog implements InputLog {
 
   /** Searches have a connection to themselves, so that they never wait behind a large fetch. */
   private static final int SEARCH_CONNECTION = 7;
 
-  private final Brokers brokers;
-  private final LogClock clock;
-  private final InputWatch input;
+  private final BrokerClient brokers;
+  private final BrokerClock clock;
+  private final InputSettingsWatcher input;
   private final Fetcher fetcher;
-  private final Offsets offsets;
-  private final Locator locator;
+  private final OffsetRequests offsets;
+  private final WindowStartLocator locator;
   private final Fetcher uncommittedFetcher;
-  private final Offsets uncommittedOffsets;
+  private final OffsetRequests uncommittedOffsets;
 
   /** Every broker that has been named as a leader or as in sync. */
   private final Map<Integer, Node> addresses = new HashMap<>();
 
-  public KafkaInputLog(Brokers brokers, LogClock clock, InputWatch input) {
+  public KafkaInputLog(BrokerClient brokers, BrokerClock clock, InputSettingsWatcher input) {
     this.brokers = brokers;
     this.clock = clock;
     this.input = input;
     fetcher = new Fetcher(brokers);
-    offsets = new Offsets(brokers);
-    locator = new Locator(brokers, fetcher);
+    offsets = new OffsetRequests(brokers);
+    locator = new WindowStartLocator(brokers, fetcher);
     uncommittedFetcher = Fetcher.ofUncommitted(brokers);
-    uncommittedOffsets = Offsets.ofUncommitted(brokers);
+    uncommittedOffsets = OffsetRequests.ofUncommitted(brokers);
   }
 
   @Override
@@ -60,7 +60,7 @@ public final class KafkaInputLog implements InputLog {
     return brokers.leaderOf(partition).map(this::byIds);
   }
 
-  private Leader byIds(Brokers.Leader leader) {
+  private Leader byIds(BrokerClient.Leader leader) {
     Integer[] inSync = new Integer[leader.inSync().size()];
     for (int i = 0; i < inSync.length; i++) {
       Node replica = leader.inSync().get(i);
@@ -71,7 +71,7 @@ public final class KafkaInputLog implements InputLog {
   }
 
   private Node address(Connection connection) {
-    return Brokers.connection(addresses.get(connection.broker()), connection.number());
+    return BrokerClient.connection(addresses.get(connection.broker()), connection.number());
   }
 
   @Override
@@ -137,13 +137,13 @@ public final class KafkaInputLog implements InputLog {
   }
 
   @Override
-  public void fetchSettled(int broker, Want want, Consumer<List<? extends Block>> handler) {
+  public void fetchSettled(int broker, Want want, Consumer<List<? extends EventBatch>> handler) {
     uncommittedFetcher.fetch(
         addresses.get(broker),
         List.of(want),
         answers -> {
-          Fetched<Batch> fetched = answers.get(want.partition());
-          handler.accept(fetched == null ? List.of() : Batch.settled(fetched.batches()));
+          Fetched<FetchedBatch> fetched = answers.get(want.partition());
+          handler.accept(fetched == null ? List.of() : FetchedBatch.settled(fetched.batches()));
         });
   }
 }

@@ -2,10 +2,10 @@ package dev.weir.engine.read;
 
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.engine.Context;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.kafka.TopicNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,66 +17,69 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves a lane's output in the order that makes every crash safe: the trail, so that no result can
- * rest on a partial that replay could not make again; then the partials; then the checkpoints.
+ * Saves a reader thread's output in the order that makes every crash safe: the sampling record, so
+ * that no result can rest on a partial that replay could not make again; then the partials; then
+ * the checkpoints.
  */
 final class KafkaOutbox implements Reader.Outbox {
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaOutbox.class);
 
   private static final class Parcel {
-    final Scanner.Output output;
+    final BatchScanner.Output output;
     final Map<Integer, Checkpoint> checkpoints;
     final long bytes;
     final AtomicInteger unacknowledged = new AtomicInteger();
     volatile boolean refused;
     final List<Runnable> then = new ArrayList<>();
 
-    Parcel(Scanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+    Parcel(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
       this.output = output;
       this.checkpoints = checkpoints;
       bytes = output.partials().stream().mapToLong(Partial::bytes).sum();
     }
   }
 
-  private final Context context;
+  private final NodeContext context;
   private final Consumer<Map<Integer, Checkpoint>> onSaved;
-  private final Runnable wakeLane;
+  private final Runnable wakeReaderThread;
   private final long maxBytes;
-  private final ArrayDeque<Parcel> savingTrail = new ArrayDeque<>();
+  private final ArrayDeque<Parcel> savingSamplingRecord = new ArrayDeque<>();
   private final ArrayDeque<Parcel> savingPartials = new ArrayDeque<>();
   private long bytes;
 
   KafkaOutbox(
-      Context context,
+      NodeContext context,
       Consumer<Map<Integer, Checkpoint>> onSaved,
-      Runnable wakeLane,
+      Runnable wakeReaderThread,
       long maxBytes) {
     this.context = context;
     this.onSaved = onSaved;
-    this.wakeLane = wakeLane;
+    this.wakeReaderThread = wakeReaderThread;
     this.maxBytes = maxBytes;
   }
 
   @Override
-  public void send(Scanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+  public void send(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
     Parcel parcel = new Parcel(output, checkpoints);
     bytes += parcel.bytes;
-    savingTrail.add(parcel);
-    int partition = Math.floorMod(output.trail().header().source(), context.charter().shards());
+    savingSamplingRecord.add(parcel);
+    int partition =
+        Math.floorMod(output.samplingRecord().header().source(), context.manifest().shards());
     parcel.unacknowledged.set(1);
     write(
         parcel,
         context.topics().decisions(),
         partition,
-        Topics.trailKey(),
-        output.trail().toBytes());
+        TopicNames.samplingRecordKey(),
+        output.samplingRecord().toBytes());
   }
 
   /** Moves each parcel on to its next step. */
   void pump() {
-    while (!savingTrail.isEmpty() && savingTrail.peek().unacknowledged.get() == 0) {
-      Parcel parcel = savingTrail.remove();
+    while (!savingSamplingRecord.isEmpty()
+        && savingSamplingRecord.peek().unacknowledged.get() == 0) {
+      Parcel parcel = savingSamplingRecord.remove();
       savingPartials.add(parcel);
       int shards = parcel.refused ? 0 : parcel.output.partials().size();
       parcel.unacknowledged.set(shards);
@@ -89,13 +92,13 @@ final class KafkaOutbox implements Reader.Outbox {
       Parcel parcel = savingPartials.remove();
       bytes -= parcel.bytes;
       onSaved.accept(parcel.checkpoints);
-      timeSave(parcel.output.trail().header().windowMs());
+      timeSave(parcel.output.samplingRecord().header().windowMs());
       parcel.then.forEach(Runnable::run);
     }
   }
 
   private void timeSave(long windowMs) {
-    long endMs = windowMs + context.layout().job().windowMs();
+    long endMs = windowMs + context.layout().job().windowLengthMs();
     long savedMs = context.clock().nowMs() - endMs;
     if (savedMs >= 0) {
       context.closeTimes().saved(endMs, savedMs);
@@ -104,7 +107,8 @@ final class KafkaOutbox implements Reader.Outbox {
 
   /** Runs something once all that has been sent so far is saved. */
   void whenSaved(Runnable action) {
-    Parcel last = (savingTrail.isEmpty() ? savingPartials : savingTrail).peekLast();
+    Parcel last =
+        (savingSamplingRecord.isEmpty() ? savingPartials : savingSamplingRecord).peekLast();
     if (last == null) {
       action.run();
     } else {
@@ -124,12 +128,12 @@ final class KafkaOutbox implements Reader.Outbox {
                 LOG.warn("Kafka refused a record for {}: {}", topic, error.toString());
               }
               if (parcel.unacknowledged.decrementAndGet() == 0) {
-                wakeLane.run();
+                wakeReaderThread.run();
               }
             });
   }
 
-  /** While it is, the lane reads no more. */
+  /** While it is, the reader thread reads no more. */
   boolean isFull() {
     return bytes > maxBytes;
   }

@@ -1,19 +1,19 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.core.recount.CheckedRead;
+import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactTotals;
-import dev.weir.core.recount.KnownExtents;
-import dev.weir.core.recount.Obstacle;
-import dev.weir.core.sample.Block;
-import dev.weir.engine.Charter;
-import dev.weir.engine.LogClock;
-import dev.weir.engine.Worker;
+import dev.weir.core.recount.PublishedExtents;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.WorkerThread;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.query.Decoders;
 import java.time.Instant;
 import java.util.List;
@@ -42,14 +42,14 @@ public final class RangeRecount {
   public static final class Refusal extends SetupException {
     private static final long serialVersionUID = 1;
 
-    private final Obstacle obstacle;
+    private final UnrecountableReason obstacle;
 
-    private Refusal(Obstacle obstacle, String message) {
+    private Refusal(UnrecountableReason obstacle, String message) {
       super(message);
       this.obstacle = obstacle;
     }
 
-    public Obstacle obstacle() {
+    public UnrecountableReason obstacle() {
       return obstacle;
     }
   }
@@ -66,7 +66,7 @@ public final class RangeRecount {
   private static final int MOST_THREADS = 16;
 
   private final KafkaSettings kafka;
-  private final Charter charter;
+  private final JobManifest manifest;
   private final Job job;
   private final Query query;
   private final long fromMs;
@@ -78,9 +78,9 @@ public final class RangeRecount {
 
   /** For the windows that start in [fromMs, toMs). Both times are starts of windows. */
   public RangeRecount(
-      KafkaSettings kafka, Charter charter, Job job, Query query, long fromMs, long toMs) {
+      KafkaSettings kafka, JobManifest manifest, Job job, Query query, long fromMs, long toMs) {
     this.kafka = kafka;
-    this.charter = charter;
+    this.manifest = manifest;
     this.job = job;
     this.query = query;
     this.fromMs = fromMs;
@@ -95,9 +95,10 @@ public final class RangeRecount {
   public ExactTotals run() {
     try (Admin admin = kafka.admin();
         TopicReader reader = new TopicReader(kafka, admin)) {
-      LogClock clock =
-          new LogClock(kafka, admin, new Topics(job.namespace()), job.topic(), job.windowMs());
-      Worker ticking = new Worker("clock", clock, new CompletableFuture<>());
+      BrokerClock clock =
+          new BrokerClock(
+              kafka, admin, new TopicNames(job.namespace()), job.topic(), job.windowLengthMs());
+      WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
         awaitEnd(clock);
         return addUp(reader, clock);
@@ -109,21 +110,21 @@ public final class RangeRecount {
     }
   }
 
-  private void awaitEnd(LogClock clock) {
+  private void awaitEnd(BrokerClock clock) {
     clock.awaitFirstReading();
-    if (toMs - job.windowMs() > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
+    if (toMs - job.windowLengthMs() > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
       throw new SetupException(
           "--to is in the future: the brokers' time is %s. Give a time that has passed."
               .formatted(Instant.ofEpochMilli(clock.nowMs())));
     }
     while (clock.nowMs() < toMs + PUBLISHING_MS) {
-      Worker.rest(toMs + PUBLISHING_MS - clock.nowMs());
+      WorkerThread.rest(toMs + PUBLISHING_MS - clock.nowMs());
     }
   }
 
-  private ExactTotals addUp(TopicReader reader, LogClock clock) {
-    KnownExtents known = reader.extents(job, charter, fromMs, toMs);
-    refuse(known.lostWindows(), Obstacle.INPUT_LOST);
+  private ExactTotals addUp(TopicReader reader, BrokerClock clock) {
+    PublishedExtents known = reader.extents(job, manifest, fromMs, toMs);
+    refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
     noteResultsWithoutDecisions(reader, known);
     ExactTotals totals =
         IntStream.range(0, Math.min(MOST_THREADS, known.input().partitions()))
@@ -132,16 +133,16 @@ public final class RangeRecount {
             .reduce(ExactTotals::absorb)
             .orElseThrow();
     unfound.values().removeIf(events -> events <= 0);
-    refuse(unfound.keySet().stream().sorted().toList(), Obstacle.INPUT_LOST);
-    if (!reader.input(job, charter).id().equals(known.input().id())) {
-      refuse(List.of(fromMs, toMs - job.windowMs()), Obstacle.INPUT_LOST);
+    refuse(unfound.keySet().stream().sorted().toList(), UnrecountableReason.INPUT_LOST);
+    if (!reader.input(job, manifest).id().equals(known.input().id())) {
+      refuse(List.of(fromMs, toMs - job.windowLengthMs()), UnrecountableReason.INPUT_LOST);
     }
     return totals;
   }
 
-  private void noteResultsWithoutDecisions(TopicReader reader, KnownExtents known) {
+  private void noteResultsWithoutDecisions(TopicReader reader, PublishedExtents known) {
     NavigableSet<Long> undecided = new TreeSet<>();
-    for (long w = Math.max(fromMs, charter.firstWindowMs()); w < toMs; w += job.windowMs()) {
+    for (long w = Math.max(fromMs, manifest.firstWindowMs()); w < toMs; w += job.windowLengthMs()) {
       if (!known.has(w)) {
         undecided.add(w);
       }
@@ -153,43 +154,47 @@ public final class RangeRecount {
             .filter(result -> !result.isCounted())
             .map(WindowRecord::windowMs)
             .toList(),
-        Obstacle.NO_DECISION);
+        UnrecountableReason.NO_DECISION);
     results.forEach((windowMs, result) -> unfound.put(windowMs, result.events()));
   }
 
   /** Reads partitions until none is left. */
-  private ExactTotals readPartitions(KnownExtents known, LogClock clock) {
-    ExactTotals totals = new ExactTotals(new Layout(job), query, Decoders.of(job));
+  private ExactTotals readPartitions(PublishedExtents known, BrokerClock clock) {
+    ExactTotals totals = new ExactTotals(new CompiledJob(job), query, Decoders.of(job));
     int partitions = known.input().partitions();
-    try (var input = new InputReader(kafka, job.topic(), clock, charter::isInput, PATIENCE_MS)) {
+    try (var input =
+        new RecountInputReader(kafka, job.topic(), clock, manifest::isInput, PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
           p < partitions;
           p = nextPartition.getAndIncrement()) {
         int partition = p;
         var range =
-            new CheckedRead.Range(p, fromMs, toMs, job.windowMs(), w -> known.of(w, partition));
-        CheckedRead read =
-            new CheckedRead(range, (windowMs, block) -> add(totals, windowMs, block));
+            new CompletenessCheckedRead.Range(
+                p, fromMs, toMs, job.windowLengthMs(), w -> known.of(w, partition));
+        CompletenessCheckedRead read =
+            new CompletenessCheckedRead(range, (windowMs, batch) -> add(totals, windowMs, batch));
         input.begin(read);
         while (!read.isDone()) {
           input.step();
         }
         if (read.obstacle().isPresent()) {
           nextPartition.set(partitions); // The other threads need not begin any more.
-          refuse(List.of(Math.min(read.windowMs(), toMs - job.windowMs())), read.obstacle().get());
+          refuse(
+              List.of(Math.min(read.windowMs(), toMs - job.windowLengthMs())),
+              read.obstacle().get());
         }
       }
     }
     return totals;
   }
 
-  private void add(ExactTotals totals, long windowMs, Block block) {
-    totals.add(block);
-    unfound.computeIfPresent(windowMs, (w, left) -> left - block.nextOffset() + block.baseOffset());
+  private void add(ExactTotals totals, long windowMs, EventBatch batch) {
+    totals.add(batch);
+    unfound.computeIfPresent(windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
   }
 
   /** Does nothing if there are no such windows. They come oldest first. */
-  private void refuse(List<Long> windowsMs, Obstacle why) {
+  private void refuse(List<Long> windowsMs, UnrecountableReason why) {
     if (!windowsMs.isEmpty()) {
       throw new Refusal(
           why,
@@ -197,7 +202,7 @@ public final class RangeRecount {
                   + " Later windows may be affected too.")
               .formatted(
                   Instant.ofEpochMilli(windowsMs.get(0)),
-                  Instant.ofEpochMilli(windowsMs.get(windowsMs.size() - 1) + job.windowMs()),
+                  Instant.ofEpochMilli(windowsMs.get(windowsMs.size() - 1) + job.windowLengthMs()),
                   why.explanation()));
     }
   }

@@ -1,17 +1,17 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.recount.ExactScan;
-import dev.weir.core.recount.Obstacle;
-import dev.weir.core.recount.Report;
-import dev.weir.core.recount.WorkList;
+import dev.weir.core.recount.RecountReport;
+import dev.weir.core.recount.RecountWorkList;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.engine.Context;
-import dev.weir.engine.Worker;
-import dev.weir.engine.kafka.Replies;
-import dev.weir.engine.read.Lanes;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.kafka.KafkaFutures;
+import dev.weir.engine.read.ReaderThreads;
 import dev.weir.query.Decoders;
 import io.micrometer.core.instrument.Counter;
 import java.security.SecureRandom;
@@ -28,43 +28,44 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One thread that reads requested partitions of past windows, when its {@link Pacer} allows. It has
- * its own connections, opened when first needed, so that no live record ever waits behind its own.
+ * One thread that reads requested partitions of past windows, when its {@link RecountCpuThrottle}
+ * allows. It has its own connections, opened when first needed, so that no live record ever waits
+ * behind its own.
  */
-final class RecountReader implements Worker.Task {
+final class RecountReader implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(RecountReader.class);
 
   private static final long PATIENCE_MS = 10_000;
 
-  private final Context context;
-  private final Layout layout;
-  private final Lanes lanes;
-  private final Pacer pacer;
-  private final RequestFollower requests;
+  private final NodeContext context;
+  private final CompiledJob layout;
+  private final ReaderThreads readerThreads;
+  private final RecountCpuThrottle pacer;
+  private final RecountRequestFollower requests;
   private final Counter events;
   private final SecureRandom random = new SecureRandom();
   private final List<Future<?>> unacknowledged = new ArrayList<>();
 
-  private Scanner.Setup scanning;
-  private InputReader input;
+  private BatchScanner.Setup scanning;
+  private RecountInputReader input;
   private Producer<byte[], byte[]> producer;
 
   // The task in hand; null if there is none.
-  private WorkList.Task task;
+  private RecountWorkList.Task task;
   private ExactScan scan;
   private long spanId;
 
   RecountReader(
-      Context context,
-      Layout layout,
-      Lanes lanes,
-      Pacer pacer,
-      RequestFollower requests,
+      NodeContext context,
+      CompiledJob layout,
+      ReaderThreads readerThreads,
+      RecountCpuThrottle pacer,
+      RecountRequestFollower requests,
       Counter events) {
     this.context = context;
     this.layout = layout;
-    this.lanes = lanes;
+    this.readerThreads = readerThreads;
     this.pacer = pacer;
     this.requests = requests;
     this.events = events;
@@ -73,13 +74,13 @@ final class RecountReader implements Worker.Task {
   @Override
   public void step() {
     if (task == null) {
-      task = requests.take(lanes.partitions()).orElse(null);
+      task = requests.take(readerThreads.partitions()).orElse(null);
     } else if (!requests.isWanted(task)) {
       endTask();
     } else {
       long waitMs = pacer.waitMs();
       if (waitMs > 0) {
-        Worker.rest(waitMs);
+        WorkerThread.rest(waitMs);
       } else {
         pacer.run(this::work);
       }
@@ -106,15 +107,16 @@ final class RecountReader implements Worker.Task {
   private void begin() {
     Job job = layout.job();
     if (input == null) {
-      int shards = context.charter().shards();
-      scanning = new Scanner.Setup(layout, Decoders.of(job), 0, shards, (p, offset, why) -> {});
-      producer = context.kafka().producer(RecountLog.PRODUCER);
+      int shards = context.manifest().shards();
+      scanning =
+          new BatchScanner.Setup(layout, Decoders.of(job), 0, shards, (p, offset, why) -> {});
+      producer = context.kafka().producer(RecountPublisher.PRODUCER);
       input =
-          new InputReader(
+          new RecountInputReader(
               context.kafka(),
               job.topic(),
               context.clock(),
-              context.charter()::isInput,
+              context.manifest()::isInput,
               PATIENCE_MS);
     }
     spanId = random.nextLong();
@@ -133,15 +135,16 @@ final class RecountReader implements Worker.Task {
   }
 
   private void report() {
-    Optional<Obstacle> obstacle = scan.obstacle();
+    Optional<UnrecountableReason> obstacle = scan.obstacle();
     try {
-      unacknowledged.forEach(Replies::await);
+      unacknowledged.forEach(KafkaFutures::await);
     } catch (RecordTooLargeException e) {
-      obstacle = Optional.of(Obstacle.TOO_LARGE);
+      obstacle = Optional.of(UnrecountableReason.TOO_LARGE);
     }
-    byte[] report = new Report(task.requestId(), task.partition(), spanId, obstacle).toBytes();
-    byte[] key = RecountLog.key(RecountLog.REPORT);
-    Replies.await(
+    byte[] report =
+        new RecountReport(task.requestId(), task.partition(), spanId, obstacle).toBytes();
+    byte[] key = RecountPublisher.key(RecountPublisher.REPORT);
+    KafkaFutures.await(
         producer.send(new ProducerRecord<>(context.topics().recountLedger(), 0, key, report)));
   }
 

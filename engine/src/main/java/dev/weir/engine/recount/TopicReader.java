@@ -1,12 +1,12 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.recount.KnownExtents;
-import dev.weir.engine.Charter;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.recount.PublishedExtents;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.KafkaFutures;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Replies;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -48,7 +48,7 @@ final class TopicReader implements AutoCloseable {
   }
 
   private long offset(TopicPartition partition, OffsetSpec spec) {
-    return Replies.await(admin.listOffsets(Map.of(partition, spec)).partitionResult(partition))
+    return KafkaFutures.await(admin.listOffsets(Map.of(partition, spec)).partitionResult(partition))
         .offset();
   }
 
@@ -79,18 +79,19 @@ final class TopicReader implements AutoCloseable {
   }
 
   /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */
-  KnownExtents extents(Job job, Charter charter, long fromMs, long toMs) {
-    KnownExtents known = new KnownExtents(fromMs, toMs, job.windowMs(), input(job, charter));
-    long firstMs = Math.max(fromMs - job.windowMs(), charter.firstWindowMs());
-    long windows = (toMs - firstMs) / job.windowMs();
-    for (int shard = 0; shard < charter.shards() && windows > 0; shard++) {
+  PublishedExtents extents(Job job, JobManifest manifest, long fromMs, long toMs) {
+    PublishedExtents known =
+        new PublishedExtents(fromMs, toMs, job.windowLengthMs(), input(job, manifest));
+    long firstMs = Math.max(fromMs - job.windowLengthMs(), manifest.firstWindowMs());
+    long windows = (toMs - firstMs) / job.windowLengthMs();
+    for (int shard = 0; shard < manifest.shards() && windows > 0; shard++) {
       Set<Long> found = new HashSet<>();
       readSince(
-          new TopicPartition(new Topics(job.namespace()).decisions(), shard),
-          firstMs + job.windowMs(),
+          new TopicPartition(new TopicNames(job.namespace()).decisions(), shard),
+          firstMs + job.windowLengthMs(),
           record -> {
-            if (Arrays.equals(record.key(), Topics.resultKey())) {
-              Decision.parse(record.value())
+            if (Arrays.equals(record.key(), TopicNames.resultKey())) {
+              MergeDecision.parse(record.value())
                   .filter(known::add)
                   .ifPresent(decision -> found.add(decision.windowMs()));
             }
@@ -105,8 +106,8 @@ final class TopicReader implements AutoCloseable {
     NavigableMap<Long, WindowRecord> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
       readSince(
-          new TopicPartition(new Topics(job.namespace()).results(), 0),
-          windowsMs.first() + job.windowMs(),
+          new TopicPartition(new TopicNames(job.namespace()).results(), 0),
+          windowsMs.first() + job.windowLengthMs(),
           record -> {
             WindowRecord.of(record, job)
                 .filter(result -> windowsMs.contains(result.windowMs()))
@@ -128,14 +129,14 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
-  KnownExtents.Input input(Job job, Charter charter) {
+  PublishedExtents.Input input(Job job, JobManifest manifest) {
     TopicDescription topic = describe(job.topic());
     String id = topic.topicId().toString();
-    return new KnownExtents.Input(id, charter.isInput(id), topic.partitions().size());
+    return new PublishedExtents.Input(id, manifest.isInput(id), topic.partitions().size());
   }
 
   TopicDescription describe(String topic) {
-    return Replies.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+    return KafkaFutures.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
   }
 
   @Override

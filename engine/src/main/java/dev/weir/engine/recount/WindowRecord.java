@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.RecountBacklog.Need;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -33,10 +33,10 @@ record WindowRecord(
     if (!text(record).startsWith("{\"kind\":\"window\"")) {
       return Optional.empty();
     }
-    return Json.parse(record.value(), JsonNode.class)
+    return JsonRecords.parse(record.value(), JsonNode.class)
         .map(json -> of(json, job))
         .filter(window -> window.windowMs > 0 && job.windowOf(window.windowMs) == window.windowMs)
-        .filter(window -> window.windowMs < record.timestamp() + SKEW_MS - job.windowMs());
+        .filter(window -> window.windowMs < record.timestamp() + SKEW_MS - job.windowLengthMs());
   }
 
   private static WindowRecord of(JsonNode json, Job job) {

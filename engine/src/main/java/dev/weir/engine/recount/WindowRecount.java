@@ -1,21 +1,21 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.Cover;
-import dev.weir.core.merge.Extent;
 import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.ExactJob;
-import dev.weir.core.recount.KnownExtents;
-import dev.weir.core.recount.Obstacle;
-import dev.weir.core.recount.Report;
-import dev.weir.core.recount.Request;
+import dev.weir.core.recount.PublishedExtents;
+import dev.weir.core.recount.RecountReport;
+import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.Context;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ResultJson;
 import java.util.ArrayList;
@@ -32,13 +32,13 @@ import org.apache.kafka.common.TopicPartition;
 /** The coordinator's state for one window in hand: what is wanted, and what has been reported. */
 final class WindowRecount {
 
-  private final Context context;
-  private final Layout layout;
+  private final NodeContext context;
+  private final CompiledJob layout;
   private final TopicReader reader;
   private final long windowMs;
   private final String inputId;
   private final long requestId = ThreadLocalRandom.current().nextLong();
-  private final Map<Integer, Extent> wanted = new TreeMap<>();
+  private final Map<Integer, WindowExtent> wanted = new TreeMap<>();
 
   /** For each reported partition, the id that marks its partials. */
   private final Map<Integer, Long> spanIds = new TreeMap<>();
@@ -47,27 +47,27 @@ final class WindowRecount {
   private final long[] partialsFrom;
 
   /** One that stops every query and shard. */
-  private Optional<Obstacle> obstacle = Optional.empty();
+  private Optional<UnrecountableReason> obstacle = Optional.empty();
 
   private boolean anyTooLarge;
 
-  WindowRecount(Context context, Layout layout, TopicReader reader, long windowMs) {
+  WindowRecount(NodeContext context, CompiledJob layout, TopicReader reader, long windowMs) {
     this.context = context;
     this.layout = layout;
     this.reader = reader;
     this.windowMs = windowMs;
     partialsFrom =
-        IntStream.range(0, context.charter().shards())
+        IntStream.range(0, context.manifest().shards())
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
     Job job = layout.job();
-    KnownExtents known =
-        reader.extents(job, context.charter(), windowMs, windowMs + job.windowMs());
+    PublishedExtents known =
+        reader.extents(job, context.manifest(), windowMs, windowMs + job.windowLengthMs());
     inputId = known.input().id();
     if (!known.has(windowMs)) {
-      obstacle = Optional.of(Obstacle.NO_DECISION);
+      obstacle = Optional.of(UnrecountableReason.NO_DECISION);
     } else if (!known.lostWindows().isEmpty()) {
-      obstacle = Optional.of(Obstacle.INPUT_LOST);
+      obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
     } else {
       IntStream.range(0, known.input().partitions())
           .forEach(p -> wanted.put(p, known.of(windowMs, p)));
@@ -78,12 +78,12 @@ final class WindowRecount {
     return new TopicPartition(context.topics().recountPartials(), shard);
   }
 
-  Request request() {
-    return new Request(requestId, windowMs, new TreeMap<>(wanted));
+  RecountRequest request() {
+    return new RecountRequest(requestId, windowMs, new TreeMap<>(wanted));
   }
 
   /** The first report of each partition counts. */
-  void take(Report report) {
+  void take(RecountReport report) {
     if (report.requestId() == requestId && wanted.remove(report.partition()) != null) {
       spanIds.put(report.partition(), report.spanId());
       if (report.obstacle().isPresent()) {
@@ -98,8 +98,8 @@ final class WindowRecount {
   }
 
   /** Why some of the records that it has given are not a recount. */
-  Optional<Obstacle> obstacle() {
-    return anyTooLarge ? Optional.of(Obstacle.TOO_LARGE) : obstacle;
+  Optional<UnrecountableReason> obstacle() {
+    return anyTooLarge ? Optional.of(UnrecountableReason.TOO_LARGE) : obstacle;
   }
 
   /**
@@ -109,15 +109,15 @@ final class WindowRecount {
     if (obstacle.isPresent()) {
       return Optional.of(unrecountable(shard, obstacle.get()));
     }
-    if (shard == 0 && !reader.input(layout.job(), context.charter()).id().equals(inputId)) {
+    if (shard == 0 && !reader.input(layout.job(), context.manifest()).id().equals(inputId)) {
       return Optional.empty();
     }
     Map<Long, Partial> byId = new LinkedHashMap<>();
     if (!load(shard, byId)) {
       anyTooLarge = true;
-      return Optional.of(unrecountable(shard, Obstacle.TOO_LARGE));
+      return Optional.of(unrecountable(shard, UnrecountableReason.TOO_LARGE));
     }
-    Cover cover = Cover.of(List.copyOf(byId.values()));
+    PartialSelection cover = PartialSelection.of(List.copyOf(byId.values()));
     if (!cover.isFinished(spanIds.size())) {
       return Optional.empty();
     }
@@ -125,14 +125,14 @@ final class WindowRecount {
     WindowSums sums = ExactJob.sums(layout, cover.partials(), room);
     Result result = ExactJob.result(layout, windowMs, shard, sums);
     tellMergers(shard, LargestEvents.of(layout, sums));
-    int shards = context.charter().shards();
+    int shards = context.manifest().shards();
     List<byte[]> records = new ArrayList<>();
     for (Result.Answer answer : result.answers()) {
       if (ExactJob.isExact(answer)) {
         records.addAll(ResultJson.recount(layout.job(), shards, result, answer));
       } else {
         anyTooLarge = true;
-        records.add(unrecountable(shard, answer.query(), Obstacle.TOO_LARGE));
+        records.add(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
     return Optional.of(records);
@@ -144,7 +144,8 @@ final class WindowRecount {
       String topic = context.topics().partials();
       context
           .bulkProducer()
-          .send(new ProducerRecord<>(topic, shard, Topics.largestEventsKey(), largest.toBytes()));
+          .send(
+              new ProducerRecord<>(topic, shard, TopicNames.largestEventsKey(), largest.toBytes()));
     }
   }
 
@@ -171,12 +172,12 @@ final class WindowRecount {
     return partial.spans().stream().anyMatch(span -> source.equals(spanIds.get(span.partition())));
   }
 
-  private List<byte[]> unrecountable(int shard, Obstacle why) {
+  private List<byte[]> unrecountable(int shard, UnrecountableReason why) {
     return layout.job().queries().stream().map(query -> unrecountable(shard, query, why)).toList();
   }
 
-  private byte[] unrecountable(int shard, Query query, Obstacle why) {
+  private byte[] unrecountable(int shard, Query query, UnrecountableReason why) {
     return ResultJson.unrecountable(
-        layout.job(), context.charter().shards(), windowMs, shard, query, why);
+        layout.job(), context.manifest().shards(), windowMs, shard, query, why);
   }
 }

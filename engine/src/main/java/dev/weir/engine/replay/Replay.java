@@ -1,18 +1,19 @@
 package dev.weir.engine.replay;
 
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Trail;
-import dev.weir.engine.Charter;
+import dev.weir.core.sample.SamplingRecord;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.log.BatchFetcher;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.BlockingBatchFetcher;
+import dev.weir.engine.merge.DecisionLog;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
@@ -31,14 +32,14 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 
 /**
- * Makes past results again from the input log, the charter and the decisions topic. It runs the
+ * Makes past results again from the input log, the manifest and the decisions topic. It runs the
  * readers' and mergers' own code, with each recorded choice in place of the one that timing made.
  */
 public final class Replay implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  /** Trails are loaded for so many windows at a time. */
+  /** Sampling records are loaded for so many windows at a time. */
   private static final int WINDOWS_AT_ONCE = 30;
 
   /** Hears of each window, oldest first. */
@@ -50,38 +51,40 @@ public final class Replay implements AutoCloseable {
   }
 
   private final KafkaSettings kafka;
-  private final Charter charter;
-  private final Layout layout;
-  private final Map<Integer, Ledger> ledgers;
+  private final JobManifest manifest;
+  private final CompiledJob layout;
+  private final Map<Integer, PublicationLedger> ledgers;
   private final DecisionLog decisions;
-  private final Queue<BatchFetcher> idleFetchers = new ConcurrentLinkedQueue<>();
+  private final Queue<BlockingBatchFetcher> idleFetchers = new ConcurrentLinkedQueue<>();
 
-  public Replay(KafkaSettings kafka, Charter charter) {
+  public Replay(KafkaSettings kafka, JobManifest manifest) {
     this.kafka = kafka;
-    this.charter = charter;
-    layout = new Layout(JobFile.parse(charter.jobFile()));
-    Topics topics = new Topics(layout.job().namespace());
-    ledgers = Ledgers.latest(kafka, topics); // First, so that all it lists has a decision by now.
+    this.manifest = manifest;
+    layout = new CompiledJob(JobFile.parse(manifest.jobFile()));
+    TopicNames topics = new TopicNames(layout.job().namespace());
+    ledgers =
+        LedgerReader.latest(kafka, topics); // First, so that all it lists has a decision by now.
     decisions = new DecisionLog(kafka, topics);
   }
 
   /** Replays the published windows that start in [fromMs, toMs). */
   public void run(long fromMs, long toMs, Listener listener) {
-    NavigableMap<Long, List<Decision>> left = decisions.results(fromMs, toMs);
+    NavigableMap<Long, List<MergeDecision>> left = decisions.results(fromMs, toMs);
     reportExpired(fromMs, toMs, left, listener);
     while (!left.isEmpty()) {
-      List<List<Decision>> windows = left.values().stream().limit(WINDOWS_AT_ONCE).toList();
+      List<List<MergeDecision>> windows = left.values().stream().limit(WINDOWS_AT_ONCE).toList();
       windows.forEach(shards -> left.remove(shards.get(0).windowMs()));
-      Map<Long, Trail> trails = decisions.trails(windows.stream().flatMap(List::stream).toList());
-      windows.forEach(shards -> replay(shards, trails, listener));
+      Map<Long, SamplingRecord> samplingRecords =
+          decisions.samplingRecords(windows.stream().flatMap(List::stream).toList());
+      windows.forEach(shards -> replay(shards, samplingRecords, listener));
     }
   }
 
   /** Tells once of all the results that the ledger lists and that have no decision. */
   private void reportExpired(
-      long fromMs, long toMs, Map<Long, List<Decision>> found, Listener listener) {
-    long lengthMs = layout.job().windowMs();
-    long firstMs = layout.job().windowOf(Math.max(fromMs, charter.firstWindowMs()) + lengthMs - 1);
+      long fromMs, long toMs, Map<Long, List<MergeDecision>> found, Listener listener) {
+    long lengthMs = layout.job().windowLengthMs();
+    long firstMs = layout.job().windowOf(Math.max(fromMs, manifest.firstWindowMs()) + lengthMs - 1);
     long endMs =
         ledgers.values().stream()
             .mapToLong(each -> each.published().lastEntry().getValue())
@@ -103,66 +106,70 @@ public final class Replay implements AutoCloseable {
     }
   }
 
-  private void replay(List<Decision> shards, Map<Long, Trail> trails, Listener listener) {
+  private void replay(
+      List<MergeDecision> shards, Map<Long, SamplingRecord> samplingRecords, Listener listener) {
     long windowMs = shards.get(0).windowMs();
-    if (shards.stream().anyMatch(decision -> decision.method() != Decision.METHOD)) {
+    if (shards.stream().anyMatch(decision -> decision.method() != MergeDecision.METHOD)) {
       listener.impossible(windowMs, "its bounds were computed by another version of Weir");
       return;
     }
     List<Long> ids = DecisionLog.partialsOf(shards);
-    if (!ids.stream().allMatch(trails::containsKey)) {
+    if (!ids.stream().allMatch(samplingRecords::containsKey)) {
       listener.impossible(windowMs, "some of its readers' decisions have been deleted");
       return;
     }
     Map<Long, Optional<List<Partial>>> partials =
-        ids.parallelStream().collect(Collectors.toMap(id -> id, id -> rescan(trails.get(id))));
+        ids.parallelStream()
+            .collect(Collectors.toMap(id -> id, id -> rescan(samplingRecords.get(id))));
     if (partials.containsValue(Optional.empty())) {
       listener.impossible(
           windowMs, "its input has been deleted or has changed, as when a topic is created again");
       return;
     }
-    for (Decision decision : shards) {
+    for (MergeDecision decision : shards) {
       List<Partial> added =
           decision.partials().stream()
               .map(id -> partials.get(id).orElseThrow().get(decision.shard()))
               .toList();
       var sums = new WindowSums(layout, added, decision.used(), decision.past(), decision.room());
-      Result result = Answering.result(layout, windowMs, decision.shard(), sums, decision.doubts());
+      Result result =
+          ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence());
       listener.replayed(
           windowMs,
           decision.shard(),
-          ResultJson.records(layout.job(), charter.shards(), result, decision.late()));
+          ResultJson.records(layout.job(), manifest.shards(), result, decision.late()));
     }
   }
 
   /** Empty if the log no longer holds the offsets, or holds other events at them. */
-  private Optional<List<Partial>> rescan(Trail trail) {
-    Scanner.Setup setup =
-        new Scanner.Setup(
-            layout, Decoders.of(layout.job()), charter.seed(), charter.shards(), (p, o, r) -> {});
-    BatchFetcher fetcher =
+  private Optional<List<Partial>> rescan(SamplingRecord samplingRecord) {
+    BatchScanner.Setup setup =
+        new BatchScanner.Setup(
+            layout, Decoders.of(layout.job()), manifest.seed(), manifest.shards(), (p, o, r) -> {});
+    BlockingBatchFetcher fetcher =
         Optional.ofNullable(idleFetchers.poll())
-            .orElseGet(() -> new BatchFetcher(kafka, layout.job().topic()));
-    Scanner.Output output;
+            .orElseGet(() -> new BlockingBatchFetcher(kafka, layout.job().topic()));
+    BatchScanner.Output output;
     try {
       output =
-          trail.replay(
-              new Scanner(setup),
+          samplingRecord.replay(
+              new BatchScanner(setup),
               (partition, from, to, each) ->
                   fetcher.read(partition, from, to, PATIENCE, each::accept));
     } catch (OffsetOutOfRangeException | BufferUnderflowException e) {
-      return Optional.empty(); // The second: there are more strata than the trail knows of.
+      return Optional
+          .empty(); // The second: there are more strata than the sampling record knows of.
     } finally {
       idleFetchers.add(fetcher);
     }
-    return Arrays.equals(output.trail().toBytes(), trail.toBytes())
+    return Arrays.equals(output.samplingRecord().toBytes(), samplingRecord.toBytes())
         ? Optional.of(output.partials())
         : Optional.empty();
   }
 
   @Override
   public void close() {
-    idleFetchers.forEach(BatchFetcher::close);
+    idleFetchers.forEach(BlockingBatchFetcher::close);
     decisions.close();
   }
 }

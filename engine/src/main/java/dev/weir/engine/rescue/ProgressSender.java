@@ -1,12 +1,12 @@
 package dev.weir.engine.rescue;
 
-import dev.weir.core.control.Plans;
+import dev.weir.core.control.SamplePlans;
 import dev.weir.core.job.RescueSchedule;
-import dev.weir.core.rescue.ProgressReporter;
-import dev.weir.engine.Context;
-import dev.weir.engine.Worker;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.read.Lanes;
+import dev.weir.core.rescue.ProgressReportTimer;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.read.ReaderThreads;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -14,25 +14,28 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Sends a reader node's progress. It has a thread of its own, so it never waits behind a scan. */
-public final class ProgressSender implements Worker.Task {
+public final class ProgressSender implements WorkerThread.Task {
 
   private static final int MOST_UNACKNOWLEDGED = 10;
 
-  private final Context context;
-  private final Lanes lanes;
-  private final Supplier<Plans> plans;
+  private final NodeContext context;
+  private final ReaderThreads readerThreads;
+  private final Supplier<SamplePlans> plans;
   private final BooleanSupplier isAvailable;
-  private final ProgressReporter reporter;
+  private final ProgressReportTimer reporter;
   private Future<?> awaited = CompletableFuture.completedFuture(null);
   private int sentSince;
 
   public ProgressSender(
-      Context context, Lanes lanes, Supplier<Plans> plans, BooleanSupplier isAvailable) {
+      NodeContext context,
+      ReaderThreads readerThreads,
+      Supplier<SamplePlans> plans,
+      BooleanSupplier isAvailable) {
     this.isAvailable = isAvailable;
     this.context = context;
-    this.lanes = lanes;
+    this.readerThreads = readerThreads;
     this.plans = plans;
-    reporter = new ProgressReporter(new RescueSchedule(context.layout().job()));
+    reporter = new ProgressReportTimer(new RescueSchedule(context.layout().job()));
   }
 
   @Override
@@ -40,7 +43,7 @@ public final class ProgressSender implements Worker.Task {
     long nowMs = context.clock().nowMs();
     long nextMs = reporter.nextMs(nowMs, plans.get().settledBeforeMs());
     if (nowMs < nextMs) {
-      Worker.rest(nextMs - nowMs);
+      WorkerThread.rest(nextMs - nowMs);
       return;
     }
     reporter.reported(nowMs);
@@ -58,11 +61,12 @@ public final class ProgressSender implements Worker.Task {
   }
 
   private Future<?> send() {
-    byte[] report = lanes.progress().toBytes();
+    byte[] report = readerThreads.progress().toBytes();
     return context
         .producer()
         .send(
-            new ProducerRecord<>(context.topics().rescue(), Topics.RESCUE_PROGRESS, null, report));
+            new ProducerRecord<>(
+                context.topics().rescue(), TopicNames.RESCUE_PROGRESS, null, report));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.weir.engine.rescue;
 
 import dev.weir.core.rescue.RescuePlan;
-import dev.weir.engine.Context;
-import dev.weir.engine.Worker;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.read.Lanes;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.read.ReaderThreads;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +14,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.WakeupException;
 
-/** Hands each new rescue plan to a node's lanes. Without faults there are none. */
-public final class RescuePlanFollower implements Worker.Task {
+/** Hands each new rescue plan to a node's reader threads. Without faults there are none. */
+public final class RescuePlanFollower implements WorkerThread.Task {
 
   /** For a consumer of either partition of the rescue topic, where old records are of no use. */
   static final Map<String, Object> SETTINGS =
@@ -26,14 +26,15 @@ public final class RescuePlanFollower implements Worker.Task {
           "request.timeout.ms", 5000,
           "max.poll.records", 5000);
 
-  private final Lanes lanes;
+  private final ReaderThreads readerThreads;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private RescuePlan followed = RescuePlan.NONE;
 
-  public RescuePlanFollower(Context context, Lanes lanes) {
-    this.lanes = lanes;
+  public RescuePlanFollower(NodeContext context, ReaderThreads readerThreads) {
+    this.readerThreads = readerThreads;
     consumer = context.kafka().consumer(SETTINGS);
-    consumer.assign(List.of(new TopicPartition(context.topics().rescue(), Topics.RESCUE_PLANS)));
+    consumer.assign(
+        List.of(new TopicPartition(context.topics().rescue(), TopicNames.RESCUE_PLANS)));
   }
 
   @Override
@@ -50,7 +51,7 @@ public final class RescuePlanFollower implements Worker.Task {
   private void follow(RescuePlan plan) {
     if (plan.replaces(followed)) {
       followed = plan;
-      lanes.rescue(plan);
+      readerThreads.rescue(plan);
     }
   }
 

@@ -1,15 +1,15 @@
 package dev.weir.engine.warm;
 
-import dev.weir.core.control.Plans;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.Context;
 import dev.weir.engine.CpuLimit;
+import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.ResultJson;
-import dev.weir.engine.read.Lanes;
+import dev.weir.engine.read.ReaderThreads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -27,15 +27,15 @@ final class DryRun implements AutoCloseable {
   private static final int MOST_PARTIAL_BYTES = 256 << 10;
   private static final int ROOM = 20_000;
 
-  private final Context context;
-  private final Lanes lanes;
+  private final NodeContext context;
+  private final ReaderThreads readerThreads;
   private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
 
-  DryRun(Context real, CpuLimit cpu, Supplier<Plans> plans, List<Integer> partitions) {
+  DryRun(NodeContext real, CpuLimit cpu, Supplier<SamplePlans> plans, List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
-    lanes = new Lanes(context, cpu, plans);
+    readerThreads = new ReaderThreads(context, cpu, plans);
     Checkpoint now = Checkpoint.startOf(context.layout().job().windowOf(context.clock().nowMs()));
-    partitions.forEach(partition -> lanes.assign(partition, now));
+    partitions.forEach(partition -> readerThreads.assign(partition, now));
   }
 
   private void keep(ProducerRecord<byte[], byte[]> record) {
@@ -52,7 +52,8 @@ final class DryRun implements AutoCloseable {
     partials.drainTo(latest);
     long nowMs = context.clock().nowMs();
     var settings = new Merger.Settings(0, false, ROOM, (long) MOST_PARTIALS * MOST_PARTIAL_BYTES);
-    Merger merger = new Merger(context.layout(), settings, Ledger.startingAt(0), 0, nowMs);
+    Merger merger =
+        new Merger(context.layout(), settings, PublicationLedger.startingAt(0), 0, nowMs);
     long windowMs = -1;
     for (byte[] bytes : latest) {
       Partial partial = Partial.parse(bytes).orElseThrow();
@@ -61,15 +62,15 @@ final class DryRun implements AutoCloseable {
     }
     if (windowMs >= 0) {
       Merger.Draft draft = merger.draft(windowMs);
-      Decision decision = merger.decide(draft, nowMs);
+      MergeDecision decision = merger.decide(draft, nowMs);
       var unused =
           ResultJson.records(
-              context.layout().job(), context.charter().shards(), draft.result(), decision.late());
+              context.layout().job(), context.manifest().shards(), draft.result(), decision.late());
     }
   }
 
   @Override
   public void close() {
-    lanes.close();
+    readerThreads.close();
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.job.Decoder;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -54,7 +54,7 @@ class FetcherTest {
   private record Seen(long offset, ByteBuffer key, ByteBuffer value) {}
 
   private final Random random = new Random(1);
-  private final Unpacker unpacker = new Unpacker();
+  private final RecordIterator unpacker = new RecordIterator();
 
   @ParameterizedTest
   @EnumSource(CompressionType.class)
@@ -84,7 +84,7 @@ class FetcherTest {
       throws IOException {
     MemoryRecords records =
         reframed(MemoryRecords.withRecords(Compression.NONE, awkward(3000)), size);
-    Batch batch = fetch(List.of(records)).batches().get(0);
+    FetchedBatch batch = fetch(List.of(records)).batches().get(0);
     count(batch);
 
     long before = THREADS.getCurrentThreadAllocatedBytes();
@@ -100,8 +100,8 @@ class FetcherTest {
   void aRecordTooLongToHoldKeepsItsKeyAndSparesItsNeighbours(CompressionType codec) {
     byte[] key = "key".getBytes(UTF_8);
     SimpleRecord small = new SimpleRecord(key, key);
-    SimpleRecord huge = new SimpleRecord(key, new byte[3 * Unpacker.LONGEST_RECORD]);
-    Batch batch =
+    SimpleRecord huge = new SimpleRecord(key, new byte[3 * RecordIterator.LONGEST_RECORD]);
+    FetchedBatch batch =
         fetch(
                 List.of(
                     MemoryRecords.withRecords(
@@ -117,7 +117,7 @@ class FetcherTest {
             new Seen(1, whole, none),
             new Seen(2, whole, whole),
             new Seen(3, whole, none));
-    assertThat(unpacker.buffer().length).isLessThan(2 * Unpacker.LONGEST_RECORD);
+    assertThat(unpacker.buffer().length).isLessThan(2 * RecordIterator.LONGEST_RECORD);
   }
 
   @ParameterizedTest
@@ -132,13 +132,14 @@ class FetcherTest {
 
   @Test
   void lookingAheadShowsTheComingKeysAndLeavesTheWalkWhereItWas() {
-    Batch batch = fetch(List.of(MemoryRecords.withRecords(LZ4, awkward(2000)))).batches().get(0);
+    FetchedBatch batch =
+        fetch(List.of(MemoryRecords.withRecords(LZ4, awkward(2000)))).batches().get(0);
     List<Seen> records = walk(batch);
     int[] starts = new int[8];
     int[] lengths = new int[8];
     int shown = 0;
 
-    Block.Events at = batch.open();
+    EventBatch.Events at = batch.open();
     for (int i = 0; at.next(); i++) {
       int ahead = at.keysAhead(starts, lengths);
       for (int k = 0; k < ahead; k++, shown++) {
@@ -165,7 +166,7 @@ class FetcherTest {
         List.of(
             MemoryRecords.withRecords(0L, LZ4, awkward(500)),
             MemoryRecords.withRecords(500L, Compression.gzip().build(), awkward(500)));
-    Fetched<Batch> fetched = fetch(log);
+    Fetched<FetchedBatch> fetched = fetch(log);
     fetched.batches().forEach(batch -> batch.open().next());
 
     assertThat(walk(fetched)).isEqualTo(kafkasReading(log));
@@ -185,13 +186,13 @@ class FetcherTest {
             marker(22, 1, ControlRecordType.COMMIT),
             transactional(23, 1));
 
-    Fetched<Batch> fetched = read(bytes(log), aborted(1, 23), aborted(2, 20), aborted(1, 4));
+    Fetched<FetchedBatch> fetched = read(bytes(log), aborted(1, 23), aborted(2, 20), aborted(1, 4));
 
     assertThat(fetched.batches())
-        .extracting(Batch::events)
+        .extracting(FetchedBatch::events)
         .containsExactly(0, 2, 2, 0, 2, 0, 0, 0, 0);
     assertThat(fetched.batches())
-        .extracting(Batch::nextOffset)
+        .extracting(FetchedBatch::nextOffset)
         .containsExactly(12L, 14L, 16L, 17L, 19L, 20L, 22L, 23L, 25L);
   }
 
@@ -199,7 +200,7 @@ class FetcherTest {
   void aBatchCutShortByTheFetchSizeIsLeftForTheNextFetch() {
     List<MemoryRecords> log = List.of(transactional(0, 1), transactional(2, 1));
     for (int extra = 0; extra < Math.min(200, log.get(1).sizeInBytes()); extra++) {
-      Fetched<Batch> fetched = read(bytes(log).limit(log.get(0).sizeInBytes() + extra));
+      Fetched<FetchedBatch> fetched = read(bytes(log).limit(log.get(0).sizeInBytes() + extra));
 
       assertThat(fetched.batches()).hasSize(1);
       assertThat(fetched.endsInCorruption()).isFalse();
@@ -215,7 +216,7 @@ class FetcherTest {
     int at = log.get(0).sizeInBytes() + damagedAt;
     bytes.put(at, (byte) ~bytes.get(at));
 
-    Fetched<Batch> fetched = read(bytes);
+    Fetched<FetchedBatch> fetched = read(bytes);
 
     assertThat(walk(fetched)).isEqualTo(kafkasReading(log.subList(0, 1)));
     assertThat(fetched.corruptUntil()).isEqualTo(4);
@@ -308,30 +309,30 @@ class FetcherTest {
     return bytes.flip();
   }
 
-  private Fetched<Batch> fetch(List<MemoryRecords> log) {
+  private Fetched<FetchedBatch> fetch(List<MemoryRecords> log) {
     return read(bytes(log));
   }
 
-  private Fetched<Batch> read(ByteBuffer bytes, AbortedTransaction... aborted) {
+  private Fetched<FetchedBatch> read(ByteBuffer bytes, AbortedTransaction... aborted) {
     PartitionData data = new PartitionData().setRecords(MemoryRecords.readableRecords(bytes));
     return Fetcher.read(data.setAbortedTransactions(List.of(aborted)), unpacker);
   }
 
-  private static int count(Batch batch) {
+  private static int count(FetchedBatch batch) {
     int events = 0;
-    for (Block.Events at = batch.open(); at.next(); ) {
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
       events++;
     }
     return events;
   }
 
-  private static List<Seen> walk(Fetched<Batch> fetched) {
+  private static List<Seen> walk(Fetched<FetchedBatch> fetched) {
     return fetched.batches().stream().flatMap(batch -> walk(batch).stream()).toList();
   }
 
-  private static List<Seen> walk(Batch batch) {
+  private static List<Seen> walk(FetchedBatch batch) {
     List<Seen> seen = new ArrayList<>();
-    for (Block.Events at = batch.open(); at.next(); ) {
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
       seen.add(
           new Seen(
               at.offset(),

@@ -3,18 +3,18 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.control.Plan;
-import dev.weir.core.control.Plans;
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Edges;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.Merger;
-import dev.weir.core.sample.Block;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Slice;
-import dev.weir.core.sample.Span;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -58,15 +58,16 @@ class RecordedResultsTest {
   }
 
   private final Job job = JobFile.parse(Files.readString(FOLDER.resolve("job.yaml")));
-  private final Layout layout = new Layout(job);
+  private final CompiledJob layout = new CompiledJob(job);
   private final List<String> input = readInput();
-  private final Scanner scanner =
-      new Scanner(new Scanner.Setup(layout, Decoders.of(job), SEED, 1, (p, offset, why) -> {}));
+  private final BatchScanner scanner =
+      new BatchScanner(
+          new BatchScanner.Setup(layout, Decoders.of(job), SEED, 1, (p, offset, why) -> {}));
   private final Merger merger =
       new Merger(
           layout,
           new Merger.Settings(0, false, MAX_STRATA, 1 << 24),
-          Ledger.startingAt(FIRST_WINDOW_MS),
+          PublicationLedger.startingAt(FIRST_WINDOW_MS),
           PARTITIONS,
           0);
 
@@ -87,37 +88,40 @@ class RecordedResultsTest {
       Files.write(recorded, results);
     }
     assertThat(results)
-        .as("If the change is meant, raise Decision.METHOD and run this with -Dweir.record=true")
+        .as(
+            "If the change is meant, raise MergeDecision.METHOD and run this with -Dweir.record=true")
         .containsExactlyElementsOf(Files.readAllLines(recorded));
   }
 
   private List<byte[]> publish(int window, Reading reading) {
-    long windowMs = FIRST_WINDOW_MS + window * job.windowMs();
-    long nowMs = windowMs + job.windowMs();
+    long windowMs = FIRST_WINDOW_MS + window * job.windowLengthMs();
+    long nowMs = windowMs + job.windowLengthMs();
     long from = (long) window * PARTITION_EVENTS;
     Partial partial = read(reading, windowMs, from);
     merger.accept(Partial.parse(partial.toBytes()).orElseThrow(), window, nowMs);
     if (reading == Reading.END_UNREAD) {
-      merger.hear(windowMs, Map.of(0, new Edges(from, from + PARTITION_EVENTS, 0, true)));
+      merger.hear(
+          windowMs, Map.of(0, new LeaderWindowOffsets(from, from + PARTITION_EVENTS, 0, true)));
     }
     Merger.Draft draft = merger.draft(windowMs);
     List<byte[]> records =
         ResultJson.records(job, 1, draft.result(), merger.decide(draft, nowMs).late());
-    merger.settle(Ledger.parse(merger.ledgerWith(windowMs).toBytes()).orElseThrow(), nowMs);
+    merger.settle(
+        PublicationLedger.parse(merger.ledgerWith(windowMs).toBytes()).orElseThrow(), nowMs);
     return records;
   }
 
   private Partial read(Reading reading, long windowMs, long from) {
-    Plan plan = Plan.parse(merger.plan().toBytes()).orElseThrow();
-    scanner.begin(windowMs, MAX_STRATA, new Plans(layout, 1).with(0, plan));
+    SamplePlan plan = SamplePlan.parse(merger.plan().toBytes()).orElseThrow();
+    scanner.begin(windowMs, MAX_STRATA, new SamplePlans(layout, 1).with(0, plan));
     for (int number = 0; number < BATCHES; number++) {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long offset = from + (long) number * BATCH_EVENTS;
         int line = (int) offset * PARTITIONS + partition * BATCH_EVENTS;
-        Block batch = new TextBatch(offset, input.subList(line, line + BATCH_EVENTS));
+        EventBatch batch = new TextBatch(offset, input.subList(line, line + BATCH_EVENTS));
         if (reading == Reading.SKIPPING) {
           long start = offset + 5L * number;
-          scanner.readInRange(partition, Slice.of(batch, start, start + 30), false);
+          scanner.readInRange(partition, BatchSlice.of(batch, start, start + 30), false);
           scanner.endRange(partition, offset, 30, BATCH_EVENTS - 30);
         } else if (number < reading.batchesRead(partition)) {
           scanner.read(partition, batch, reading == Reading.EXACT);
@@ -125,11 +129,11 @@ class RecordedResultsTest {
       }
       scanner.endBlock();
     }
-    List<Span> spans = new ArrayList<>();
+    List<OffsetSpan> spans = new ArrayList<>();
     for (int partition = 0; partition < PARTITIONS; partition++) {
       int batches = reading.batchesRead(partition);
       long to = from + (long) batches * BATCH_EVENTS;
-      spans.add(new Span(partition, from, to, true, batches == BATCHES, false));
+      spans.add(new OffsetSpan(partition, from, to, true, batches == BATCHES, false));
     }
     return scanner.finish(new Partial.Header(windowMs, 0, windowMs, spans)).partials().get(0);
   }

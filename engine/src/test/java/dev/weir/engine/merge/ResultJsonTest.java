@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -167,11 +167,11 @@ class ResultJsonTest {
 
   private static List<JsonNode> records(Job job, int shards, Result result, Boolean... late) {
     return ResultJson.records(job, shards, result, List.of(late)).stream()
-        .map(bytes -> Json.read(bytes, JsonNode.class))
+        .map(bytes -> JsonRecords.read(bytes, JsonNode.class))
         .toList();
   }
 
   private static JsonNode json(String text) {
-    return Json.read(text.getBytes(UTF_8), JsonNode.class);
+    return JsonRecords.read(text.getBytes(UTF_8), JsonNode.class);
   }
 }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.LargestEvents;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class ShardConsumerTest {
 
-  private static final Topics TOPICS = new Topics("test");
+  private static final TopicNames TOPICS = new TopicNames("test");
   private static final Node DEPOSED = new Node(1, "deposed", 9092);
   private static final Node SUCCESSOR = new Node(2, "successor", 9092);
 
@@ -74,9 +74,10 @@ class ShardConsumerTest {
 
   @Test
   void junkOrAnOldLedgerAfterTheLastGoodOneLeavesWhatWasPublishedInDoubt() {
-    Ledger good = Ledger.startingAt(20_000);
+    PublicationLedger good = PublicationLedger.startingAt(20_000);
     long offset = 0;
-    for (byte[] junk : new byte[][] {null, new byte[9], Ledger.startingAt(10_000).toBytes()}) {
+    for (byte[] junk :
+        new byte[][] {null, new byte[9], PublicationLedger.startingAt(10_000).toBytes()}) {
       hearLedger(offset++, good.toBytes());
       assertThat(log.ledgerIsInDoubt()).isFalse();
 
@@ -88,7 +89,7 @@ class ShardConsumerTest {
 
   @Test
   void aClaimBeforeWhatWasReadMeansThatTheLedgerIsANewOne() {
-    hearLedger(40, Ledger.startingAt(20_000).toBytes());
+    hearLedger(40, PublicationLedger.startingAt(20_000).toBytes());
 
     log.expectClaimAt(3);
 
@@ -104,7 +105,7 @@ class ShardConsumerTest {
         .get("any:9092")
         .addRecord(
             new ConsumerRecord<>(
-                TOPICS.partials(), 0, 0, Topics.largestEventsKey(), sent.toBytes()));
+                TOPICS.partials(), 0, 0, TopicNames.largestEventsKey(), sent.toBytes()));
 
     log.poll(0, new Ear());
 
@@ -112,7 +113,7 @@ class ShardConsumerTest {
   }
 
   private void hearLedger(long offset, byte[] value) {
-    byte[] key = Publisher.LEDGER_KEY.getBytes(UTF_8);
+    byte[] key = TransactionalPublisher.LEDGER_KEY.getBytes(UTF_8);
     consumers
         .get("any:9092")
         .addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, value));
@@ -126,7 +127,7 @@ class ShardConsumerTest {
   }
 
   private void claim(String address, long offset, String node) {
-    byte[] key = Publisher.CLAIM_KEY.getBytes(UTF_8);
+    byte[] key = TransactionalPublisher.CLAIM_KEY.getBytes(UTF_8);
     consumers
         .get(address)
         .addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, node.getBytes(UTF_8)));
@@ -143,7 +144,7 @@ class ShardConsumerTest {
     }
 
     @Override
-    public void published(Ledger ledger) {}
+    public void published(PublicationLedger ledger) {}
 
     @Override
     public void heartbeat(Heartbeat heartbeat) {}

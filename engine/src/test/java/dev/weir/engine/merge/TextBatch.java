@@ -3,11 +3,11 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.weir.core.job.Decoder;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.util.List;
 
 /** A batch made of lines of ASCII, each a key, a space and a value. */
-final class TextBatch implements Block, Block.Events {
+final class TextBatch implements EventBatch, EventBatch.Events {
 
   private final long baseOffset;
   private final List<String> lines;

@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Signs people in with OpenID Connect's authorization code flow and PKCE, and hands the dashboard
  * the provider's own access token. It remembers nothing and signs nothing, so any gateway can take
- * any step. Its methods wait for the provider, and need {@link Tokens#hasKeys}.
+ * any step. Its methods wait for the provider, and need {@link TokenVerifier#hasKeys}.
  */
 public final class SignIn {
 
@@ -77,24 +77,24 @@ public final class SignIn {
     }
   }
 
-  private final Provider provider;
-  private final Keys keys;
-  private final Tokens tokens;
+  private final OidcProvider provider;
+  private final IssuerKeys keys;
+  private final TokenVerifier tokens;
   private final Client client;
   private final ClientID id;
   private final Optional<ClientAuthentication> credentials;
 
-  SignIn(Provider provider, Keys keys, Tokens tokens, Client client) {
+  SignIn(OidcProvider provider, IssuerKeys keys, TokenVerifier tokens, Client client) {
     this.provider = provider;
     this.keys = keys;
     this.tokens = tokens;
     this.client = client;
-    Keys.secure(client.dashboard());
+    IssuerKeys.secure(client.dashboard());
     id = new ClientID(client.id());
     credentials =
         client
             .secretFile()
-            .map(file -> Tokens.text(file, "--oidc-client-secret-file"))
+            .map(file -> TokenVerifier.text(file, "--oidc-client-secret-file"))
             .map(secret -> new ClientSecretBasic(id, new Secret(secret)));
   }
 
@@ -182,9 +182,9 @@ public final class SignIn {
   }
 
   private static HTTPResponse send(HTTPRequest request) throws IOException {
-    Keys.secure(request.getURI());
-    request.setConnectTimeout(Keys.TIMEOUT_MS);
-    request.setReadTimeout(Keys.TIMEOUT_MS);
+    IssuerKeys.secure(request.getURI());
+    request.setConnectTimeout(IssuerKeys.TIMEOUT_MS);
+    request.setReadTimeout(IssuerKeys.TIMEOUT_MS);
     request.setFollowRedirects(false);
     return request.send();
   }

@@ -1,6 +1,6 @@
 package dev.weir.gateway.health;
 
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.util.Optional;
 
 /** A record of the dead-letter topic: where an invalid event is, and what is wrong with it. */
@@ -10,7 +10,7 @@ public record DeadLetter(int partition, long offset, String reason) {
 
   /** Empty for junk. */
   public static Optional<DeadLetter> parse(byte[] json) {
-    return Json.parse(json, DeadLetter.class)
+    return JsonRecords.parse(json, DeadLetter.class)
         .filter(letter -> letter.reason != null && letter.reason.length() <= LONGEST_REASON);
   }
 }

@@ -1,10 +1,10 @@
 package dev.weir.gateway.health;
 
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.Unanswerable;
-import dev.weir.gateway.store.Window;
 import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.WindowResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,32 +28,35 @@ public final class Health {
    */
   public record Backlog(int estimated, int open, int recounted, Long exactBy) {}
 
-  private final Store store;
-  private final Cluster cluster;
+  private final ResultStore store;
+  private final ClusterState cluster;
   private final BooleanSupplier current;
   private final LongSupplier clock;
 
-  public Health(Store store, Cluster cluster, BooleanSupplier current, LongSupplier clock) {
+  public Health(
+      ResultStore store, ClusterState cluster, BooleanSupplier current, LongSupplier clock) {
     this.store = store;
     this.cluster = cluster;
     this.current = current;
     this.clock = clock;
   }
 
-  public Evidence evidence() {
+  public HealthEvidence evidence() {
     long nowMs = clock.getAsLong();
-    return new Evidence(
+    return new HealthEvidence(
         nowMs,
         store.firstWindowMs(),
         current.getAsBoolean(),
         cluster.kafka(),
         cluster.members(nowMs),
-        store.held(firstQuery(), nowMs - Cluster.TIMELINE_MS).stream().map(Health::of).toList(),
+        store.held(firstQuery(), nowMs - ClusterState.TIMELINE_MS).stream()
+            .map(Health::of)
+            .toList(),
         cluster.deadLetters().recent(nowMs),
         store.job().queries().stream().anyMatch(this::auditAlarm));
   }
 
-  public List<Trouble> troubles(Evidence evidence) {
+  public List<Trouble> troubles(HealthEvidence evidence) {
     return Triage.of(store.job(), evidence);
   }
 
@@ -87,13 +90,13 @@ public final class Health {
 
   private Optional<Long> latestEndMs(Query query) {
     try {
-      return store.ready() ? store.latest(query).map(Window::endMs) : Optional.empty();
+      return store.ready() ? store.latest(query).map(WindowResult::endMs) : Optional.empty();
     } catch (Unanswerable stillReading) {
       return Optional.empty();
     }
   }
 
-  private static WindowHealth of(Window window) {
+  private static WindowHealth of(WindowResult window) {
     return new WindowHealth(
         window.endMs(),
         window.committedMs() - window.endMs(),

@@ -33,7 +33,7 @@ public final class HealthMeters {
   }
 
   public synchronized void update() {
-    Evidence evidence = health.evidence();
+    HealthEvidence evidence = health.evidence();
     Set<Tags> present = new LinkedHashSet<>();
     for (Trouble trouble : health.troubles(evidence)) {
       present.add(tags(trouble.cause(), trouble.severity().label(), trouble.subject()));

@@ -6,10 +6,10 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.fetch.InputLog.Question;
-import dev.weir.engine.InputWatch;
+import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.log.Brokers;
-import dev.weir.engine.log.Offsets;
+import dev.weir.engine.log.BrokerClient;
+import dev.weir.engine.log.OffsetRequests;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -53,8 +53,8 @@ final class InputProbe {
   private final Admin admin;
   private final String topic;
   private final LongSupplier clock;
-  private final Offsets written;
-  private final Offsets readable;
+  private final OffsetRequests written;
+  private final OffsetRequests readable;
   private final Map<Integer, Ends> ends = new TreeMap<>();
   private final Set<Node> asking = new HashSet<>();
 
@@ -62,13 +62,14 @@ final class InputProbe {
   private final AtomicLong lastEventMs = new AtomicLong();
   private volatile String fault;
 
-  InputProbe(KafkaSettings kafka, Admin admin, Brokers brokers, String topic, LongSupplier clock) {
+  InputProbe(
+      KafkaSettings kafka, Admin admin, BrokerClient brokers, String topic, LongSupplier clock) {
     this.kafka = kafka;
     this.admin = admin;
     this.topic = topic;
     this.clock = clock;
-    written = Offsets.ofUncommitted(brokers, topic);
-    readable = new Offsets(brokers, topic);
+    written = OffsetRequests.ofUncommitted(brokers, topic);
+    readable = new OffsetRequests(brokers, topic);
   }
 
   String topic() {
@@ -106,7 +107,7 @@ final class InputProbe {
             .whenComplete(
                 (config, failure) -> {
                   if (config != null) {
-                    fault = InputWatch.faultOf(config, topic, kafka).orElse("");
+                    fault = InputSettingsWatcher.faultOf(config, topic, kafka).orElse("");
                   } else if (failure instanceof UnknownTopicOrPartitionException) {
                     fault =
                         "Topic %s does not exist. Create it again, with message.timestamp.type=LogAppendTime."

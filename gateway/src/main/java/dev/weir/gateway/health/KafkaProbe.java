@@ -1,8 +1,8 @@
 package dev.weir.gateway.health;
 
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.log.Brokers;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.BrokerClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ public final class KafkaProbe implements AutoCloseable {
     }
   }
 
-  private final Brokers brokers;
+  private final BrokerClient brokers;
   private final Admin admin;
   private final LongSupplier clock;
   private final List<String> topics = new ArrayList<>();
@@ -55,19 +55,19 @@ public final class KafkaProbe implements AutoCloseable {
   private long lastStuckMs;
 
   public KafkaProbe(
-      KafkaSettings kafka, Topics own, Optional<String> inputTopic, LongSupplier clock) {
+      KafkaSettings kafka, TopicNames own, Optional<String> inputTopic, LongSupplier clock) {
     this.clock = clock;
     // Not the clock topic, which keeps a partition for each broker that the cluster has ever had.
     topics.addAll(List.of(own.results(), own.partials(), own.ledger(), own.status()));
     inputTopic.ifPresent(topics::add);
-    brokers = new Brokers(kafka, own.results());
+    brokers = new BrokerClient(kafka, own.results());
     admin = kafka.admin();
     input = inputTopic.map(topic -> new InputProbe(kafka, admin, brokers, topic, clock));
     topics.forEach(brokers::partitionsOf);
   }
 
   /** One look, for a command. It takes a moment, or a few seconds if a broker is silent. */
-  public static KafkaState look(KafkaSettings kafka, Topics own, Optional<String> inputTopic) {
+  public static KafkaState look(KafkaSettings kafka, TopicNames own, Optional<String> inputTopic) {
     try (KafkaProbe probe = new KafkaProbe(kafka, own, inputTopic, System::currentTimeMillis)) {
       while (probe.contacts.isEmpty() && probe.rounds < MOST_SILENT_ROUNDS) {
         probe.step();

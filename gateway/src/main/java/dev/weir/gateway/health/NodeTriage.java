@@ -1,13 +1,13 @@
 package dev.weir.gateway.health;
 
-import static dev.weir.gateway.health.Phrases.clock;
-import static dev.weir.gateway.health.Phrases.cpus;
-import static dev.weir.gateway.health.Phrases.duration;
-import static dev.weir.gateway.health.Phrases.named;
-import static dev.weir.gateway.health.Phrases.percent;
+import static dev.weir.gateway.health.TroubleWording.clock;
+import static dev.weir.gateway.health.TroubleWording.cpus;
+import static dev.weir.gateway.health.TroubleWording.duration;
+import static dev.weir.gateway.health.TroubleWording.named;
+import static dev.weir.gateway.health.TroubleWording.percent;
 
 import dev.weir.engine.NodeStatus;
-import dev.weir.gateway.health.Cluster.Member;
+import dev.weir.gateway.health.ClusterState.Member;
 import dev.weir.gateway.health.Trouble.Cause;
 import dev.weir.gateway.health.Trouble.Severity;
 import java.util.ArrayList;
@@ -71,7 +71,7 @@ final class NodeTriage {
 
   private static Optional<Trouble> slowness(Member node) {
     NodeStatus status = node.status();
-    if (node.recent().size() < Cluster.RECENT_REPORTS || status.partitions().isEmpty()) {
+    if (node.recent().size() < ClusterState.RECENT_REPORTS || status.partitions().isEmpty()) {
       return Optional.empty();
     }
     boolean behind = node.recent().stream().allMatch(each -> each.backlogMs() > FAR_BEHIND_MS);
@@ -112,7 +112,7 @@ final class NodeTriage {
     long lastMs = lost.stream().mapToLong(node -> node.status().timeMs()).max().orElseThrow();
     return "The last report from %s came at %s, %s ago."
         .formatted(
-            Phrases.list(lost.stream().map(NodeTriage::located).toList()),
+            TroubleWording.list(lost.stream().map(NodeTriage::located).toList()),
             clock(lastMs),
             duration(nowMs - lastMs));
   }

@@ -1,11 +1,11 @@
 package dev.weir.gateway.health;
 
-import static dev.weir.gateway.health.Phrases.clock;
-import static dev.weir.gateway.health.Phrases.duration;
-import static dev.weir.gateway.health.Phrases.list;
-import static dev.weir.gateway.health.Phrases.named;
-import static dev.weir.gateway.health.Phrases.percent;
-import static dev.weir.gateway.health.Phrases.whole;
+import static dev.weir.gateway.health.TroubleWording.clock;
+import static dev.weir.gateway.health.TroubleWording.duration;
+import static dev.weir.gateway.health.TroubleWording.list;
+import static dev.weir.gateway.health.TroubleWording.named;
+import static dev.weir.gateway.health.TroubleWording.percent;
+import static dev.weir.gateway.health.TroubleWording.whole;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -38,18 +38,18 @@ public final class Triage {
   private static final long DELIVERY_MS = 1000;
 
   private final Job job;
-  private final Evidence evidence;
+  private final HealthEvidence evidence;
   private final long nowMs;
   private final List<Trouble> troubles = new ArrayList<>();
 
-  private Triage(Job job, Evidence evidence) {
+  private Triage(Job job, HealthEvidence evidence) {
     this.job = job;
     this.evidence = evidence;
     nowMs = evidence.nowMs();
   }
 
   /** The headline comes first: the worst fault, ahead of what it does to results. */
-  public static List<Trouble> of(Job job, Evidence evidence) {
+  public static List<Trouble> of(Job job, HealthEvidence evidence) {
     return new Triage(job, evidence).all();
   }
 
@@ -260,7 +260,7 @@ public final class Triage {
   }
 
   private void checkOverload(KafkaState.Input input) {
-    List<Cluster.Member> live = evidence.nodes().stream().filter(n -> !n.silent()).toList();
+    List<ClusterState.Member> live = evidence.nodes().stream().filter(n -> !n.silent()).toList();
     double rate = live.stream().mapToDouble(node -> node.status().eventsPerSecond()).sum();
     double read =
         live.stream().mapToDouble(node -> node.readShare() * node.status().eventsPerSecond()).sum();
@@ -273,7 +273,9 @@ public final class Triage {
     StringBuilder detail = new StringBuilder("Input is %s events a second".formatted(whole(rate)));
     long[] counts = evidence.windows().stream().mapToLong(WindowHealth::events).sorted().toArray();
     double usual =
-        counts.length == 0 ? 0 : 1e3 * (double) counts[counts.length / 2] / (double) job.windowMs();
+        counts.length == 0
+            ? 0
+            : 1e3 * (double) counts[counts.length / 2] / (double) job.windowLengthMs();
     if (usual > 0 && rate > 1.5 * usual) {
       detail.append(", up from about ").append(whole(usual));
     }
@@ -310,7 +312,7 @@ public final class Triage {
   private void checkResults(String advice) {
     Optional<WindowHealth> latest = latest();
     long lastEndMs = latest.map(WindowHealth::windowEnd).orElse(evidence.firstWindowMs());
-    long dueMs = lastEndMs + job.windowMs() + job.deadlineMs();
+    long dueMs = lastEndMs + job.windowLengthMs() + job.deadlineMs();
     if (nowMs > dueMs + DELIVERY_MS) {
       String detail =
           latest.isEmpty()

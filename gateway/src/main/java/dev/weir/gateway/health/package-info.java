@@ -1,6 +1,6 @@
 /**
  * Works out what is wrong with a job, for whoever is on call. {@link
- * dev.weir.gateway.health.Triage} turns {@link dev.weir.gateway.health.Evidence} into {@link
+ * dev.weir.gateway.health.Triage} turns {@link dev.weir.gateway.health.HealthEvidence} into {@link
  * dev.weir.gateway.health.Trouble}s, and the dashboard, the metrics and {@code weir status} all
  * show those, so they cannot disagree.
  */

@@ -2,7 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.ResultStore;
 import java.util.Currency;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -11,7 +11,10 @@ import org.eclipse.jetty.server.Request;
 
 /** The paths under /api. openapi.json describes them. */
 record Api(
-    Source source, Streams streams, Optional<DemoControl> demo, Optional<Currency> currency) {
+    ApiDataSource source,
+    EventStreams streams,
+    Optional<DemoControl> demo,
+    Optional<Currency> currency) {
 
   private static final int TOTAL_BYTES = 300;
   private static final Pattern QUERY =
@@ -23,7 +26,7 @@ record Api(
     Matcher button = BUTTON.matcher(path);
     if (button.matches() && demo.isPresent()) {
       Router.requireMethod(request, "POST");
-      Guard.requireOperator(access);
+      Authenticator.requireOperator(access);
       return Reply.json(demo.get().press(button.group(1), request));
     }
     Matcher question = QUERY.matcher(path);
@@ -33,20 +36,20 @@ record Api(
     }
     if (path.equals("/api/job")) {
       Router.requireMethod(request, "GET");
-      return Reply.json(Overviews.job(source.store(), access, demo.isPresent(), currency));
+      return Reply.json(JobAndClusterViews.job(source.store(), access, demo.isPresent(), currency));
     }
     if (path.equals("/api/cluster")) {
       Router.requireMethod(request, "GET");
-      Guard.requireOperator(access);
-      return Reply.json(Overviews.cluster(source, new Params(request)));
+      Authenticator.requireOperator(access);
+      return Reply.json(JobAndClusterViews.cluster(source, new QueryParameters(request)));
     }
     throw Router.noSuchPath();
   }
 
   private Reply results(String queryName, String question, Request request, Access access) {
     Query query = query(queryName);
-    Params params = new Params(request);
-    Store store = store();
+    QueryParameters params = new QueryParameters(request);
+    ResultStore store = store();
     ResultsApi results = new ResultsApi(store, params, access, source.clock().getAsLong());
     return switch (question) {
       case "latest" -> Reply.of(results.latest(query));
@@ -60,7 +63,7 @@ record Api(
         yield exchange -> streams.subscribe(view, exchange);
       }
       default -> {
-        Selection selection = Selection.take(store.job(), query, params, access);
+        GroupSelection selection = GroupSelection.take(store.job(), query, params, access);
         yield exchange -> streams.subscribe(selection, exchange);
       }
     };
@@ -73,13 +76,13 @@ record Api(
         .findFirst()
         .orElseThrow(
             () ->
-                Problem.notFound(
+                ApiError.notFound(
                     "Choose a query from: " + queries.stream().map(Query::name).toList() + "."));
   }
 
-  private Store store() {
+  private ResultStore store() {
     if (!source.current().getAsBoolean()) {
-      throw Source.behind();
+      throw ApiDataSource.behind();
     }
     return source.store();
   }

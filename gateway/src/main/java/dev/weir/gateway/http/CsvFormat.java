@@ -4,11 +4,11 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
-import dev.weir.gateway.store.Group;
-import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.Rows;
+import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.Total;
-import dev.weir.gateway.store.Window;
+import dev.weir.gateway.store.WindowResult;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -25,7 +25,7 @@ public final class CsvFormat {
 
   private final List<Field> fields;
   private final List<Measure> measures;
-  private final Body body = new Body("text/csv;charset=utf-8");
+  private final ChunkedBody body = new ChunkedBody("text/csv;charset=utf-8");
 
   private CsvFormat(List<Field> fields, List<Measure> measures) {
     this.fields = fields;
@@ -39,11 +39,11 @@ public final class CsvFormat {
     body.then(out -> out.writeRaw(header.toString()));
   }
 
-  static Body windows(List<Window> windows, Selection selection) {
+  static ChunkedBody windows(List<WindowResult> windows, GroupSelection selection) {
     CsvFormat csv = new CsvFormat(selection.fields(), selection.query().measures());
-    for (Window window : windows) {
+    for (WindowResult window : windows) {
       boolean late = window.late();
-      for (Result result : window.shards()) {
+      for (ShardResult result : window.shards()) {
         Rows rows = result.rows();
         int[] picked = rows.select(selection.filter());
         csv.body.then(
@@ -60,9 +60,9 @@ public final class CsvFormat {
     return csv.body;
   }
 
-  static Body totals(Totals totals) {
+  static ChunkedBody totals(TotalsResponse totals) {
     CsvFormat csv = new CsvFormat(totals.by(), totals.measures());
-    Range range = totals.range();
+    WindowRange range = totals.range();
     return csv.body.then(
         totals.rows().size(),
         (out, index) -> {
@@ -78,7 +78,7 @@ public final class CsvFormat {
         });
   }
 
-  private StringJoiner start(long fromMs, long toMs, Group group) {
+  private StringJoiner start(long fromMs, long toMs, GroupValues group) {
     StringJoiner line = newLine();
     line.add(Instant.ofEpochMilli(fromMs).toString()).add(Instant.ofEpochMilli(toMs).toString());
     for (int position = 0; position < fields.size(); position++) {

@@ -6,12 +6,12 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.Audit;
-import dev.weir.gateway.store.Group;
+import dev.weir.gateway.store.CoverageAudit;
+import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.RunningTotals;
-import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Total;
-import dev.weir.gateway.store.Totalling;
+import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowCounts;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -27,12 +27,16 @@ interface DashboardSummary {
   /** The whole event. Any thread may ask. */
   ByteBuffer eventFor(DashboardView view);
 
-  static DashboardSummary refusing(Problem why) {
+  static DashboardSummary refusing(ApiError why) {
     return view -> Subscriber.event("summary", why).nextChunk();
   }
 
   static DashboardSummary of(
-      Store store, Query query, Range range, RunningTotals running, Audit audit) {
+      ResultStore store,
+      Query query,
+      WindowRange range,
+      RunningTotals running,
+      CoverageAudit audit) {
     return new Ranking(store, query, range, running, audit);
   }
 
@@ -45,20 +49,25 @@ interface DashboardSummary {
     private final List<Measure> measures;
     private final WindowCounts counts;
     private final List<Total> totals;
-    private final Map<Group, Integer> ranks = new HashMap<>();
+    private final Map<GroupValues, Integer> ranks = new HashMap<>();
     private final byte[] heading;
     private final byte[] withoutRows;
     private final byte[][] rows;
 
-    private Ranking(Store store, Query query, Range range, RunningTotals running, Audit audit) {
+    private Ranking(
+        ResultStore store,
+        Query query,
+        WindowRange range,
+        RunningTotals running,
+        CoverageAudit audit) {
       Job job = store.job();
-      by = Selection.fields(job, query).stream().limit(1).toList();
-      measures = new Totalling(job, query).measures();
+      by = GroupSelection.fields(job, query).stream().limit(1).toList();
+      measures = new TotalsRules(job, query).measures();
       counts = running.counts();
       totals = running.totals().stream().sorted(ResultsApi.LARGEST_FIRST).toList();
       totals.forEach(total -> ranks.put(total.group(), ranks.size()));
       rows = new byte[totals.size()][];
-      withoutRows = render(List.of(), running.withoutRows(new Group()));
+      withoutRows = render(List.of(), running.withoutRows(new GroupValues()));
       heading =
           bytes(
               out ->
@@ -94,7 +103,7 @@ interface DashboardSummary {
         return IntStream.range(0, Math.min(totals.size(), MOST_LEADERS)).toArray();
       }
       return granted.get().stream()
-          .map(value -> ranks.get(new Group(value)))
+          .map(value -> ranks.get(new GroupValues(value)))
           .filter(Objects::nonNull)
           .mapToInt(Integer::intValue)
           .sorted()
@@ -112,8 +121,8 @@ interface DashboardSummary {
       return bytes(out -> JsonFormat.totalRow(out, fields, measures, total, counts));
     }
 
-    private static byte[] bytes(Body.Piece piece) {
-      return Body.json(piece).nextChunk().array();
+    private static byte[] bytes(ChunkedBody.Piece piece) {
+      return ChunkedBody.json(piece).nextChunk().array();
     }
   }
 }

@@ -3,8 +3,8 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.store.Filter;
-import dev.weir.gateway.store.Group;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupValues;
 import java.util.Collections;
 import java.util.Optional;
 
@@ -15,39 +15,40 @@ import java.util.Optional;
  * @param covered every group that the token may see
  * @param pick the value, as a group of one field; of none if the query has no group fields
  */
-record DashboardView(Selection covered, Group pick, Range.Asked period) {
+record DashboardView(GroupSelection covered, GroupValues pick, WindowRange.Asked period) {
 
   private static final long QUARTER_HOUR_MS = 15 * 60_000;
 
-  static DashboardView take(Job job, Query query, Params params, Access access) {
+  static DashboardView take(Job job, Query query, QueryParameters params, Access access) {
     Optional<String> pick = params.one("pick");
-    Range.Asked period = Range.Asked.takeLast(params).orToday();
+    WindowRange.Asked period = WindowRange.Asked.takeLast(params).orToday();
     params.rejectRest();
-    Selection covered = Selection.take(job, query, params, access);
+    GroupSelection covered = GroupSelection.take(job, query, params, access);
     if (pick.isPresent() == covered.fields().isEmpty()) {
-      throw Problem.badRequest("Give 'pick' a value of the first group field, if there is one.");
+      throw ApiError.badRequest("Give 'pick' a value of the first group field, if there is one.");
     }
     if (pick.isEmpty()) {
-      return new DashboardView(covered, new Group(), period);
+      return new DashboardView(covered, new GroupValues(), period);
     }
     if (covered.filter().allowedAt(0).filter(own -> !own.contains(pick.get())).isPresent()) {
-      throw Problem.forbidden("Your token does not cover that. Pick one that it does.");
+      throw ApiError.forbidden("Your token does not cover that. Pick one that it does.");
     }
-    return new DashboardView(covered, new Group(pick.get().isEmpty() ? null : pick.get()), period);
+    return new DashboardView(
+        covered, new GroupValues(pick.get().isEmpty() ? null : pick.get()), period);
   }
 
   /** The rows that its stream carries. */
-  Selection picked() {
+  GroupSelection picked() {
     if (pick.size() == 0) {
       return covered;
     }
-    Filter filter = covered.filter().and(0, Collections.singleton(pick.value(0)));
-    return new Selection(covered.query(), covered.fields(), filter, covered.access());
+    GroupFilter filter = covered.filter().and(0, Collections.singleton(pick.value(0)));
+    return new GroupSelection(covered.query(), covered.fields(), filter, covered.access());
   }
 
   /** The token's limits on all but the first field. Most tokens have none, and share their sums. */
-  Filter otherLimits() {
-    Filter limits = Filter.ALL;
+  GroupFilter otherLimits() {
+    GroupFilter limits = GroupFilter.ALL;
     for (int position = 1; position < covered.fields().size(); position++) {
       var allowed = covered.filter().allowedAt(position);
       limits = allowed.isPresent() ? limits.and(position, allowed.get()) : limits;
@@ -56,16 +57,16 @@ record DashboardView(Selection covered, Group pick, Range.Asked period) {
   }
 
   /** The period, begun on a quarter of an hour, so that its start seldom moves and is shared. */
-  Range range(Job job, long firstWindowMs, long toMs) {
-    Range asked = period.within(firstWindowMs, toMs, job.windowMs());
+  WindowRange range(Job job, long firstWindowMs, long toMs) {
+    WindowRange asked = period.within(firstWindowMs, toMs, job.windowLengthMs());
     if (asked.clipped()) {
       return asked;
     }
     // A window that straddles a quarter of an hour belongs to the one in which it starts.
-    long quarters = (asked.fromMs() - job.windowMs()) / QUARTER_HOUR_MS + 1;
-    long lastQuarters = (toMs - job.windowMs()) / QUARTER_HOUR_MS;
+    long quarters = (asked.fromMs() - job.windowLengthMs()) / QUARTER_HOUR_MS + 1;
+    long lastQuarters = (toMs - job.windowLengthMs()) / QUARTER_HOUR_MS;
     long startMs = Math.min(quarters, lastQuarters) * QUARTER_HOUR_MS;
-    return new Range(
-        Math.max(firstWindowMs, job.windowOf(startMs + job.windowMs() - 1)), toMs, false);
+    return new WindowRange(
+        Math.max(firstWindowMs, job.windowOf(startMs + job.windowLengthMs() - 1)), toMs, false);
   }
 }

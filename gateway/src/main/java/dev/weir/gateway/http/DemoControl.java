@@ -17,7 +17,7 @@ record DemoControl(URI address) {
   record Done(String message) {}
 
   Done press(String button, Request request) {
-    Guard.requireOwnPage(request);
+    Authenticator.requireOwnPage(request);
     try {
       URI target = URI.create(address.toString().replaceFirst("/*$", "/") + button);
       HttpURLConnection connection = (HttpURLConnection) target.toURL().openConnection();
@@ -25,11 +25,11 @@ record DemoControl(URI address) {
       connection.setConnectTimeout(TIMEOUT_MS);
       connection.setReadTimeout(TIMEOUT_MS);
       if (connection.getResponseCode() >= 300) {
-        throw new Problem(409, "refused", text(connection.getErrorStream(), "The demo refused."));
+        throw new ApiError(409, "refused", text(connection.getErrorStream(), "The demo refused."));
       }
       return new Done(text(connection.getInputStream(), "Done."));
     } catch (IOException e) {
-      throw new Problem(502, "demo_unreachable", "The demo does not answer. Is it still running?");
+      throw new ApiError(502, "demo_unreachable", "The demo does not answer. Is it still running?");
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.store.Cursor;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
 import java.util.regex.Pattern;
 
 /** A cursor as a client sees it. It names its job, whose offsets mean nothing in another's log. */
@@ -11,26 +11,26 @@ final class EventId {
 
   private EventId() {}
 
-  static String of(Store store, Cursor cursor) {
+  static String of(ResultStore store, ResultsCursor cursor) {
     return prefix(store) + cursor;
   }
 
-  static Cursor parse(Store store, String id) {
+  static ResultsCursor parse(ResultStore store, String id) {
     String advice = " Send an id from this stream, or none to begin at the latest window.";
     if (!FORM.matcher(id).matches()) {
-      throw Problem.badRequest("Last-Event-ID is not an event id." + advice);
+      throw ApiError.badRequest("Last-Event-ID is not an event id." + advice);
     }
     if (!id.startsWith(prefix(store))) {
-      throw new Problem(410, "too_old", "Last-Event-ID comes from another job." + advice);
+      throw new ApiError(410, "too_old", "Last-Event-ID comes from another job." + advice);
     }
     try {
-      return Cursor.parse(id.substring(prefix(store).length()), store.shards());
+      return ResultsCursor.parse(id.substring(prefix(store).length()), store.shards());
     } catch (IllegalArgumentException e) {
-      throw Problem.badRequest("Last-Event-ID has been altered." + advice);
+      throw ApiError.badRequest("Last-Event-ID has been altered." + advice);
     }
   }
 
-  private static String prefix(Store store) {
+  private static String prefix(ResultStore store) {
     return Long.toString(store.firstWindowMs(), Character.MAX_RADIX) + ":";
   }
 }

@@ -18,7 +18,11 @@ import org.slf4j.LoggerFactory;
  * @param caller the holder of the request's token or, until that is known, its address
  */
 record Exchange(
-    Response response, Callback done, Object caller, Connections connections, Workers workers) {
+    Response response,
+    Callback done,
+    Object caller,
+    ConnectionLimiter connections,
+    RequestWorkers workers) {
 
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
@@ -27,7 +31,7 @@ record Exchange(
   }
 
   Connection connection() {
-    return Connections.of(response.getRequest());
+    return ConnectionLimiter.of(response.getRequest());
   }
 
   /** Makes this the connection's last answer. */
@@ -56,7 +60,7 @@ record Exchange(
   }
 
   /** The same on other threads. */
-  void later(Workers others, Runnable work, Runnable refusal) {
+  void later(RequestWorkers others, Runnable work, Runnable refusal) {
     Runnable guarded =
         () -> {
           try {
@@ -78,7 +82,7 @@ record Exchange(
   }
 
   /** Sends a body a chunk at a time, and lets other callers have a turn between chunks. */
-  void send(Body body) {
+  void send(ChunkedBody body) {
     ByteBuffer chunk = body.nextChunk();
     if (body.finished()) {
       finish(chunk);

@@ -7,15 +7,15 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.gateway.store.Audit;
 import dev.weir.gateway.store.Bound;
-import dev.weir.gateway.store.Group;
-import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.CoverageAudit;
+import dev.weir.gateway.store.CumulativeSeries;
+import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.Rows;
-import dev.weir.gateway.store.Series;
+import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.Total;
-import dev.weir.gateway.store.Window;
 import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.WindowResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -32,7 +32,7 @@ final class JsonFormat {
 
   private JsonFormat() {}
 
-  static Body window(Body body, Window window, Selection selection) {
+  static ChunkedBody window(ChunkedBody body, WindowResult window, GroupSelection selection) {
     Query query = window.query();
     boolean late = window.late();
     body.then(
@@ -41,7 +41,7 @@ final class JsonFormat {
           heading(out, window, late, selection.access().operator());
           out.writeArrayFieldStart("rows");
         });
-    for (Result result : window.shards()) {
+    for (ShardResult result : window.shards()) {
       Rows rows = result.rows();
       int[] picked = rows.select(selection.filter());
       body.then(
@@ -59,9 +59,10 @@ final class JsonFormat {
     return body.then(JsonFormat::endList);
   }
 
-  static Body history(List<Window> windows, Range range, long missing, Selection selection) {
-    Body body =
-        Body.json(
+  static ChunkedBody history(
+      List<WindowResult> windows, WindowRange range, long missing, GroupSelection selection) {
+    ChunkedBody body =
+        ChunkedBody.json(
             out -> {
               out.writeStartObject();
               range(out, selection.query(), range);
@@ -72,8 +73,8 @@ final class JsonFormat {
     return body.then(JsonFormat::endList);
   }
 
-  static Body totals(Totals totals) {
-    return Body.json(
+  static ChunkedBody totals(TotalsResponse totals) {
+    return ChunkedBody.json(
             out -> {
               out.writeStartObject();
               range(out, totals.query(), totals.range());
@@ -105,9 +106,9 @@ final class JsonFormat {
   static void summaryHeading(
       JsonGenerator out,
       Query query,
-      Range range,
+      WindowRange range,
       WindowCounts counts,
-      Audit audit,
+      CoverageAudit audit,
       Optional<Long> exactByMs)
       throws IOException {
     out.writeStartObject();
@@ -121,9 +122,13 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  static Body cumulative(
-      Query query, Range range, long stepMs, List<Measure> measures, List<Series.Point> points) {
-    return Body.json(
+  static ChunkedBody cumulative(
+      Query query,
+      WindowRange range,
+      long stepMs,
+      List<Measure> measures,
+      List<CumulativeSeries.Point> points) {
+    return ChunkedBody.json(
             out -> {
               out.writeStartObject();
               range(out, query, range);
@@ -135,7 +140,7 @@ final class JsonFormat {
         .then(
             points.size(),
             (out, index) -> {
-              Series.Point point = points.get(index);
+              CumulativeSeries.Point point = points.get(index);
               out.writeStartObject();
               out.writeNumberField("to", point.toMs());
               total(out, measures, point.total(), point.counts());
@@ -144,11 +149,11 @@ final class JsonFormat {
         .then(JsonFormat::endList);
   }
 
-  static Body audit(Query query, Range range, Audit audit) {
-    return Body.json(out -> audit(out, query, range, audit));
+  static ChunkedBody audit(Query query, WindowRange range, CoverageAudit audit) {
+    return ChunkedBody.json(out -> audit(out, query, range, audit));
   }
 
-  private static void audit(JsonGenerator out, Query query, Range range, Audit audit)
+  private static void audit(JsonGenerator out, Query query, WindowRange range, CoverageAudit audit)
       throws IOException {
     out.writeStartObject();
     range(out, query, range);
@@ -168,7 +173,9 @@ final class JsonFormat {
   }
 
   private static void scores(
-      JsonGenerator out, String name, Map<String, Map<Audit.Slice, Audit.Score>> byMeasure)
+      JsonGenerator out,
+      String name,
+      Map<String, Map<CoverageAudit.Slice, CoverageAudit.Score>> byMeasure)
       throws IOException {
     out.writeObjectFieldStart(name);
     for (var measure : byMeasure.entrySet()) {
@@ -183,7 +190,7 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void score(JsonGenerator out, Audit.Score score) throws IOException {
+  private static void score(JsonGenerator out, CoverageAudit.Score score) throws IOException {
     out.writeFieldName("checked");
     out.writeNumber(digits(score.checked()));
     out.writeFieldName("held");
@@ -225,8 +232,8 @@ final class JsonFormat {
     return basis.name().toLowerCase(Locale.ROOT);
   }
 
-  private static void heading(JsonGenerator out, Window window, boolean late, boolean operator)
-      throws IOException {
+  private static void heading(
+      JsonGenerator out, WindowResult window, boolean late, boolean operator) throws IOException {
     out.writeStringField("query", window.query().name());
     out.writeNumberField("window_start", window.startMs());
     out.writeNumberField("window_end", window.endMs());
@@ -248,14 +255,15 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void range(JsonGenerator out, Query query, Range range) throws IOException {
+  private static void range(JsonGenerator out, Query query, WindowRange range) throws IOException {
     out.writeStringField("query", query.name());
     out.writeNumberField("from", range.fromMs());
     out.writeNumberField("to", range.toMs());
     out.writeBooleanField("clipped", range.clipped());
   }
 
-  private static void group(JsonGenerator out, List<Field> fields, Group group) throws IOException {
+  private static void group(JsonGenerator out, List<Field> fields, GroupValues group)
+      throws IOException {
     out.writeObjectFieldStart("group");
     for (int position = 0; position < fields.size(); position++) {
       String value = group.value(position);

@@ -23,7 +23,7 @@ public final class MonitoringPort {
   private MonitoringPort() {}
 
   /** Starts to listen, and passes the router what it may answer. */
-  public static Listener open(InetAddress address, int port, Router router) {
+  public static HttpListener open(InetAddress address, int port, Router router) {
     Handler handler =
         new Handler.Abstract() {
           @Override
@@ -32,14 +32,14 @@ public final class MonitoringPort {
               request.setAttribute(MARK, true);
               return router.handle(request, response, done);
             }
-            Problem refusal =
-                Problem.notFound("This port has only /healthz, /readyz and /metrics.");
+            ApiError refusal =
+                ApiError.notFound("This port has only /healthz, /readyz and /metrics.");
             response.write(true, refusal.describeIn(response), done);
             return true;
           }
         };
-    Connections own = new Connections(new SimpleMeterRegistry());
-    return new Listener(
+    ConnectionLimiter own = new ConnectionLimiter(new SimpleMeterRegistry());
+    return new HttpListener(
         address, OptionalInt.of(port), Optional.empty(), handler, own, "--monitoring-port");
   }
 

@@ -1,6 +1,6 @@
 package dev.weir.gateway.http;
 
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpHeader;
 
@@ -17,10 +17,10 @@ interface Reply {
   }
 
   static Reply json(Object value) {
-    return of(Body.JSON, Json.write(value));
+    return of(ChunkedBody.JSON, JsonRecords.write(value));
   }
 
-  static Reply of(Body body) {
+  static Reply of(ChunkedBody body) {
     return exchange -> {
       exchange.response().getHeaders().put(HttpHeader.CONTENT_TYPE, body.contentType());
       exchange.send(body);

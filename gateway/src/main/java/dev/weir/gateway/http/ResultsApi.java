@@ -5,14 +5,14 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.store.Breakdown;
-import dev.weir.gateway.store.Group;
-import dev.weir.gateway.store.Series;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.BreakdownTotals;
+import dev.weir.gateway.store.CumulativeSeries;
+import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.Total;
-import dev.weir.gateway.store.Totalling;
-import dev.weir.gateway.store.Window;
+import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.WindowResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,13 +31,13 @@ final class ResultsApi {
   static final Comparator<Total> LARGEST_FIRST =
       Comparator.<Total>comparingDouble(ResultsApi::size).reversed().thenComparing(Total::group);
 
-  private final Store store;
+  private final ResultStore store;
   private final Job job;
-  private final Params params;
+  private final QueryParameters params;
   private final Access access;
   private final long nowMs;
 
-  ResultsApi(Store store, Params params, Access access, long nowMs) {
+  ResultsApi(ResultStore store, QueryParameters params, Access access, long nowMs) {
     this.nowMs = nowMs;
     this.store = store;
     this.job = store.job();
@@ -45,26 +45,26 @@ final class ResultsApi {
     this.access = access;
   }
 
-  Body latest(Query query) {
+  ChunkedBody latest(Query query) {
     boolean csv = wantsCsv();
-    Selection selection = Selection.take(job, query, params, access);
-    Window window = latestWindow(query);
+    GroupSelection selection = GroupSelection.take(job, query, params, access);
+    WindowResult window = latestWindow(query);
     return csv
         ? CsvFormat.windows(List.of(window), selection)
-        : JsonFormat.window(new Body(Body.JSON), window, selection);
+        : JsonFormat.window(new ChunkedBody(ChunkedBody.JSON), window, selection);
   }
 
-  Body history(Query query) {
+  ChunkedBody history(Query query) {
     boolean csv = wantsCsv();
-    Range.Asked asked = Range.Asked.take(params);
-    Selection selection = Selection.take(job, query, params, access);
-    Range range = resolve(asked, query);
-    List<Window> windows = store.windows(query, range.fromMs(), range.toMs());
+    WindowRange.Asked asked = WindowRange.Asked.take(params);
+    GroupSelection selection = GroupSelection.take(job, query, params, access);
+    WindowRange range = resolve(asked, query);
+    List<WindowResult> windows = store.windows(query, range.fromMs(), range.toMs());
     long rows = 0;
-    for (Window window : windows) {
+    for (WindowResult window : windows) {
       rows += window.sum(result -> result.rows().select(selection.filter()).length);
       if (rows > MOST_HISTORY_ROWS) {
-        throw Problem.badRequest(
+        throw ApiError.badRequest(
             "That is over %d rows. Filter by a group field, shorten the range, or ask for totals."
                 .formatted(MOST_HISTORY_ROWS));
       }
@@ -74,25 +74,26 @@ final class ResultsApi {
         : JsonFormat.history(windows, range, windowsIn(range) - windows.size(), selection);
   }
 
-  Body totals(Query query) {
+  ChunkedBody totals(Query query) {
     return totals(query, takeBy());
   }
 
   /** Totals from whichever query of the job splits this one's groups by the fields asked for. */
-  Body breakdown(Query query) {
+  ChunkedBody breakdown(Query query) {
     List<String> by = takeBy();
     List<String> needed = new ArrayList<>(by);
-    Selection.names(job, query).stream().filter(params::hasField).forEach(needed::add);
+    GroupSelection.names(job, query).stream().filter(params::hasField).forEach(needed::add);
     List<Query> sources = breakdowns(job, query, access);
     for (Query source : sources) {
-      if (!by.isEmpty() && Selection.names(job, source).containsAll(needed)) {
+      if (!by.isEmpty() && GroupSelection.names(job, source).containsAll(needed)) {
         return totals(source, by);
       }
     }
     if (!access.reader()) {
-      throw Problem.forbidden("Your token grants no groups. Ask for one with a weir_groups claim.");
+      throw ApiError.forbidden(
+          "Your token grants no groups. Ask for one with a weir_groups claim.");
     }
-    throw Problem.badRequest(adviceOnBreakdowns(sources));
+    throw ApiError.badRequest(adviceOnBreakdowns(sources));
   }
 
   private String adviceOnBreakdowns(List<Query> sources) {
@@ -100,7 +101,7 @@ final class ResultsApi {
       return "This query has no breakdown. Add a query to the job that groups by one more field.";
     }
     return sources.stream()
-        .map(source -> String.join(", ", Selection.names(job, source)))
+        .map(source -> String.join(", ", GroupSelection.names(job, source)))
         .collect(
             Collectors.joining(
                 "; or ", "Give 'by', and take it and any filters from among: ", "."));
@@ -111,34 +112,34 @@ final class ResultsApi {
     return job.queries().stream()
         .filter(other -> other.where().equals(query.where()))
         .filter(other -> !query.groupBy().containsAll(other.groupBy()))
-        .filter(other -> Selection.mayRead(job, other, access))
+        .filter(other -> GroupSelection.mayRead(job, other, access))
         .toList();
   }
 
-  private Body totals(Query query, List<String> by) {
+  private ChunkedBody totals(Query query, List<String> by) {
     boolean csv = wantsCsv();
-    Range.Asked asked = Range.Asked.take(params);
+    WindowRange.Asked asked = WindowRange.Asked.take(params);
     int top = params.count("top", MOST_TOTALS);
     Optional<String> sort = params.one("sort");
     String search = params.one("search").orElse("").toLowerCase(Locale.ROOT);
-    Selection selection = Selection.take(job, query, params, access);
-    List<String> names = Selection.names(job, query);
+    GroupSelection selection = GroupSelection.take(job, query, params, access);
+    List<String> names = GroupSelection.names(job, query);
     if (!names.containsAll(by)) {
-      throw Problem.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
+      throw ApiError.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
     }
     List<Measure> measures = totalled(query);
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
     Comparator<Total> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
-    Range range = resolve(asked, query);
+    WindowRange range = resolve(asked, query);
     Sum sum = add(selection, range, positions);
     List<Total> all =
         sum.totals.stream()
             .filter(total -> search.isEmpty() || mentions(total.group(), search))
             .sorted(order)
             .toList();
-    Totals totals =
-        new Totals(
+    TotalsResponse totals =
+        new TotalsResponse(
             query,
             range,
             staleMs(asked, range, query),
@@ -151,15 +152,17 @@ final class ResultsApi {
   }
 
   /** How long ago the first window that was asked for, but is not in the range, was due. */
-  private long staleMs(Range.Asked asked, Range range, Query query) {
+  private long staleMs(WindowRange.Asked asked, WindowRange range, Query query) {
     boolean whole = asked.toMs().filter(toMs -> toMs <= range.toMs()).isPresent();
-    return whole ? 0 : Math.max(0, nowMs - (range.toMs() + job.windowMs() + query.deadlineMs()));
+    return whole
+        ? 0
+        : Math.max(0, nowMs - (range.toMs() + job.windowLengthMs() + query.deadlineMs()));
   }
 
   private List<Measure> totalled(Query query) {
-    List<Measure> measures = new Totalling(job, query).measures();
+    List<Measure> measures = new TotalsRules(job, query).measures();
     if (measures.isEmpty()) {
-      throw Problem.badRequest(
+      throw ApiError.badRequest(
           "Ratios cannot be added up, nor can sums that may be negative. Add numerators and"
               + " denominators to the query, and give what they sum a min of 0.");
     }
@@ -167,40 +170,41 @@ final class ResultsApi {
   }
 
   /** A total as it grew over a range. */
-  Body cumulative(Query query) {
-    Range.Asked asked = Range.Asked.take(params);
-    Optional<Long> step = params.one("step").map(text -> Range.durationMs("step", text));
-    Selection selection = Selection.take(job, query, params, access);
-    Range range = resolve(asked, query);
+  ChunkedBody cumulative(Query query) {
+    WindowRange.Asked asked = WindowRange.Asked.take(params);
+    Optional<Long> step = params.one("step").map(text -> WindowRange.durationMs("step", text));
+    GroupSelection selection = GroupSelection.take(job, query, params, access);
+    WindowRange range = resolve(asked, query);
     long lengthMs = range.toMs() - range.fromMs();
-    long stepMs = Math.max(job.windowMs(), step.orElse(lengthMs > 3_600_000 ? 900_000L : 60_000L));
+    long stepMs =
+        Math.max(job.windowLengthMs(), step.orElse(lengthMs > 3_600_000 ? 900_000L : 60_000L));
     if (lengthMs / stepMs > MOST_POINTS) {
-      throw Problem.badRequest(
+      throw ApiError.badRequest(
           "That is over %d points. Lengthen 'step' or shorten the range.".formatted(MOST_POINTS));
     }
-    Series series = store.series(query, range.fromMs(), range.toMs(), stepMs);
+    CumulativeSeries series = store.series(query, range.fromMs(), range.toMs(), stepMs);
     return JsonFormat.cumulative(
         query, range, stepMs, totalled(query), series.cumulative(selection.filter()));
   }
 
   /** It is about all of the query's groups together, and any of its readers may see it. */
-  Body audit(Query query) {
-    Range.Asked asked = Range.Asked.take(params).orToday();
+  ChunkedBody audit(Query query) {
+    WindowRange.Asked asked = WindowRange.Asked.take(params).orToday();
     params.rejectRest();
-    Selection.take(job, query, params, access);
-    Range range = resolve(asked, query);
+    GroupSelection.take(job, query, params, access);
+    WindowRange range = resolve(asked, query);
     return JsonFormat.audit(query, range, store.audit(query, range.fromMs(), range.toMs()));
   }
 
   private record Sum(List<Total> totals, WindowCounts counts) {}
 
-  private Sum add(Selection selection, Range range, int[] by) {
+  private Sum add(GroupSelection selection, WindowRange range, int[] by) {
     Query query = selection.query();
     for (Query whole : job.queries()) {
-      Optional<Breakdown> breakdown = Breakdown.of(job, whole, query);
+      Optional<BreakdownTotals> breakdown = BreakdownTotals.of(job, whole, query);
       if (breakdown.isPresent() && by.length > 0) {
-        List<Breakdown.Pair> pairs =
-            Breakdown.Pair.match(
+        List<BreakdownTotals.Pair> pairs =
+            BreakdownTotals.Pair.match(
                 store.recountedWindows(whole, range.fromMs(), range.toMs()),
                 store.recountedWindows(query, range.fromMs(), range.toMs()));
         int missing = (int) windowsIn(range) - pairs.size();
@@ -231,7 +235,7 @@ final class ResultsApi {
           .thenComparing(Total::group);
     }
     if (!names.contains(name)) {
-      throw Problem.badRequest(
+      throw ApiError.badRequest(
           "Choose 'sort' from 'by' or from: " + String.join(", ", names) + ".");
     }
     // An undefined estimate is NaN, which comes last with either sign.
@@ -241,7 +245,7 @@ final class ResultsApi {
         .thenComparing(Total::group);
   }
 
-  private static boolean mentions(Group group, String lowerCase) {
+  private static boolean mentions(GroupValues group, String lowerCase) {
     return IntStream.range(0, group.size())
         .mapToObj(group::value)
         .anyMatch(value -> value != null && value.toLowerCase(Locale.ROOT).contains(lowerCase));
@@ -258,24 +262,24 @@ final class ResultsApi {
     return switch (params.one("format").orElse("json")) {
       case "json" -> false;
       case "csv" -> true;
-      default -> throw Problem.badRequest("Make 'format' json or csv.");
+      default -> throw ApiError.badRequest("Make 'format' json or csv.");
     };
   }
 
-  private Range resolve(Range.Asked asked, Query query) {
-    return asked.within(store.firstWindowMs(), latestWindow(query).endMs(), job.windowMs());
+  private WindowRange resolve(WindowRange.Asked asked, Query query) {
+    return asked.within(store.firstWindowMs(), latestWindow(query).endMs(), job.windowLengthMs());
   }
 
-  private long windowsIn(Range range) {
-    return (range.toMs() - range.fromMs()) / job.windowMs();
+  private long windowsIn(WindowRange range) {
+    return (range.toMs() - range.fromMs()) / job.windowLengthMs();
   }
 
-  private Window latestWindow(Query query) {
+  private WindowResult latestWindow(Query query) {
     return store
         .latest(query)
         .orElseThrow(
             () ->
-                new Problem(
+                new ApiError(
                     404, "no_results_yet", "No window has closed yet. Ask again after the first."));
   }
 }

@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.health.HealthMeters;
 import dev.weir.gateway.store.Unanswerable;
 import io.micrometer.core.instrument.Counter;
@@ -23,7 +23,8 @@ import org.eclipse.jetty.util.Callback;
 
 /**
  * Where every request arrives. Health, metrics and pages are answered on the server's own threads.
- * Questions about results queue for the {@link Workers}, so that they never hold up a health check.
+ * Questions about results queue for the {@link RequestWorkers}, so that they never hold up a health
+ * check.
  */
 public final class Router extends Handler.Abstract {
 
@@ -46,17 +47,17 @@ public final class Router extends Handler.Abstract {
               "Content-Security-Policy",
               "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"));
 
-  private final Guard guard;
+  private final Authenticator guard;
   private final Optional<DemoControl> demo;
   private final Optional<Currency> currency;
   private final PrometheusMeterRegistry meters;
-  private final Connections connections;
-  private final Workers workers = new Workers();
-  private final Workers archive = new Workers("weir-archive", 1, 256);
+  private final ConnectionLimiter connections;
+  private final RequestWorkers workers = new RequestWorkers();
+  private final RequestWorkers archive = new RequestWorkers("weir-archive", 1, 256);
   private final Optional<SignInApi> signIn;
 
   /** These wait for the identity provider, so that the others never do. */
-  private final Workers signIns = new Workers("weir-sign-in", 8, 4000);
+  private final RequestWorkers signIns = new RequestWorkers("weir-sign-in", 8, 4000);
 
   private volatile Api api;
   private volatile HealthMeters healthMeters;
@@ -65,19 +66,19 @@ public final class Router extends Handler.Abstract {
   private volatile String whyNotStarted = "This node is starting.";
 
   public Router(
-      Optional<Tokens> tokens,
+      Optional<TokenVerifier> tokens,
       Optional<URI> demoControl,
       Optional<Currency> currency,
       PrometheusMeterRegistry meters) {
-    this.guard = new Guard(tokens);
-    this.signIn = tokens.flatMap(Tokens::signIn).map(SignInApi::new);
+    this.guard = new Authenticator(tokens);
+    this.signIn = tokens.flatMap(TokenVerifier::signIn).map(SignInApi::new);
     this.demo = demoControl.map(DemoControl::new);
     this.currency = currency;
     this.meters = meters;
-    this.connections = new Connections(meters);
+    this.connections = new ConnectionLimiter(meters);
   }
 
-  Connections connections() {
+  ConnectionLimiter connections() {
     return connections;
   }
 
@@ -86,9 +87,9 @@ public final class Router extends Handler.Abstract {
    *
    * @param patience how long a subscriber may take over one event
    */
-  public void serve(Source source, Duration patience) {
+  public void serve(ApiDataSource source, Duration patience) {
     healthMeters = new HealthMeters(source.health(), meters);
-    api = new Api(source, new Streams(source, patience, workers, meters), demo, currency);
+    api = new Api(source, new EventStreams(source, patience, workers, meters), demo, currency);
   }
 
   /** Says why the node has not started yet. */
@@ -117,7 +118,7 @@ public final class Router extends Handler.Abstract {
   public boolean handle(Request request, Response response, Callback done) {
     response.getHeaders().add(ALWAYS);
     String path = request.getHttpURI().getDecodedPath();
-    Object address = Connections.addressOf(Connections.of(request));
+    Object address = ConnectionLimiter.addressOf(ConnectionLimiter.of(request));
     Exchange exchange = new Exchange(response, done, address, connections, workers);
     if (path.startsWith("/api/")) {
       inTurn(exchange, () -> admitOnceKeyIsKnown(path, request));
@@ -127,11 +128,11 @@ public final class Router extends Handler.Abstract {
       exchange.later(
           signIns,
           () -> send(() -> signIn(path, request), exchange),
-          () -> refuse(Problem.tooMany("Too many people are signing in. Try again."), exchange));
+          () -> refuse(ApiError.tooMany("Too many people are signing in. Try again."), exchange));
       return true;
     }
     if (exchange.connection().getMessagesIn() >= MOST_PLAIN_REQUESTS_PER_CONNECTION
-        || FewHeaders.isPipelining(exchange.connection())) {
+        || HeaderCountLimit.isPipelining(exchange.connection())) {
       exchange.hangUpAfterwards();
     }
     try {
@@ -144,7 +145,7 @@ public final class Router extends Handler.Abstract {
 
   private Reply plain(String path, Request request) {
     if (path.startsWith("/auth/")) {
-      throw Problem.notFound("This gateway has no identity provider to sign in with.");
+      throw ApiError.notFound("This gateway has no identity provider to sign in with.");
     }
     if (!request.getMethod().equals("HEAD")) {
       requireMethod(request, "GET");
@@ -152,27 +153,27 @@ public final class Router extends Handler.Abstract {
     return switch (path) {
       case "/healthz" -> {
         if (whyBroken != null) {
-          throw new Problem(503, "broken", whyBroken);
+          throw new ApiError(503, "broken", whyBroken);
         }
         yield Reply.json(Map.of("status", "alive"));
       }
       case "/readyz" -> {
         guard.requireKeys();
         if ((api != null || !readyWithoutApi) && !api().source().current().getAsBoolean()) {
-          throw Source.behind();
+          throw ApiDataSource.behind();
         }
         if (api != null && !api.source().store().ready()) {
-          throw Problem.catchingUp("This gateway is still reading the day's totals.");
+          throw ApiError.catchingUp("This gateway is still reading the day's totals.");
         }
         yield Reply.json(Map.of("status", "ready"));
       }
       case "/metrics" -> {
-        Guard.requireOperator(guard.identify(request));
+        Authenticator.requireOperator(guard.identify(request));
         Optional.ofNullable(healthMeters).ifPresent(HealthMeters::update);
         byte[] text = meters.scrape().getBytes(StandardCharsets.UTF_8);
         yield Reply.of("text/plain;version=0.0.4;charset=utf-8", text);
       }
-      default -> Pages.find(path).orElseThrow(Router::noSuchPath);
+      default -> StaticFiles.find(path).orElseThrow(Router::noSuchPath);
     };
   }
 
@@ -213,7 +214,7 @@ public final class Router extends Handler.Abstract {
           exchange.later(
               archive,
               () -> send(() -> readAndAnswer(path, request, access), exchange),
-              () -> refuse(Problem.tooMany(TOO_MANY_OLD_RANGES), exchange));
+              () -> refuse(ApiError.tooMany(TOO_MANY_OLD_RANGES), exchange));
     }
   }
 
@@ -234,23 +235,24 @@ public final class Router extends Handler.Abstract {
   private void inTurn(Exchange exchange, Supplier<Reply> reply) {
     exchange.later(
         () -> send(reply, exchange),
-        () -> refuse(Problem.tooMany("You have too many requests waiting. Send fewer."), exchange));
+        () ->
+            refuse(ApiError.tooMany("You have too many requests waiting. Send fewer."), exchange));
   }
 
   private void send(Supplier<Reply> reply, Exchange exchange) {
     try {
       if (exchange.response().getRequest().getLength() > 0) {
-        throw new Problem(413, "too_large", "No request here takes a body. Leave it out.");
+        throw new ApiError(413, "too_large", "No request here takes a body. Leave it out.");
       }
       reply.get().send(exchange);
-    } catch (Problem problem) {
+    } catch (ApiError problem) {
       refuse(problem, exchange);
     } catch (Unanswerable cause) {
-      refuse(Problem.of(cause), exchange);
+      refuse(ApiError.of(cause), exchange);
     }
   }
 
-  private void refuse(Problem problem, Exchange exchange) {
+  private void refuse(ApiError problem, Exchange exchange) {
     Counter.builder("weir.gateway.refusals")
         .description("Requests that were answered with an error")
         .tag("status", Integer.toString(problem.status()))
@@ -267,18 +269,18 @@ public final class Router extends Handler.Abstract {
       return api;
     }
     throw readyWithoutApi
-        ? new Problem(404, "not_a_gateway", "This node is not a gateway. Ask one with that role.")
-        : new Problem(503, "starting", whyNotStarted);
+        ? new ApiError(404, "not_a_gateway", "This node is not a gateway. Ask one with that role.")
+        : new ApiError(503, "starting", whyNotStarted);
   }
 
   static void requireMethod(Request request, String method) {
     if (!request.getMethod().equals(method)) {
-      throw new Problem(405, "wrong_method", "Use " + method + ".");
+      throw new ApiError(405, "wrong_method", "Use " + method + ".");
     }
   }
 
-  static Problem noSuchPath() {
-    return Problem.notFound("No such path. /openapi.json lists them.");
+  static ApiError noSuchPath() {
+    return ApiError.notFound("No such path. /openapi.json lists them.");
   }
 
   private static HttpField header(String name, String value) {
@@ -299,7 +301,7 @@ public final class Router extends Handler.Abstract {
     workers.close();
     archive.close();
     signIns.close();
-    guard.tokens().ifPresent(Tokens::close);
+    guard.tokens().ifPresent(TokenVerifier::close);
     if (api != null) {
       api.streams().close();
     }

@@ -20,7 +20,7 @@ record SignInApi(SignIn signIn) {
 
   Reply answer(String path, Request request) {
     Router.requireMethod(request, "POST");
-    Guard.requireOwnPage(request);
+    Authenticator.requireOwnPage(request);
     try {
       return switch (path) {
         case "/auth/start" -> Reply.json(signIn.start());
@@ -43,12 +43,12 @@ record SignInApi(SignIn signIn) {
     } catch (SignIn.Refused refusal) {
       throw signedOut(refusal.getMessage());
     } catch (IOException e) {
-      throw Guard.noProvider("The identity provider failed: " + e.getMessage() + ".");
+      throw Authenticator.noProvider("The identity provider failed: " + e.getMessage() + ".");
     }
   }
 
-  private static Problem signedOut(String why) {
-    return new Problem(401, "unauthorized", why);
+  private static ApiError signedOut(String why) {
+    return new ApiError(401, "unauthorized", why);
   }
 
   private static String header(Request request, String name) {

@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.store.Cursor;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.Unanswerable;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -11,7 +11,7 @@ import org.eclipse.jetty.util.thread.Invocable;
 
 /**
  * One Server-Sent Events stream. It has no queue: it is a cursor into the store, and renders its
- * next chunk only when the last has been written. Everything here runs on its {@link Lane}.
+ * next chunk only when the last has been written. Everything here runs on its {@link StreamThread}.
  */
 final class Subscriber {
 
@@ -20,24 +20,24 @@ final class Subscriber {
   private static final long PING_MS = 15_000;
 
   /** What a dashboard's stream has besides windows: a summary after each that is the newest. */
-  record Dashboard(DashboardView view, Summaries summaries) {}
+  record Dashboard(DashboardView view, DashboardSummaries summaries) {}
 
-  private final Store store;
-  private final Selection selection;
+  private final ResultStore store;
+  private final GroupSelection selection;
   private final Exchange exchange;
-  private final Lane lane;
+  private final StreamThread streamThread;
   private final Callback afterWrite;
 
   private final Optional<Dashboard> dashboard;
 
-  private Cursor cursor;
+  private ResultsCursor cursor;
   private long summarizedToMs;
 
   /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
   private DashboardSummary summary;
 
   /** What is left of the event in hand, if anything. */
-  private Body rest;
+  private ChunkedBody rest;
 
   private long eventSinceMs;
   private boolean writing;
@@ -45,32 +45,32 @@ final class Subscriber {
   private boolean ended;
 
   Subscriber(
-      Store store,
-      Selection selection,
+      ResultStore store,
+      GroupSelection selection,
       Exchange exchange,
-      Lane lane,
+      StreamThread streamThread,
       Optional<Dashboard> dashboard) {
     this.dashboard = dashboard;
     this.store = store;
     this.selection = selection;
     this.exchange = exchange;
-    this.lane = lane;
-    // Going to the back of the lane after each chunk makes large subscribers take turns.
+    this.streamThread = streamThread;
+    // Going to the back of the stream thread after each chunk makes large subscribers take turns.
     afterWrite =
         Callback.from(
             Invocable.InvocationType.NON_BLOCKING,
-            () -> lane.execute(this::written),
-            failure -> lane.execute(() -> failed(failure)));
+            () -> streamThread.execute(this::written),
+            failure -> streamThread.execute(() -> failed(failure)));
   }
 
-  void begin(Store.Head head, long latestEndMs) {
+  void begin(ResultStore.Head head, long latestEndMs) {
     cursor = head.cursor();
     if (ending) {
       return;
     }
     summarize(latestEndMs);
     if (head.latest().isPresent()) {
-      send(lane.events.of(head.latest().get(), cursor));
+      send(streamThread.events.of(head.latest().get(), cursor));
     } else if (!sendNext()) {
       // An id with no data fires no event, but a client that has it cannot miss the next window.
       send(text("id: " + EventId.of(store, cursor) + "\n\n"));
@@ -84,14 +84,14 @@ final class Subscriber {
     }
     long nowMs = System.currentTimeMillis();
     if (nowMs >= selection.access().expiresMs()) {
-      end(new Problem(401, "unauthorized", "Your token has expired. Resume with a new one."));
+      end(new ApiError(401, "unauthorized", "Your token has expired. Resume with a new one."));
       return;
     }
     if (sendNext() || sendSummary() || nowMs - eventSinceMs < PING_MS) {
       return;
     }
     if (store.isBehind(cursor)) {
-      end(Problem.catchingUp("This gateway has not reached that event id. Try another."));
+      end(ApiError.catchingUp("This gateway has not reached that event id. Try another."));
     } else {
       send(text(":\n\n"));
     }
@@ -99,11 +99,11 @@ final class Subscriber {
 
   /** Sends the next window, or the reason why it never will. False if there is neither yet. */
   private boolean sendNext() {
-    Optional<Events.Event> next;
+    Optional<RenderedEventCache.Event> next;
     try {
-      next = lane.events.after(cursor, selection);
+      next = streamThread.events.after(cursor, selection);
     } catch (Unanswerable cause) {
-      end(Problem.of(cause));
+      end(ApiError.of(cause));
       return true;
     }
     // A window waits for its summary, to share one write, but only until the next sweep.
@@ -145,12 +145,16 @@ final class Subscriber {
           }
         };
     var unused =
-        dashboard.get().summaries.upTo(dashboard.get().view, toMs).thenAcceptAsync(take, lane);
+        dashboard
+            .get()
+            .summaries
+            .upTo(dashboard.get().view, toMs)
+            .thenAcceptAsync(take, streamThread);
     return true;
   }
 
   /** Tells the client why the stream ends. Does nothing in the middle of an event. */
-  void end(Problem why) {
+  void end(ApiError why) {
     if (!writing && !ended) {
       ending = true;
       send(event("end", why));
@@ -162,21 +166,22 @@ final class Subscriber {
     if (ended || !writing || nowMs - eventSinceMs <= patienceMs) {
       return false;
     }
-    Connections.cut(exchange.connection());
+    ConnectionLimiter.cut(exchange.connection());
     return true;
   }
 
   /** Ends the stream at once, to make room for another caller's. Any thread may call it. */
   void evict() {
-    Connections.cut(exchange.connection());
-    lane.execute(() -> end(Problem.tooMany("Others needed the room."))); // The write fails.
+    ConnectionLimiter.cut(exchange.connection());
+    streamThread.execute(
+        () -> end(ApiError.tooMany("Others needed the room."))); // The write fails.
   }
 
   boolean ended() {
     return ended;
   }
 
-  private void send(Events.Event event) {
+  private void send(RenderedEventCache.Event event) {
     cursor = event.cursor;
     ByteBuffer chunk = event.shared(selection);
     if (chunk == null) {
@@ -189,12 +194,12 @@ final class Subscriber {
     write(withSummary(chunk));
   }
 
-  private void send(Body event) {
+  private void send(ChunkedBody event) {
     eventSinceMs = System.currentTimeMillis();
     write(takeChunk(event));
   }
 
-  private ByteBuffer takeChunk(Body body) {
+  private ByteBuffer takeChunk(ChunkedBody body) {
     ByteBuffer chunk = body.nextChunk();
     rest = body.finished() ? null : body;
     return chunk;
@@ -230,11 +235,11 @@ final class Subscriber {
     exchange.done().failed(failure);
   }
 
-  static Body event(String name, Problem data) {
+  static ChunkedBody event(String name, ApiError data) {
     return text("event: " + name + "\ndata: ").then(data::write).then(out -> out.writeRaw("\n\n"));
   }
 
-  static Body text(String text) {
-    return new Body(CONTENT_TYPE).then(out -> out.writeRaw(text));
+  static ChunkedBody text(String text) {
+    return new ChunkedBody(CONTENT_TYPE).then(out -> out.writeRaw(text));
   }
 }

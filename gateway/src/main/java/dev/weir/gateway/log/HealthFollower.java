@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.log.Batch;
-import dev.weir.gateway.health.Cluster;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.FetchedBatch;
+import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.KafkaProbe;
 import java.util.Arrays;
@@ -14,23 +14,24 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
- * Keeps a {@link Cluster} up with the state of the brokers and with the dead letters. Each has a
- * thread of its own, so that the brokers are still watched while no topic can be read.
+ * Keeps a {@link ClusterState} up with the state of the brokers and with the dead letters. Each has
+ * a thread of its own, so that the brokers are still watched while no topic can be read.
  */
 public final class HealthFollower implements AutoCloseable {
 
   private final KafkaSettings kafka;
   private final Job job;
-  private final Topics topics;
-  private final Cluster cluster;
+  private final TopicNames topics;
+  private final ClusterState cluster;
   private final LongSupplier clock;
-  private final Persistent probing = new Persistent("weir-probe", this::probe);
-  private final Persistent reading = new Persistent("weir-dead-letters", this::readDeadLetters);
+  private final RetryingThread probing = new RetryingThread("weir-probe", this::probe);
+  private final RetryingThread reading =
+      new RetryingThread("weir-dead-letters", this::readDeadLetters);
 
-  public HealthFollower(KafkaSettings kafka, Job job, Cluster cluster, LongSupplier clock) {
+  public HealthFollower(KafkaSettings kafka, Job job, ClusterState cluster, LongSupplier clock) {
     this.kafka = kafka;
     this.job = job;
-    this.topics = new Topics(job.namespace());
+    this.topics = new TopicNames(job.namespace());
     this.cluster = cluster;
     this.clock = clock;
   }
@@ -43,7 +44,7 @@ public final class HealthFollower implements AutoCloseable {
   private void probe() throws InterruptedException {
     try (KafkaProbe probe = new KafkaProbe(kafka, topics, Optional.of(job.topic()), clock)) {
       while (true) {
-        Persistent.stopIfClosed();
+        RetryingThread.stopIfClosed();
         cluster.saw(probe.step());
       }
     }
@@ -52,22 +53,22 @@ public final class HealthFollower implements AutoCloseable {
   private void readDeadLetters() throws InterruptedException {
     long[] position;
     try (Admin admin = kafka.admin()) {
-      long sinceMs = clock.getAsLong() - Cluster.TIMELINE_MS;
-      position = new Landmarks(admin, topics.deadLetters(), 1).at(sinceMs);
+      long sinceMs = clock.getAsLong() - ClusterState.TIMELINE_MS;
+      position = new OffsetsByTime(admin, topics.deadLetters(), 1).at(sinceMs);
     }
-    try (Tail letters = new Tail(kafka, topics.deadLetters(), position, this::take)) {
+    try (TopicTailer letters = new TopicTailer(kafka, topics.deadLetters(), position, this::take)) {
       while (true) {
-        Persistent.stopIfClosed();
-        letters.poll(partition -> true, Tail.WAIT_MS);
+        RetryingThread.stopIfClosed();
+        letters.poll(partition -> true, TopicTailer.WAIT_MS);
       }
     }
   }
 
-  private void take(Batch batch, int partition) {
+  private void take(FetchedBatch batch, int partition) {
     if (batch.events() == 0) {
       return;
     }
-    for (Block.Events at = batch.open(); at.next(); ) {
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
       int end = at.valueStart() + at.valueLength();
       DeadLetter.parse(Arrays.copyOfRange(at.buffer(), at.valueStart(), end))
           .ifPresent(letter -> cluster.add(letter, batch.timestampMs()));

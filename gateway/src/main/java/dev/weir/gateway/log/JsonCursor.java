@@ -3,7 +3,7 @@ package dev.weir.gateway.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberInput;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -28,7 +28,7 @@ final class JsonCursor {
 
   /** A field's name in the form that {@link #nameIs} takes. */
   static byte[] name(String name) {
-    return Json.write(name);
+    return JsonRecords.write(name);
   }
 
   void open(byte[] buffer, int start, int length) {
@@ -88,7 +88,7 @@ final class JsonCursor {
       return first == 'n' ? null : new String(bytes, start, at - start, UTF_8);
     }
     return skipText()
-        ? Json.read(Arrays.copyOfRange(bytes, start, at), String.class)
+        ? JsonRecords.read(Arrays.copyOfRange(bytes, start, at), String.class)
         : new String(bytes, start + 1, at - start - 2, UTF_8);
   }
 

@@ -2,11 +2,11 @@ package dev.weir.gateway.log;
 
 import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.log.Batch;
-import dev.weir.gateway.store.Archive;
-import dev.weir.gateway.store.Location;
-import dev.weir.gateway.store.Result;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.FetchedBatch;
+import dev.weir.gateway.store.ResultLocation;
+import dev.weir.gateway.store.RowArchive;
+import dev.weir.gateway.store.ShardResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,14 +18,16 @@ import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads single results and recounts again, at their offsets in their topics. */
-record KafkaArchive(KafkaSettings kafka, Job job, int shards, Groups groups) implements Archive {
+record KafkaArchive(KafkaSettings kafka, Job job, int shards, GroupInterner groups)
+    implements RowArchive {
 
   private static final long PATIENCE_MS = 10_000;
 
   @Override
-  public void read(List<Location> wanted, Consumer<Result> found) {
+  public void read(List<ResultLocation> wanted, Consumer<ShardResult> found) {
     for (boolean recounts : List.of(false, true)) {
-      List<Location> here = wanted.stream().filter(each -> each.recount() == recounts).toList();
+      List<ResultLocation> here =
+          wanted.stream().filter(each -> each.recount() == recounts).toList();
       if (!here.isEmpty()) {
         new Pass(recounts, here, found).run();
       }
@@ -37,30 +39,32 @@ record KafkaArchive(KafkaSettings kafka, Job job, int shards, Groups groups) imp
 
     private final boolean recounts;
     private final long[] positions = new long[shards];
-    private final Loader loader;
+    private final CommittedResultReader loader;
 
     /** For each shard, by last offset. */
-    private final List<NavigableMap<Long, Location>> wanted = new ArrayList<>();
+    private final List<NavigableMap<Long, ResultLocation>> wanted = new ArrayList<>();
 
-    private long progressMs = Tail.nowMs();
+    private long progressMs = TopicTailer.nowMs();
 
-    Pass(boolean recounts, List<Location> locations, Consumer<Result> found) {
+    Pass(boolean recounts, List<ResultLocation> locations, Consumer<ShardResult> found) {
       this.recounts = recounts;
       IntStream.range(0, shards).forEach(shard -> wanted.add(new TreeMap<>()));
       locations.forEach(each -> wanted.get(each.shard()).put(each.lastOffset(), each));
-      loader = new Loader(job, recounts, groups, positions, results -> results.forEach(found));
+      loader =
+          new CommittedResultReader(
+              job, recounts, groups, positions, results -> results.forEach(found));
     }
 
     void run() {
-      Topics topics = new Topics(job.namespace());
+      TopicNames topics = new TopicNames(job.namespace());
       String topic = recounts ? topics.recounts() : topics.results();
-      try (Tail tail = new Tail(kafka, topic, positions, this::take)) {
+      try (TopicTailer tail = new TopicTailer(kafka, topic, positions, this::take)) {
         while (IntStream.range(0, shards).anyMatch(this::unfinished)) {
-          if (Tail.nowMs() - progressMs > PATIENCE_MS) {
+          if (TopicTailer.nowMs() - progressMs > PATIENCE_MS) {
             throw new TimeoutException("No answer from the leader of " + topic);
           }
           Arrays.setAll(positions, this::skipAhead);
-          tail.poll(this::unfinished, Tail.WAIT_MS);
+          tail.poll(this::unfinished, TopicTailer.WAIT_MS);
         }
       } catch (OffsetOutOfRangeException deleted) {
         // The caller sees what it did not get.
@@ -79,8 +83,8 @@ record KafkaArchive(KafkaSettings kafka, Job job, int shards, Groups groups) imp
           : Math.max(positions[shard], next.getValue().firstOffset());
     }
 
-    private void take(Batch batch, int shard) {
-      progressMs = Tail.nowMs();
+    private void take(FetchedBatch batch, int shard) {
+      progressMs = TopicTailer.nowMs();
       if (batch.isMarker() || overlaps(shard, batch.baseOffset(), batch.nextOffset())) {
         loader.take(batch, shard, offset -> overlaps(shard, offset, offset + 1));
       }

@@ -1,10 +1,10 @@
 package dev.weir.gateway.log;
 
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.gateway.store.Cursor;
-import dev.weir.gateway.store.Result;
-import dev.weir.gateway.store.Store;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.Unanswerable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a store up with the recounts topic, once the store has the day's results. It has a thread
  * of its own because a recount may have to wait for old rows, and no live result may wait for that.
  */
-final class RecountFollower implements Persistent.Work {
+final class RecountFollower implements RetryingThread.Work {
 
   private static final Logger LOG = LoggerFactory.getLogger(RecountFollower.class);
 
@@ -35,11 +35,11 @@ final class RecountFollower implements Persistent.Work {
   /** Recounts are rare and in no hurry, and a small node feels every poll. */
   private static final long IDLE_MS = 1000;
 
-  private record Seen(Result recount, long atMs) {}
+  private record Seen(ShardResult recount, long atMs) {}
 
   private final KafkaSettings kafka;
-  private final Store store;
-  private final Groups groups;
+  private final ResultStore store;
+  private final GroupInterner groups;
   private final LongSupplier resultsCompleteAsOfMs;
   private final String topic;
 
@@ -48,15 +48,18 @@ final class RecountFollower implements Persistent.Work {
 
   // Kept from one attempt to the next.
   private long[] positions;
-  private Loader loader;
+  private CommittedResultReader loader;
 
   RecountFollower(
-      KafkaSettings kafka, Store store, Groups groups, LongSupplier resultsCompleteAsOfMs) {
+      KafkaSettings kafka,
+      ResultStore store,
+      GroupInterner groups,
+      LongSupplier resultsCompleteAsOfMs) {
     this.kafka = kafka;
     this.store = store;
     this.groups = groups;
     this.resultsCompleteAsOfMs = resultsCompleteAsOfMs;
-    this.topic = new Topics(store.job().namespace()).recounts();
+    this.topic = new TopicNames(store.job().namespace()).recounts();
     IntStream.range(0, store.shards()).forEach(shard -> waiting.add(new ArrayDeque<>()));
   }
 
@@ -76,15 +79,17 @@ final class RecountFollower implements Persistent.Work {
   private void follow() throws InterruptedException {
     if (loader == null) {
       positions = start();
-      loader = new Loader(store.job(), true, groups, positions, all -> all.forEach(this::queue));
+      loader =
+          new CommittedResultReader(
+              store.job(), true, groups, positions, all -> all.forEach(this::queue));
     }
-    try (Tail tail = new Tail(kafka, topic, positions, loader::take)) {
+    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, loader::take)) {
       while (true) {
-        Persistent.stopIfClosed();
+        RetryingThread.stopIfClosed();
         long[] before = positions.clone();
-        tail.poll(shard -> waiting.get(shard).isEmpty(), Tail.WAIT_MS);
+        tail.poll(shard -> waiting.get(shard).isEmpty(), TopicTailer.WAIT_MS);
         for (List<Seen> window = next(tail); !window.isEmpty(); window = next(tail)) {
-          add(window.stream().map(Seen::recount).toArray(Result[]::new), window.get(0).atMs);
+          add(window.stream().map(Seen::recount).toArray(ShardResult[]::new), window.get(0).atMs);
           window.forEach(seen -> waiting.get(seen.recount.shard()).remove());
         }
         if (tail.completeAsOfMs() > 0) {
@@ -95,15 +100,15 @@ final class RecountFollower implements Persistent.Work {
     }
   }
 
-  private void queue(Result recount) {
-    waiting.get(recount.shard()).add(new Seen(recount, Tail.nowMs()));
+  private void queue(ShardResult recount) {
+    waiting.get(recount.shard()).add(new Seen(recount, TopicTailer.nowMs()));
   }
 
   /**
    * Every shard's part of the oldest recount, or nothing while one may be still to come. All are
    * written before any is committed, so a shard that has since been read to its end has no other.
    */
-  private List<Seen> next(Tail tail) {
+  private List<Seen> next(TopicTailer tail) {
     List<Seen> heads =
         waiting.stream()
             .map(Queue::peek)
@@ -121,7 +126,7 @@ final class RecountFollower implements Persistent.Work {
         .toList();
   }
 
-  private static boolean isOfSameWindow(Result one, Result other) {
+  private static boolean isOfSameWindow(ShardResult one, ShardResult other) {
     return one.startMs() == other.startMs()
         && one.summary().query().equals(other.summary().query());
   }
@@ -129,15 +134,15 @@ final class RecountFollower implements Persistent.Work {
   /** A recount is written after its window, so those before the horizon are of no use. */
   private long[] start() {
     try (Admin admin = kafka.admin()) {
-      Landmarks landmarks = new Landmarks(admin, topic, store.shards());
+      OffsetsByTime landmarks = new OffsetsByTime(admin, topic, store.shards());
       long[] offsets = landmarks.at(landmarks.newestMs() - store.horizonMs());
-      Cursor done = store.snapshot().recounts();
+      ResultsCursor done = store.snapshot().recounts();
       Arrays.setAll(offsets, shard -> Math.max(offsets[shard], done.offset(shard) + 1));
       return offsets;
     }
   }
 
-  private void add(Result[] recount, long seenMs) throws InterruptedException {
+  private void add(ShardResult[] recount, long seenMs) throws InterruptedException {
     // Its result was committed first, but may not have been read yet.
     while (!Arrays.stream(recount).allMatch(store::hasResultOf)
         && resultsCompleteAsOfMs.getAsLong() <= seenMs) {
@@ -156,7 +161,7 @@ final class RecountFollower implements Persistent.Work {
               failure.get().getMessage());
           return;
         }
-        Thread.sleep(failure.isPresent() ? Tail.WAIT_MS : 0);
+        Thread.sleep(failure.isPresent() ? TopicTailer.WAIT_MS : 0);
       }
     }
   }

@@ -1,13 +1,13 @@
 package dev.weir.gateway.log;
 
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.engine.log.Batch;
-import dev.weir.gateway.health.Cluster;
-import dev.weir.gateway.store.Result;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.FetchedBatch;
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.Snapshot;
-import dev.weir.gateway.store.Store;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a store up with the results topic, and a view of the cluster up with the status topic, on
  * one thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is
  * soon ready. It takes the past from a snapshot if there is one, and leaves the rest to a {@link
- * Rebuild}. Once it has caught up it starts that, the {@link RecountFollower} and the {@link
- * Saver}.
+ * HistoryBackfill}. Once it has caught up it starts that, the {@link RecountFollower} and the
+ * {@link SnapshotSaver}.
  */
 final class ResultFollower implements AutoCloseable {
 
@@ -40,25 +40,25 @@ final class ResultFollower implements AutoCloseable {
   private static final long DELIVERY_MS = 600;
 
   private final KafkaSettings kafka;
-  private final Origin origin;
-  private final Topics topics;
-  private final Store store;
-  private final Cluster cluster;
+  private final SourceTopicIds origin;
+  private final TopicNames topics;
+  private final ResultStore store;
+  private final ClusterState cluster;
   private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
-  private final Groups groups = new Groups();
-  private final Persistent following = new Persistent("weir-results", this::follow);
+  private final GroupInterner groups = new GroupInterner();
+  private final RetryingThread following = new RetryingThread("weir-results", this::follow);
 
-  private final List<Persistent> others = new CopyOnWriteArrayList<>();
+  private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
 
-  private volatile Persistent recounts;
+  private volatile RetryingThread recounts;
   private volatile long completeAsOfMs;
 
   // Owned by the thread, and kept from one attempt to the next.
   private SumsTopic sums;
   private boolean restored;
   private Start start;
-  private Loader loader;
+  private CommittedResultReader loader;
   private long[] positions;
   private long lastWindowAtMs;
 
@@ -69,7 +69,7 @@ final class ResultFollower implements AutoCloseable {
     final boolean hasPast;
 
     /** A fresh snapshot knows where its newest window is, and nothing before that is needed. */
-    Start(Landmarks results, Store store, boolean restored) {
+    Start(OffsetsByTime results, ResultStore store, boolean restored) {
       long recentMs = results.newestMs() - RECENT_MS;
       long[] recent = results.at(recentMs);
       long summedMs = restored ? store.newestSummedMs() : 0;
@@ -85,14 +85,14 @@ final class ResultFollower implements AutoCloseable {
   /** Calls {@code onWindow} whenever a window has been completed. */
   ResultFollower(
       KafkaSettings kafka,
-      Origin origin,
-      Store store,
-      Cluster cluster,
+      SourceTopicIds origin,
+      ResultStore store,
+      ClusterState cluster,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
     this.kafka = kafka;
     this.origin = origin;
-    this.topics = new Topics(store.job().namespace());
+    this.topics = new TopicNames(store.job().namespace());
     this.store = store;
     this.cluster = cluster;
     this.rebuildCpus = rebuildCpus;
@@ -107,7 +107,7 @@ final class ResultFollower implements AutoCloseable {
 
   /** Whether the store was lately seen to hold the end of the results topic. */
   boolean current() {
-    return completeAsOfMs > 0 && Tail.nowMs() - completeAsOfMs < STALE_MS;
+    return completeAsOfMs > 0 && TopicTailer.nowMs() - completeAsOfMs < STALE_MS;
   }
 
   /** Whether results or recounts were to be read at an offset that their topic does not have. */
@@ -122,18 +122,20 @@ final class ResultFollower implements AutoCloseable {
         restore(admin);
       }
       if (start == null) {
-        start = new Start(new Landmarks(admin, topics.results(), store.shards()), store, restored);
+        start =
+            new Start(new OffsetsByTime(admin, topics.results(), store.shards()), store, restored);
         positions = start.offsets.clone();
-        loader = new Loader(store.job(), false, groups, positions, this::add);
+        loader = new CommittedResultReader(store.job(), false, groups, positions, this::add);
       }
-      long sinceMs = System.currentTimeMillis() - Cluster.TIMELINE_MS;
-      statusPosition = new Landmarks(admin, topics.status(), 1).at(sinceMs);
+      long sinceMs = System.currentTimeMillis() - ClusterState.TIMELINE_MS;
+      statusPosition = new OffsetsByTime(admin, topics.status(), 1).at(sinceMs);
     }
-    try (Tail results = new Tail(kafka, topics.results(), positions, loader::take);
-        Tail statuses = new Tail(kafka, topics.status(), statusPosition, this::takeStatuses)) {
+    try (TopicTailer results = new TopicTailer(kafka, topics.results(), positions, loader::take);
+        TopicTailer statuses =
+            new TopicTailer(kafka, topics.status(), statusPosition, this::takeStatuses)) {
       while (true) {
-        Persistent.stopIfClosed();
-        results.poll(shard -> true, Tail.WAIT_MS);
+        RetryingThread.stopIfClosed();
+        results.poll(shard -> true, TopicTailer.WAIT_MS);
         if (results.completeAsOfMs() > completeAsOfMs) {
           if (completeAsOfMs == 0) {
             caughtUp();
@@ -141,14 +143,14 @@ final class ResultFollower implements AutoCloseable {
           completeAsOfMs = results.completeAsOfMs();
         }
         pollStatuses(statuses);
-        if (Tail.nowMs() - lastWindowAtMs > DELIVERY_MS) {
+        if (TopicTailer.nowMs() - lastWindowAtMs > DELIVERY_MS) {
           store.tidy();
         }
       }
     }
   }
 
-  private static void pollStatuses(Tail statuses) {
+  private static void pollStatuses(TopicTailer statuses) {
     try {
       statuses.poll(partition -> true, 0);
     } catch (OffsetOutOfRangeException e) {
@@ -157,24 +159,25 @@ final class ResultFollower implements AutoCloseable {
   }
 
   private void restore(Admin admin) {
-    long beganMs = Tail.nowMs();
+    long beganMs = TopicTailer.nowMs();
     SumsTopic topic = new SumsTopic(kafka, origin, store, groups);
     Optional<Snapshot> snapshot = topic.load(admin);
     snapshot.ifPresent(store::restore);
     restored = snapshot.isPresent();
     sums = topic;
     if (restored) {
-      LOG.info("Loaded the day's sums from {} in {} ms", topics.sums(), Tail.nowMs() - beganMs);
+      LOG.info(
+          "Loaded the day's sums from {} in {} ms", topics.sums(), TopicTailer.nowMs() - beganMs);
     }
   }
 
-  private void add(List<Result> committed) {
+  private void add(List<ShardResult> committed) {
     boolean completed = false;
-    for (Result result : committed) {
+    for (ShardResult result : committed) {
       completed |= store.add(result);
     }
     if (completed) {
-      lastWindowAtMs = Tail.nowMs();
+      lastWindowAtMs = TopicTailer.nowMs();
       onWindow.run();
     }
   }
@@ -189,25 +192,25 @@ final class ResultFollower implements AutoCloseable {
     if (start.hasPast) {
       run(
           "weir-rebuild",
-          new Rebuild(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
+          new HistoryBackfill(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
     }
     recounts =
         run("weir-recounts", new RecountFollower(kafka, store, groups, () -> completeAsOfMs));
-    run("weir-saver", new Saver(store, sums));
+    run("weir-saver", new SnapshotSaver(store, sums));
   }
 
-  private Persistent run(String name, Persistent.Work work) {
-    Persistent thread = new Persistent(name, work);
+  private RetryingThread run(String name, RetryingThread.Work work) {
+    RetryingThread thread = new RetryingThread(name, work);
     others.add(thread);
     thread.start();
     return thread;
   }
 
-  private void takeStatuses(Batch batch, int partition) {
+  private void takeStatuses(FetchedBatch batch, int partition) {
     if (batch.events() == 0) {
       return;
     }
-    for (Block.Events at = batch.open(); at.next(); ) {
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
       int end = at.valueStart() + at.valueLength();
       byte[] json = Arrays.copyOfRange(at.buffer(), at.valueStart(), end);
       if (!cluster.offer(json, batch.timestampMs())) {
@@ -219,7 +222,7 @@ final class ResultFollower implements AutoCloseable {
   /** Returns once nothing will touch the store again. */
   void stop() throws InterruptedException {
     following.stop();
-    for (Persistent other : others) {
+    for (RetryingThread other : others) {
       other.stop();
     }
   }
@@ -227,6 +230,6 @@ final class ResultFollower implements AutoCloseable {
   @Override
   public void close() {
     following.close();
-    others.forEach(Persistent::close);
+    others.forEach(RetryingThread::close);
   }
 }

@@ -5,13 +5,13 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.gateway.store.Bound;
-import dev.weir.gateway.store.Group;
-import dev.weir.gateway.store.Location;
-import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.ResultLocation;
 import dev.weir.gateway.store.Rows;
-import dev.weir.gateway.store.Summary;
+import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.store.WindowRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class ResultParser {
     }
   }
 
-  private record Uncommitted(Summary summary, Rows rows, Location location) {}
+  private record Uncommitted(WindowRecord summary, Rows rows, ResultLocation location) {}
 
   /** The rows so far of one query's result. */
   private record Begun(long firstOffset, Rows.Builder rows) {}
@@ -64,7 +64,7 @@ public final class ResultParser {
   private final Job job;
   private final boolean recounts;
   private final int shard;
-  private final Groups groups;
+  private final GroupInterner groups;
   private final Map<String, Shape> queries = new HashMap<>();
   private final Map<String, Begun> rowsByQuery = new HashMap<>();
   private final List<Uncommitted> uncommitted = new ArrayList<>();
@@ -80,7 +80,7 @@ public final class ResultParser {
   private final List<String> reasons = new ArrayList<>();
 
   /** For the results topic or, since it has the same records, the recounts topic. */
-  public ResultParser(Job job, boolean recounts, int shard, Groups groups) {
+  public ResultParser(Job job, boolean recounts, int shard, GroupInterner groups) {
     this.job = job;
     this.recounts = recounts;
     this.shard = shard;
@@ -148,15 +148,18 @@ public final class ResultParser {
       addRow(query, basis, offset);
     } else if (query != null && "window".equals(kind)) {
       endWindow(
-          Json.read(Arrays.copyOfRange(buffer, start, start + length), Summary.class), offset);
+          JsonRecords.read(Arrays.copyOfRange(buffer, start, start + length), WindowRecord.class),
+          offset);
     }
   }
 
   /** Gives the results read since the last call, which the log committed at a time. */
-  public List<Result> commit(long committedMs) {
-    List<Result> results =
+  public List<ShardResult> commit(long committedMs) {
+    List<ShardResult> results =
         uncommitted.stream()
-            .map(result -> new Result(result.summary, result.rows, result.location, committedMs))
+            .map(
+                result ->
+                    new ShardResult(result.summary, result.rows, result.location, committedMs))
             .toList();
     uncommitted.clear();
     return results;
@@ -198,15 +201,15 @@ public final class ResultParser {
       bounds.add(measures[measure]);
     }
     Rows.Builder rows = begun(shape.query, offset).rows;
-    Group fresh = new Group(values);
-    Group shared = groups.share(fresh);
+    GroupValues fresh = new GroupValues(values);
+    GroupValues shared = groups.share(fresh);
     rows.add(shared == null ? fresh : shared, bounds, errors, basis, reasons);
     if (shared == null) {
       rows.own(fresh);
     }
   }
 
-  private void endWindow(Summary summary, long offset) throws IOException {
+  private void endWindow(WindowRecord summary, long offset) throws IOException {
     if (!summary.fits(job, shard)) {
       throw JsonCursor.malformed();
     }
@@ -218,7 +221,7 @@ public final class ResultParser {
           new Uncommitted(
               summary,
               rows,
-              new Location(recounts, shard, summary.startMs(), begun.firstOffset, offset)));
+              new ResultLocation(recounts, shard, summary.startMs(), begun.firstOffset, offset)));
     } else {
       lastTornOffset = offset;
     }

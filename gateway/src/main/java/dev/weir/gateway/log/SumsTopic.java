@@ -1,13 +1,13 @@
 package dev.weir.gateway.log;
 
-import static dev.weir.engine.kafka.Replies.await;
+import static dev.weir.engine.kafka.KafkaFutures.await;
 
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.gateway.store.Cursor;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardSums;
 import dev.weir.gateway.store.Snapshot;
-import dev.weir.gateway.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,38 +35,39 @@ import org.slf4j.LoggerFactory;
  * read a day of rows.
  *
  * <p>The topic is only ever appended to. One partition holds {@link ShardSums}, and the other
- * {@link Manifest}s, each written after the parts that it lists. Every manifest is true, and none
- * replaces another, so writers need no lock and no fencing: one that is stale, or that dies half
- * way, only adds records that nobody chooses. Losing the topic costs a slow start and nothing else.
+ * {@link SnapshotIndex}s, each written after the parts that it lists. Every snapshot index is true,
+ * and none replaces another, so writers need no lock and no fencing: one that is stale, or that
+ * dies half way, only adds records that nobody chooses. Losing the topic costs a slow start and
+ * nothing else.
  */
 final class SumsTopic {
 
   private static final Logger LOG = LoggerFactory.getLogger(SumsTopic.class);
 
-  private static final int MANIFESTS = 0;
+  private static final int SNAPSHOT_INDEXES = 0;
   private static final int PARTS = 1;
 
-  /** How many of the newest manifests are compared, and how many of the best are tried. */
-  private static final int MANIFESTS_READ = 32;
+  /** How many of the newest snapshot indexes are compared, and how many of the best are tried. */
+  private static final int SNAPSHOT_INDEXES_READ = 32;
 
-  private static final int MANIFESTS_TRIED = 3;
+  private static final int SNAPSHOT_INDEXES_TRIED = 3;
 
   private static final long PATIENCE_MS = 15_000;
 
   private final KafkaSettings kafka;
-  private final Store store;
-  private final Groups groups;
-  private final Topics topics;
+  private final ResultStore store;
+  private final GroupInterner groups;
+  private final TopicNames topics;
   private final String origin;
 
-  /** Whether the manifests that were there at the start are sound enough to build on. */
+  /** Whether the snapshot indexes that were there at the start are sound enough to build on. */
   private boolean trusted = true;
 
-  SumsTopic(KafkaSettings kafka, Origin ids, Store store, Groups groups) {
+  SumsTopic(KafkaSettings kafka, SourceTopicIds ids, ResultStore store, GroupInterner groups) {
     this.kafka = kafka;
     this.store = store;
     this.groups = groups;
-    topics = new Topics(store.job().namespace());
+    topics = new TopicNames(store.job().namespace());
     origin =
         "%s %s %d %d"
             .formatted(ids.resultsId(), ids.recountsId(), store.shards(), store.firstWindowMs());
@@ -76,12 +77,14 @@ final class SumsTopic {
   Optional<Snapshot> load(Admin admin) {
     Consumer<byte[], byte[]> consumer = consumer();
     try {
-      for (Manifest manifest : manifests(consumer).stream().limit(MANIFESTS_TRIED).toList()) {
-        if (isInLog(admin, topics.results(), manifest.results())
-            && isInLog(admin, topics.recounts(), manifest.recounts())) {
-          List<ShardSums> sums = readParts(consumer, manifest);
-          if (sums.size() == manifest.parts().size()) {
-            return Optional.of(new Snapshot(manifest.results(), manifest.recounts(), sums));
+      for (SnapshotIndex snapshotIndex :
+          snapshotIndexes(consumer).stream().limit(SNAPSHOT_INDEXES_TRIED).toList()) {
+        if (isInLog(admin, topics.results(), snapshotIndex.results())
+            && isInLog(admin, topics.recounts(), snapshotIndex.recounts())) {
+          List<ShardSums> sums = readParts(consumer, snapshotIndex);
+          if (sums.size() == snapshotIndex.parts().size()) {
+            return Optional.of(
+                new Snapshot(snapshotIndex.results(), snapshotIndex.recounts(), sums));
           }
         }
         LOG.warn("Passing over a snapshot in {} that no longer fits the log", topics.sums());
@@ -95,18 +98,19 @@ final class SumsTopic {
     return Optional.empty();
   }
 
-  private boolean isInLog(Admin admin, String topic, Cursor cursor) {
-    if (cursor.equals(Cursor.start(store.shards()))) {
+  private boolean isInLog(Admin admin, String topic, ResultsCursor cursor) {
+    if (cursor.equals(ResultsCursor.start(store.shards()))) {
       return true;
     }
-    long[] ends = new Landmarks(admin, topic, store.shards()).ends();
+    long[] ends = new OffsetsByTime(admin, topic, store.shards()).ends();
     return IntStream.range(0, ends.length).allMatch(shard -> cursor.offset(shard) < ends[shard]);
   }
 
-  private List<ShardSums> readParts(Consumer<byte[], byte[]> consumer, Manifest manifest) {
+  private List<ShardSums> readParts(
+      Consumer<byte[], byte[]> consumer, SnapshotIndex snapshotIndex) {
     List<ShardSums> found = new ArrayList<>();
     NavigableSet<Long> offsets = new TreeSet<>();
-    manifest.parts().values().forEach(part -> offsets.add(part.offset()));
+    snapshotIndex.parts().values().forEach(part -> offsets.add(part.offset()));
     read(
         consumer,
         PARTS,
@@ -115,8 +119,8 @@ final class SumsTopic {
             ShardSums.parse(bytes, store.job(), groups::intern)
                 .filter(
                     s ->
-                        new Manifest.Part(s.edition(), offset)
-                            .equals(manifest.parts().get(s.key())))
+                        new SnapshotIndex.Part(s.edition(), offset)
+                            .equals(snapshotIndex.parts().get(s.key())))
                 .ifPresent(found::add));
     return found;
   }
@@ -126,7 +130,8 @@ final class SumsTopic {
    * recounts. So of several gateways only the first writes, and one that is behind never does.
    */
   void save(Snapshot snapshot, int worthSaving) {
-    Manifest best = new Manifest(origin, snapshot.results(), snapshot.recounts(), Map.of());
+    SnapshotIndex best =
+        new SnapshotIndex(origin, snapshot.results(), snapshot.recounts(), Map.of());
     long oldestOffset = 0;
     Consumer<byte[], byte[]> consumer = consumer();
     try {
@@ -134,7 +139,7 @@ final class SumsTopic {
         return; // Nodes make it again within seconds.
       }
       if (trusted) {
-        best = manifests(consumer).stream().findFirst().orElse(best);
+        best = snapshotIndexes(consumer).stream().findFirst().orElse(best);
         var parts = new TopicPartition(topics.sums(), PARTS);
         oldestOffset = consumer.beginningOffsets(List.of(parts)).get(parts);
       }
@@ -147,7 +152,7 @@ final class SumsTopic {
     }
   }
 
-  private void write(Snapshot snapshot, Manifest previous, long oldestOffset) {
+  private void write(Snapshot snapshot, SnapshotIndex previous, long oldestOffset) {
     Producer<byte[], byte[]> producer =
         kafka.producer(
             Map.of(
@@ -162,18 +167,19 @@ final class SumsTopic {
                 "request.timeout.ms",
                 (int) PATIENCE_MS,
                 "max.request.size",
-                Topics.LARGEST_RECORD_BYTES));
+                TopicNames.LARGEST_RECORD_BYTES));
     try {
-      Map<ShardSums.Key, Manifest.Part> parts = new HashMap<>();
+      Map<ShardSums.Key, SnapshotIndex.Part> parts = new HashMap<>();
       for (ShardSums sums : snapshot.sums()) {
-        Manifest.Part part = previous.parts().get(sums.key());
+        SnapshotIndex.Part part = previous.parts().get(sums.key());
         if (part == null || part.offset() < oldestOffset || !part.standsFor(sums.edition())) {
-          part = new Manifest.Part(sums.edition(), send(producer, PARTS, sums.toBytes()));
+          part = new SnapshotIndex.Part(sums.edition(), send(producer, PARTS, sums.toBytes()));
         }
         parts.put(sums.key(), part);
       }
-      Manifest manifest = new Manifest(origin, snapshot.results(), snapshot.recounts(), parts);
-      send(producer, MANIFESTS, manifest.toBytes(store.shards()));
+      SnapshotIndex snapshotIndex =
+          new SnapshotIndex(origin, snapshot.results(), snapshot.recounts(), parts);
+      send(producer, SNAPSHOT_INDEXES, snapshotIndex.toBytes(store.shards()));
     } finally {
       producer.close(Duration.ZERO);
     }
@@ -202,19 +208,20 @@ final class SumsTopic {
   }
 
   /** The newest of this origin, the most advanced first. */
-  private List<Manifest> manifests(Consumer<byte[], byte[]> consumer) {
-    List<Manifest> found = new ArrayList<>();
+  private List<SnapshotIndex> snapshotIndexes(Consumer<byte[], byte[]> consumer) {
+    List<SnapshotIndex> found = new ArrayList<>();
     if (exists(consumer)) {
-      var partition = new TopicPartition(topics.sums(), MANIFESTS);
+      var partition = new TopicPartition(topics.sums(), SNAPSHOT_INDEXES);
       long end = consumer.endOffsets(List.of(partition)).get(partition);
       read(
           consumer,
-          MANIFESTS,
-          new TreeSet<>(LongStream.range(end - MANIFESTS_READ, end).boxed().toList()),
+          SNAPSHOT_INDEXES,
+          new TreeSet<>(LongStream.range(end - SNAPSHOT_INDEXES_READ, end).boxed().toList()),
           (offset, bytes) ->
-              Manifest.parse(bytes, origin, store.shards()).ifPresent(each -> found.add(0, each)));
+              SnapshotIndex.parse(bytes, origin, store.shards())
+                  .ifPresent(each -> found.add(0, each)));
     }
-    found.sort(Comparator.comparingLong(manifest -> -manifest.progress(store.shards())));
+    found.sort(Comparator.comparingLong(snapshotIndex -> -snapshotIndex.progress(store.shards())));
     return found;
   }
 
@@ -229,20 +236,20 @@ final class SumsTopic {
     consumer.assign(all);
     long end = consumer.endOffsets(all).get(partition);
     consumer.seekToBeginning(all);
-    long progressMs = Tail.nowMs();
+    long progressMs = TopicTailer.nowMs();
     for (Long next = offsets.ceiling(consumer.position(partition));
         next != null && next < end;
         next = offsets.ceiling(consumer.position(partition))) {
       if (next > consumer.position(partition)) {
         consumer.seek(partition, next);
       }
-      for (var record : consumer.poll(Duration.ofMillis(Tail.WAIT_MS))) {
-        progressMs = Tail.nowMs();
+      for (var record : consumer.poll(Duration.ofMillis(TopicTailer.WAIT_MS))) {
+        progressMs = TopicTailer.nowMs();
         if (offsets.contains(record.offset())) {
           onRecord.accept(record.offset(), record.value());
         }
       }
-      if (Tail.nowMs() - progressMs > PATIENCE_MS) {
+      if (TopicTailer.nowMs() - progressMs > PATIENCE_MS) {
         throw new TimeoutException("No answer from the leader of " + partition);
       }
     }

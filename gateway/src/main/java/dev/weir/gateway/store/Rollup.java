@@ -1,7 +1,7 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -11,31 +11,34 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** One shard's sums by group over some windows that are all of one certainty. Immutable. */
-final class Rollup implements Piece {
+final class Rollup implements ShardAddend {
 
-  private final Totalling totalling;
+  private final TotalsRules totalling;
   private final Certainty certainty;
   private final Set<String> reasons;
   private final boolean hasUnseen;
-  private final Unlisted unlisted;
+  private final UnlistedAllowance unlisted;
 
-  /** A row holds a group's {@link Sums}, then its peaks, then its {@link #unlistedBeside}. */
-  private final Table table;
+  /**
+   * A row holds a group's {@link BoundAccumulator}, then its peaks, then its {@link
+   * #unlistedBeside}.
+   */
+  private final ColumnarTable table;
 
   private final int peaksColumn;
   private final int besideColumn;
 
-  Rollup(Totalling totalling, Certainty certainty) {
-    this(totalling, certainty, Set.of(), false, totalling.noneUnlisted(), Table.EMPTY);
+  Rollup(TotalsRules totalling, Certainty certainty) {
+    this(totalling, certainty, Set.of(), false, totalling.noneUnlisted(), ColumnarTable.EMPTY);
   }
 
   private Rollup(
-      Totalling totalling,
+      TotalsRules totalling,
       Certainty certainty,
       Set<String> reasons,
       boolean hasUnseen,
-      Unlisted unlisted,
-      Table table) {
+      UnlistedAllowance unlisted,
+      ColumnarTable table) {
     this.totalling = totalling;
     this.certainty = certainty;
     this.reasons = reasons;
@@ -48,17 +51,17 @@ final class Rollup implements Piece {
 
   /** A row while windows are being added to it. */
   private final class Line {
-    final Group group;
+    final GroupValues group;
     final double[] sums = totalling.zero();
     final double[] peaks = totalling.noCeilings();
-    Unlisted beside;
+    UnlistedAllowance beside;
 
-    Line(Group group, Unlisted beside) {
+    Line(GroupValues group, UnlistedAllowance beside) {
       this.group = group;
       this.beside = beside;
     }
 
-    Line owing(Unlisted more) {
+    Line owing(UnlistedAllowance more) {
       beside = beside.plus(more);
       return this;
     }
@@ -71,7 +74,7 @@ final class Rollup implements Piece {
     }
   }
 
-  Rollup plus(List<Result> results) {
+  Rollup plus(List<ShardResult> results) {
     List<Line> lines = new ArrayList<>();
     for (int row = 0; row < table.size(); row++) {
       Line line = new Line(group(row), unlistedBeside(row));
@@ -80,28 +83,28 @@ final class Rollup implements Piece {
     }
     Set<String> allReasons = new HashSet<>(reasons);
     boolean anyUnseen = hasUnseen;
-    Unlisted allUnlisted = unlisted();
-    for (Result result : results) {
-      Piece window = new Single(result, certainty, totalling);
+    UnlistedAllowance allUnlisted = unlisted();
+    for (ShardResult result : results) {
+      ShardAddend window = new Single(result, certainty, totalling);
       lines = merge(lines, allUnlisted, window);
       allReasons.addAll(window.reasons());
       anyUnseen |= window.hasUnseen();
       allUnlisted = allUnlisted.plus(window.unlisted());
     }
-    Table packed =
-        Table.of(
+    ColumnarTable packed =
+        ColumnarTable.of(
             lines.stream().map(line -> line.group).toList(),
             lines.stream().map(Line::cells).toList());
     return new Rollup(totalling, certainty, allReasons, anyUnseen, allUnlisted, packed);
   }
 
   /** Both are sorted by group, so one pass pairs them. */
-  private List<Line> merge(List<Line> lines, Unlisted unlistedSoFar, Piece window) {
-    Unlisted windowUnlisted = window.unlisted();
+  private List<Line> merge(List<Line> lines, UnlistedAllowance unlistedSoFar, ShardAddend window) {
+    UnlistedAllowance windowUnlisted = window.unlisted();
     List<Line> merged = new ArrayList<>(lines.size());
     int old = 0;
-    for (int row : window.select(Filter.ALL)) {
-      Group group = window.group(row);
+    for (int row : window.select(GroupFilter.ALL)) {
+      GroupValues group = window.group(row);
       for (; old < lines.size() && lines.get(old).group.compareTo(group) < 0; old++) {
         merged.add(lines.get(old).owing(windowUnlisted));
       }
@@ -117,12 +120,12 @@ final class Rollup implements Piece {
   }
 
   @Override
-  public int[] select(Filter filter) {
+  public int[] select(GroupFilter filter) {
     return table.select(filter);
   }
 
   @Override
-  public Group group(int row) {
+  public GroupValues group(int row) {
     return table.group(row);
   }
 
@@ -135,15 +138,15 @@ final class Rollup implements Piece {
   }
 
   @Override
-  public Unlisted unlisted() {
+  public UnlistedAllowance unlisted() {
     return unlisted;
   }
 
   @Override
-  public Unlisted unlistedBeside(int row) {
+  public UnlistedAllowance unlistedBeside(int row) {
     return unlisted.isNone()
         ? unlisted
-        : Unlisted.ofCells(totalling.slots(), cell -> table.get(row, besideColumn + cell));
+        : UnlistedAllowance.ofCells(totalling.slots(), cell -> table.get(row, besideColumn + cell));
   }
 
   @Override
@@ -165,7 +168,7 @@ final class Rollup implements Piece {
     return table.bytes() + 256;
   }
 
-  void write(Out out) {
+  void write(WireWriter out) {
     out.number(reasons.size());
     reasons.forEach(out::text);
     out.flag(hasUnseen);
@@ -174,15 +177,16 @@ final class Rollup implements Piece {
   }
 
   /** Reads what a rollup of the same query and certainty as this one wrote. */
-  Rollup read(In in, UnaryOperator<Group> sharing) {
+  Rollup read(WireReader in, UnaryOperator<GroupValues> sharing) {
     Set<String> theirReasons = new HashSet<>();
     for (int left = in.count(); left > 0; left--) {
       theirReasons.add(Objects.requireNonNull(in.text()));
     }
     boolean theirUnseen = in.flag();
-    Unlisted theirUnlisted = Unlisted.read(in, totalling.slots());
+    UnlistedAllowance theirUnlisted = UnlistedAllowance.read(in, totalling.slots());
     int fields = totalling.query().groupBy().size();
-    Table theirTable = Table.read(in, fields, besideColumn + unlisted.width(), sharing);
+    ColumnarTable theirTable =
+        ColumnarTable.read(in, fields, besideColumn + unlisted.width(), sharing);
     return new Rollup(totalling, certainty, theirReasons, theirUnseen, theirUnlisted, theirTable);
   }
 }

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The rows of recounts, and of old results that the edge of a total needs. What is absent is read
- * from the {@link Archive} by whoever needs it, one read at a time. Thread safe.
+ * from the {@link RowArchive} by whoever needs it, one read at a time. Thread safe.
  */
 final class RowCache {
 
@@ -19,29 +19,30 @@ final class RowCache {
 
   private final long budgetBytes;
   private final int mostAtOnce;
-  private final Map<Location, Result> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<ResultLocation, ShardResult> leastRecentFirst =
+      new LinkedHashMap<>(16, 0.75f, true);
   private final Lock reading = new ReentrantLock(true);
-  private volatile Archive archive = Archive.NONE;
+  private volatile RowArchive archive = RowArchive.NONE;
   private long bytes;
 
   /** What the last read was for. It stays even beyond the budget, or its caller would go round. */
-  private Set<Location> pinned = Set.of();
+  private Set<ResultLocation> pinned = Set.of();
 
   RowCache(long budgetBytes, int mostAtOnce) {
     this.budgetBytes = budgetBytes;
     this.mostAtOnce = mostAtOnce;
   }
 
-  void readFrom(Archive source) {
+  void readFrom(RowArchive source) {
     archive = source;
   }
 
-  synchronized void put(Result result) {
-    Result before = leastRecentFirst.put(result.location(), result);
+  synchronized void put(ShardResult result) {
+    ShardResult before = leastRecentFirst.put(result.location(), result);
     bytes += result.bytes() - (before == null ? 0 : before.bytes());
     var oldest = leastRecentFirst.values().iterator();
     while (bytes > budgetBytes && oldest.hasNext()) {
-      Result candidate = oldest.next();
+      ShardResult candidate = oldest.next();
       if (!pinned.contains(candidate.location())) {
         bytes -= candidate.bytes();
         oldest.remove();
@@ -50,11 +51,11 @@ final class RowCache {
   }
 
   /** All of them, in order, or an {@link Unanswerable} that can read those that are absent. */
-  synchronized List<Result> get(List<Location> wanted) {
+  synchronized List<ShardResult> get(List<ResultLocation> wanted) {
     if (absent(wanted).isEmpty()) {
       return wanted.stream().map(leastRecentFirst::get).toList();
     }
-    if (archive == Archive.NONE || wanted.size() > mostAtOnce) {
+    if (archive == RowArchive.NONE || wanted.size() > mostAtOnce) {
       throw tooMuch();
     }
     throw new Unanswerable(
@@ -64,11 +65,11 @@ final class RowCache {
         () -> read(wanted));
   }
 
-  private synchronized List<Location> absent(List<Location> wanted) {
+  private synchronized List<ResultLocation> absent(List<ResultLocation> wanted) {
     return wanted.stream().filter(location -> !leastRecentFirst.containsKey(location)).toList();
   }
 
-  private void read(List<Location> wanted) {
+  private void read(List<ResultLocation> wanted) {
     reading.lock();
     try {
       pin(wanted);
@@ -91,11 +92,11 @@ final class RowCache {
     }
   }
 
-  private synchronized void pin(List<Location> wanted) {
+  private synchronized void pin(List<ResultLocation> wanted) {
     pinned = Set.copyOf(wanted);
   }
 
-  private synchronized void putWithinReason(Result result) {
+  private synchronized void putWithinReason(ShardResult result) {
     put(result);
     if (bytes / 4 > budgetBytes) {
       pinned = Set.of();

@@ -16,7 +16,7 @@ public final class Rows {
   private static final int FIRST_BOUND = 2;
   private static final List<Basis> BASES = List.of(Basis.values());
 
-  private final Table table;
+  private final ColumnarTable table;
   private final int measures;
 
   private final List<List<String>> reasons;
@@ -27,7 +27,7 @@ public final class Rows {
     measures = builder.measures;
     int width = FIRST_BOUND + (builder.hasErrors ? 4 : 3) * measures;
     table =
-        Table.of(
+        ColumnarTable.of(
             List.copyOf(builder.rows.keySet()),
             builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).toList());
     reasons = List.copyOf(builder.reasons);
@@ -44,11 +44,11 @@ public final class Rows {
     return offTarget;
   }
 
-  public int[] select(Filter filter) {
+  public int[] select(GroupFilter filter) {
     return table.select(filter);
   }
 
-  public Group group(int row) {
+  public GroupValues group(int row) {
     return table.group(row);
   }
 
@@ -85,7 +85,7 @@ public final class Rows {
   /** Collects rows in any order. */
   public static final class Builder {
 
-    private final SortedMap<Group, double[]> rows = new TreeMap<>();
+    private final SortedMap<GroupValues, double[]> rows = new TreeMap<>();
     private final List<List<String>> reasons = new ArrayList<>();
     private long newGroupBytes;
     private int offTarget;
@@ -94,7 +94,11 @@ public final class Rows {
 
     /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
     public Builder add(
-        Group group, List<Bound> bounds, double[] errors, Basis basis, List<String> rowReasons) {
+        GroupValues group,
+        List<Bound> bounds,
+        double[] errors,
+        Basis basis,
+        List<String> rowReasons) {
       if (!reasons.contains(rowReasons)) {
         reasons.add(List.copyOf(rowReasons));
       }
@@ -118,7 +122,7 @@ public final class Rows {
     }
 
     /** Counts a group toward these rows' size, because no earlier result shares it. */
-    public void own(Group group) {
+    public void own(GroupValues group) {
       newGroupBytes += group.bytes();
     }
 

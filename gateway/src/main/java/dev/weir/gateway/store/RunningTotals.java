@@ -8,7 +8,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Adds up spans: each group over time first, and then the groups, as {@link Sums} requires.
+ * Adds up spans: each group over time first, and then the groups, as {@link BoundAccumulator}
+ * requires.
  *
  * <p>Nothing says which groups went unlisted, so a total that can have several groups must always
  * allow for them, whatever rows it has. The total of a single group need do so only for the windows
@@ -18,16 +19,16 @@ import java.util.stream.IntStream;
  */
 public final class RunningTotals {
 
-  private final Totalling totalling;
-  private final Filter filter;
+  private final TotalsRules totalling;
+  private final GroupFilter filter;
   private final int[] by;
-  private final Map<Group, Parts> byGroup = new HashMap<>();
+  private final Map<GroupValues, Parts> byGroup = new HashMap<>();
 
   /** Whether the filter and the kept fields leave each total just one group. */
   private final boolean isByGroup;
 
   /** What a total owes to unlisted groups, unless it is that of one group which has had a row. */
-  private Unlisted unlisted;
+  private UnlistedAllowance unlisted;
 
   private final Set<String> reasons = new HashSet<>();
   private boolean hasUnseen;
@@ -35,18 +36,18 @@ public final class RunningTotals {
 
   /** The sums of a group or a total, with those of open windows kept apart for pacing. */
   private final class Parts {
-    final Group key;
+    final GroupValues key;
     final double[] bounded = totalling.zero();
     final double[] open = totalling.zero();
     final double[] peaks = totalling.noCeilings();
-    Unlisted owed = unlisted;
+    UnlistedAllowance owed = unlisted;
 
-    Parts(Group key) {
+    Parts(GroupValues key) {
       this.key = key;
     }
   }
 
-  RunningTotals(Totalling totalling, Filter filter, int[] by) {
+  RunningTotals(TotalsRules totalling, GroupFilter filter, int[] by) {
     this.totalling = totalling;
     this.filter = filter;
     this.by = by;
@@ -62,9 +63,9 @@ public final class RunningTotals {
     byGroup.forEach(
         (group, parts) -> {
           Parts same = copy.partsOf(group);
-          Sums.addAll(same.bounded, parts.bounded);
-          Sums.addAll(same.open, parts.open);
-          Sums.addAll(same.peaks, parts.peaks);
+          BoundAccumulator.addAll(same.bounded, parts.bounded);
+          BoundAccumulator.addAll(same.open, parts.open);
+          BoundAccumulator.addAll(same.peaks, parts.peaks);
           same.owed = parts.owed;
         });
     copy.unlisted = unlisted;
@@ -79,13 +80,13 @@ public final class RunningTotals {
   }
 
   /** Adds a span of the same query that shares no window with those so far. */
-  public void add(Span span) {
+  public void add(RangeAddends span) {
     counts = counts.plus(span.counts());
     span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
     span.stretches().forEach(this::addUnlisted);
   }
 
-  private void addRows(Piece piece) {
+  private void addRows(ShardAddend piece) {
     reasons.addAll(piece.reasons());
     hasUnseen |= piece.hasUnseen();
     boolean open = piece.certainty() == Certainty.OPEN;
@@ -95,7 +96,7 @@ public final class RunningTotals {
     }
   }
 
-  private Parts partsOf(Group group) {
+  private Parts partsOf(GroupValues group) {
     Parts parts = byGroup.get(group);
     if (parts == null) {
       parts = new Parts(group.project(by));
@@ -104,15 +105,15 @@ public final class RunningTotals {
     return parts;
   }
 
-  private void addUnlisted(List<Piece> shards) {
-    Unlisted more = unlistedIn(shards);
+  private void addUnlisted(List<ShardAddend> shards) {
+    UnlistedAllowance more = unlistedIn(shards);
     if (more.isNone()) {
       return;
     }
     unlisted = unlisted.plus(more);
     if (isByGroup) {
-      Map<Group, Unlisted> beside = new HashMap<>();
-      for (Piece piece : shards) {
+      Map<GroupValues, UnlistedAllowance> beside = new HashMap<>();
+      for (ShardAddend piece : shards) {
         for (int row : piece.select(filter)) {
           beside.put(piece.group(row), piece.unlistedBeside(row));
         }
@@ -125,17 +126,17 @@ public final class RunningTotals {
    * A skipped range is unseen by every shard alike, but input can go missing for one shard alone. A
    * single group is in only one shard.
    */
-  private Unlisted unlistedIn(List<Piece> shards) {
-    Unlisted first = shards.get(0).unlisted();
+  private UnlistedAllowance unlistedIn(List<ShardAddend> shards) {
+    UnlistedAllowance first = shards.get(0).unlisted();
     boolean alike =
         shards.stream()
             .allMatch(
                 piece ->
                     piece.unlisted().hasCeilingsOf(first)
-                        && !piece.reasons().contains(Totalling.MISSING_INPUT));
+                        && !piece.reasons().contains(TotalsRules.MISSING_INPUT));
     return shards.stream()
-        .map(Piece::unlisted)
-        .reduce(alike || isByGroup ? Unlisted::max : Unlisted::plus)
+        .map(ShardAddend::unlisted)
+        .reduce(alike || isByGroup ? UnlistedAllowance::max : UnlistedAllowance::plus)
         .orElseThrow();
   }
 
@@ -145,28 +146,28 @@ public final class RunningTotals {
 
   /** In no order. With no fields to keep apart there is exactly one. */
   public List<Total> totals() {
-    Map<Group, Parts> byKey = new HashMap<>();
+    Map<GroupValues, Parts> byKey = new HashMap<>();
     if (by.length == 0) {
-      byKey.put(new Group(), new Parts(new Group()));
+      byKey.put(new GroupValues(), new Parts(new GroupValues()));
     }
     for (Parts group : byGroup.values()) {
       Parts total = byKey.computeIfAbsent(group.key, Parts::new);
       total.owed = isByGroup ? group.owed : unlisted;
-      Sums.addGroup(total.bounded, group.bounded);
-      Sums.addGroup(total.open, group.open);
-      Sums.addAll(total.peaks, group.peaks);
+      BoundAccumulator.addGroup(total.bounded, group.bounded);
+      BoundAccumulator.addGroup(total.open, group.open);
+      BoundAccumulator.addAll(total.peaks, group.peaks);
     }
     return byKey.values().stream().map(this::finish).toList();
   }
 
   /** The total of a key that has had no row. */
-  public Total withoutRows(Group key) {
+  public Total withoutRows(GroupValues key) {
     return finish(new Parts(key));
   }
 
   private Total finish(Parts parts) {
     double[] sums = parts.bounded.clone();
-    Sums.addAll(sums, parts.open);
+    BoundAccumulator.addAll(sums, parts.open);
     parts.owed.addTo(sums);
     Total total = totalling.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
     double[] bounded = parts.bounded.clone();

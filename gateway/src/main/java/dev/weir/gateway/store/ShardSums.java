@@ -2,8 +2,8 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.wire.In;
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,8 +14,9 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * All that is kept of one query and shard for one {@link Period}: an {@link Entry} for each window,
- * and a {@link Rollup} for each certainty. It is what gateways save in Kafka. Immutable.
+ * All that is kept of one query and shard for one {@link QuarterHourSums}: an {@link
+ * WindowIndexEntry} for each window, and a {@link Rollup} for each certainty. It is what gateways
+ * save in Kafka. Immutable.
  *
  * <p>A recount never subtracts the result that it replaces, since a worst case of 10^15 cannot be
  * taken out of a sum of doubles again. The rollup that held the result is added up anew without it.
@@ -34,16 +35,16 @@ public final class ShardSums {
    */
   public record Edition(int results, int recounts, boolean hasSums) {}
 
-  private final Totalling totalling;
+  private final TotalsRules totalling;
   private final Key key;
 
   /** In order of time. */
-  private final List<Entry> entries;
+  private final List<WindowIndexEntry> entries;
 
   /** Empty if they were given up for lack of memory. */
   private final Map<Certainty, Rollup> rollups;
 
-  ShardSums(Totalling totalling, int shard, long periodMs) {
+  ShardSums(TotalsRules totalling, int shard, long periodMs) {
     this(
         totalling,
         new Key(totalling.query().name(), shard, periodMs),
@@ -55,7 +56,10 @@ public final class ShardSums {
   }
 
   private ShardSums(
-      Totalling totalling, Key key, List<Entry> entries, Map<Certainty, Rollup> rollups) {
+      TotalsRules totalling,
+      Key key,
+      List<WindowIndexEntry> entries,
+      Map<Certainty, Rollup> rollups) {
     this.totalling = totalling;
     this.key = key;
     this.entries = entries;
@@ -67,22 +71,23 @@ public final class ShardSums {
   }
 
   public Edition edition() {
-    int recounts = (int) entries.stream().filter(Entry::isRecounted).count();
+    int recounts = (int) entries.stream().filter(WindowIndexEntry::isRecounted).count();
     return new Edition(entries.size(), recounts, hasSums());
   }
 
-  List<Entry> entries() {
+  List<WindowIndexEntry> entries() {
     return entries;
   }
 
-  Optional<Entry> entry(long startMs) {
+  Optional<WindowIndexEntry> entry(long startMs) {
     int index = indexOf(startMs);
     return index < 0 ? Optional.empty() : Optional.of(entries.get(index));
   }
 
   private int indexOf(long startMs) {
-    Entry probe = new Entry(startMs, false, null, null);
-    return Collections.binarySearch(entries, probe, Comparator.comparingLong(Entry::startMs));
+    WindowIndexEntry probe = new WindowIndexEntry(startMs, false, null, null);
+    return Collections.binarySearch(
+        entries, probe, Comparator.comparingLong(WindowIndexEntry::startMs));
   }
 
   boolean hasSums() {
@@ -98,29 +103,29 @@ public final class ShardSums {
   }
 
   /** Adds the result of a window that has no entry yet. */
-  ShardSums plus(Result result) {
+  ShardSums plus(ShardResult result) {
     Certainty certainty = totalling.certainty(result);
     boolean late = result.late(totalling.query().deadlineMs());
-    List<Entry> more = new ArrayList<>(entries);
+    List<WindowIndexEntry> more = new ArrayList<>(entries);
     more.add(
         -1 - indexOf(result.startMs()),
-        new Entry(result.startMs(), late, result.location(), certainty));
+        new WindowIndexEntry(result.startMs(), late, result.location(), certainty));
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
     return new ShardSums(totalling, key, more, sums);
   }
 
-  boolean canUse(Result recount) {
+  boolean canUse(ShardResult recount) {
     return entry(recount.startMs()).filter(entry -> !entry.isRecounted()).isPresent()
         && !recount.summary().hasUnseen();
   }
 
   /** The rows that {@link #recounted} needs: the result, and those in the same rollup. */
-  List<Location> neededFor(Result recount) {
-    Entry old = entry(recount.startMs()).orElseThrow();
+  List<ResultLocation> neededFor(ShardResult recount) {
+    WindowIndexEntry old = entry(recount.startMs()).orElseThrow();
     return entries.stream()
         .filter(each -> hasSums() ? each.certainty() == old.certainty() : each.equals(old))
-        .map(Entry::best)
+        .map(WindowIndexEntry::best)
         .toList();
   }
 
@@ -131,15 +136,15 @@ public final class ShardSums {
   }
 
   /** Checks a window's result against its recount, and puts the recount in its place. */
-  ShardSums recounted(Result recount, Map<Location, Result> rows) {
+  ShardSums recounted(ShardResult recount, Map<ResultLocation, ShardResult> rows) {
     int index = indexOf(recount.startMs());
-    Entry old = entries.get(index);
+    WindowIndexEntry old = entries.get(index);
     Certainty certainty = totalling.certainty(recount);
-    Checks checks = Checks.of(totalling.query(), rows.get(old.result()), recount);
-    List<Entry> changed = new ArrayList<>(entries);
+    BoundChecks checks = BoundChecks.of(totalling.query(), rows.get(old.result()), recount);
+    List<WindowIndexEntry> changed = new ArrayList<>(entries);
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     if (hasSums()) {
-      List<Result> others =
+      List<ShardResult> others =
           neededFor(recount).stream()
               .filter(at -> !at.equals(old.result()))
               .map(rows::get)
@@ -149,17 +154,20 @@ public final class ShardSums {
     }
     changed.set(
         index,
-        new Entry(old.startMs(), old.late(), old.result(), certainty, recount.location(), checks));
+        new WindowIndexEntry(
+            old.startMs(), old.late(), old.result(), certainty, recount.location(), checks));
     return new ShardSums(totalling, key, changed, sums);
   }
 
   long bytes() {
-    long entryBytes = entries.stream().mapToLong(e -> Entry.BYTES + e.checks().bytes()).sum();
+    long entryBytes =
+        entries.stream().mapToLong(e -> WindowIndexEntry.BYTES + e.checks().bytes()).sum();
     return entryBytes + rollups.values().stream().mapToLong(Rollup::bytes).sum();
   }
 
   public byte[] toBytes() {
-    Out out = new Out().number(VERSION).text(key.query).number(key.shard).number(key.periodMs);
+    WireWriter out =
+        new WireWriter().number(VERSION).text(key.query).number(key.shard).number(key.periodMs);
     out.number(entries.size());
     entries.forEach(entry -> entry.write(out));
     out.flag(hasSums());
@@ -172,19 +180,21 @@ public final class ShardSums {
    *
    * @param sharing gives the object that is already in use for a group
    */
-  public static Optional<ShardSums> parse(byte[] bytes, Job job, UnaryOperator<Group> sharing) {
-    return In.parse(bytes, in -> in.number() == VERSION ? read(in, job, sharing) : null);
+  public static Optional<ShardSums> parse(
+      byte[] bytes, Job job, UnaryOperator<GroupValues> sharing) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in, job, sharing) : null);
   }
 
-  private static ShardSums read(In in, Job job, UnaryOperator<Group> sharing) {
+  private static ShardSums read(WireReader in, Job job, UnaryOperator<GroupValues> sharing) {
     String name = in.text();
     Query query = job.queries().stream().filter(q -> q.name().equals(name)).findAny().orElseThrow();
-    ShardSums empty = new ShardSums(new Totalling(job, query), in.integer(), in.number());
-    List<Entry> entries = new ArrayList<>();
+    ShardSums empty = new ShardSums(new TotalsRules(job, query), in.integer(), in.number());
+    List<WindowIndexEntry> entries = new ArrayList<>();
     long previousMs = -1;
     for (int left = in.count(); left > 0; left--) {
-      Entry entry = Entry.read(in, empty.key.shard);
-      if (entry.startMs() <= previousMs || Period.startOf(entry.startMs()) != empty.key.periodMs) {
+      WindowIndexEntry entry = WindowIndexEntry.read(in, empty.key.shard);
+      if (entry.startMs() <= previousMs
+          || QuarterHourSums.startOf(entry.startMs()) != empty.key.periodMs) {
         return null;
       }
       previousMs = entry.startMs();

@@ -6,4 +6,4 @@ import java.util.List;
  * A day's sums that hold every result up to one cursor and every recount up to another. That is a
  * fact about the log, so it stays true however old it gets and whichever gateway took it.
  */
-public record Snapshot(Cursor results, Cursor recounts, List<ShardSums> sums) {}
+public record Snapshot(ResultsCursor results, ResultsCursor recounts, List<ShardSums> sums) {}

@@ -5,14 +5,18 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The totals of one group, with a bound for each of {@link Totalling#measures}.
+ * The totals of one group, with a bound for each of {@link TotalsRules#measures}.
  *
  * @param basis the weakest of its windows', unless every bound is exact
- * @param pace for each sum and count, a finite figure to pace on: see {@link Totalling#withPace}. A
- *     {@link Breakdown} has none.
+ * @param pace for each sum and count, a finite figure to pace on: see {@link TotalsRules#withPace}.
+ *     A {@link BreakdownTotals} has none.
  */
 public record Total(
-    Group group, List<Bound> bounds, Basis basis, List<String> reasons, Map<String, Double> pace) {
+    GroupValues group,
+    List<Bound> bounds,
+    Basis basis,
+    List<String> reasons,
+    Map<String, Double> pace) {
 
   static final String INVALID_INPUT = "invalid_input";
 

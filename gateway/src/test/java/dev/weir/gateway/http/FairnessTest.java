@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class FairnessTest {
 
   private final List<String> evicted = new ArrayList<>();
-  private final FairPool<String> pool = new FairPool<>(4, evicted::add);
+  private final FairSharePool<String> pool = new FairSharePool<>(4, evicted::add);
 
   @Test
   void aFullPoolEvictsTheLeastRecentItemOfWhoeverHoldsTheMost() {
@@ -39,7 +39,7 @@ class FairnessTest {
     Semaphore endless = new Semaphore(0);
     AtomicInteger refused = new AtomicInteger();
     AtomicInteger answered = new AtomicInteger();
-    try (Workers workers = new Workers()) {
+    try (RequestWorkers workers = new RequestWorkers()) {
       workers.start();
       for (int i = 0; i < 10_000; i++) {
         workers.submit("greedy", endless::acquireUninterruptibly, refused::incrementAndGet);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -19,7 +19,7 @@ class JsonCursorTest {
   @ParameterizedTest
   @ValueSource(strings = {"plain", "zürich 🌊", "a \"quote\", a } and a \\", "line\nbreak\u0001"})
   void readsTextAsJacksonWroteIt(String text) throws IOException {
-    open(Json.write(List.of(text, -12)));
+    open(JsonRecords.write(List.of(text, -12)));
 
     assertThat(in.nextElement()).isTrue();
     assertThat(in.text()).isEqualTo(text);
@@ -35,7 +35,7 @@ class JsonCursorTest {
       double real = random.nextDouble() * Math.pow(10, random.nextInt(-30, 30));
       long whole = random.nextLong() >> random.nextInt(64);
       List<Number> numbers = List.of(real, real, whole, real);
-      open(Json.write(numbers));
+      open(JsonRecords.write(numbers));
 
       for (Number number : numbers) {
         in.nextElement();

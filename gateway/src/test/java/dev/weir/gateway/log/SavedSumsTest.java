@@ -6,12 +6,12 @@ import static dev.weir.gateway.Log.WINDOW;
 import static dev.weir.gateway.Log.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.wire.Out;
+import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.Log;
-import dev.weir.gateway.store.Filter;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardSums;
 import dev.weir.gateway.store.Snapshot;
-import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Unanswerable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,31 +34,31 @@ class SavedSumsTest {
   private final Log log = new Log(1);
   private Snapshot snapshot;
   private ShardSums sums;
-  private Manifest manifest;
+  private SnapshotIndex snapshotIndex;
 
   @BeforeEach
   void takeASnapshot() {
-    Store store = log.store(Long.MAX_VALUE);
+    ResultStore store = log.store(Long.MAX_VALUE);
     store.add(log.window(0, 0).row("c1", "east", bound(9.5, 8, 11), 3, 1).commit());
     store.add(log.window(1, 0).row("c1", "east", 7).row("c2", "west", 8).commit());
     store.add(log.window(2, 0).missingInput().row("c1", "east", bound(1, 1, null), 3, 1).commit());
     store.addRecount(log.window(0, 0).row("c1", "east", 9).recount());
     snapshot = store.snapshot();
     sums = snapshot.sums().get(0);
-    var parts = Map.of(sums.key(), new Manifest.Part(sums.edition(), 5));
-    manifest = new Manifest("here", snapshot.results(), snapshot.recounts(), parts);
+    var parts = Map.of(sums.key(), new SnapshotIndex.Part(sums.edition(), 5));
+    snapshotIndex = new SnapshotIndex("here", snapshot.results(), snapshot.recounts(), parts);
   }
 
   @Test
-  void aManifestOfOtherTopicsIsNotUsed() {
-    assertThat(Manifest.parse(manifest.toBytes(1), "here", 1)).contains(manifest);
-    assertThat(Manifest.parse(manifest.toBytes(1), "elsewhere", 1)).isEmpty();
+  void aSnapshotIndexOfOtherTopicsIsNotUsed() {
+    assertThat(SnapshotIndex.parse(snapshotIndex.toBytes(1), "here", 1)).contains(snapshotIndex);
+    assertThat(SnapshotIndex.parse(snapshotIndex.toBytes(1), "elsewhere", 1)).isEmpty();
   }
 
   @Test
   void storedExamplesAreStillRead() throws IOException {
     assertThat(parse(stored("sums-v3.bin")).orElseThrow().toBytes()).isEqualTo(sums.toBytes());
-    assertThat(Manifest.parse(stored("snapshot-v1.bin"), "here", 1)).contains(manifest);
+    assertThat(SnapshotIndex.parse(stored("snapshot-v1.bin"), "here", 1)).contains(snapshotIndex);
   }
 
   private static byte[] stored(String name) throws IOException {
@@ -69,7 +69,7 @@ class SavedSumsTest {
   void aDamagedRecordIsNotUsed() {
     for (int round = 0; round < ROUNDS; round++) {
       assertThat(parse(damage(sums.toBytes()))).isEmpty();
-      assertThat(Manifest.parse(damage(manifest.toBytes(1)), "here", 1)).isEmpty();
+      assertThat(SnapshotIndex.parse(damage(snapshotIndex.toBytes(1)), "here", 1)).isEmpty();
     }
   }
 
@@ -77,7 +77,8 @@ class SavedSumsTest {
   void nonsenseWithAGoodChecksumBreaksNothing() {
     int restored = 0;
     for (int round = 0; round < ROUNDS; round++) {
-      Manifest.parse(reseal(manifest.toBytes(1)), "here", 1).ifPresent(m -> m.lacks(snapshot));
+      SnapshotIndex.parse(reseal(snapshotIndex.toBytes(1)), "here", 1)
+          .ifPresent(m -> m.lacks(snapshot));
       Optional<ShardSums> odd = parse(reseal(sums.toBytes())).filter(s -> s.key().shard() == 0);
       if (odd.isPresent()) {
         restored++;
@@ -88,13 +89,13 @@ class SavedSumsTest {
   }
 
   private void use(ShardSums odd) {
-    Store store = log.store(Long.MAX_VALUE);
+    ResultStore store = log.store(Long.MAX_VALUE);
     store.restore(new Snapshot(snapshot.results(), snapshot.recounts(), List.of(odd)));
     store.firstOffsets(store.newestSummedMs());
     store.add(log.window(3, 0).row("c1", "east", 1).commit());
     store.audit(PACING, START, START + 4 * WINDOW);
     try {
-      store.span(PACING, START, START + 4 * WINDOW).totals(Filter.ALL, 0);
+      store.span(PACING, START, START + 4 * WINDOW).totals(GroupFilter.ALL, 0);
     } catch (Unanswerable refusal) {
       // Any other exception would be a 500.
     }
@@ -116,6 +117,6 @@ class SavedSumsTest {
 
   private byte[] reseal(byte[] sealed) {
     byte[] body = damage(Arrays.copyOf(sealed, sealed.length - Integer.BYTES));
-    return new Out().copy(body, 0, body.length).seal();
+    return new WireWriter().copy(body, 0, body.length).seal();
   }
 }

@@ -76,29 +76,30 @@ class CoverageTest {
 
   private void total(SampledHour hour, String name, int from, int to, int... by) {
     Query wholes = hour.job.queries().get(0);
-    Span span = hour.store.span(wholes, START + from * WINDOW, START + to * WINDOW);
-    score(name, span.totals(Filter.ALL, by), hour.truth.subList(from, to), by);
+    RangeAddends span = hour.store.span(wholes, START + from * WINDOW, START + to * WINDOW);
+    score(name, span.totals(GroupFilter.ALL, by), hour.truth.subList(from, to), by);
   }
 
   private void breakDown(SampledHour hour, String name, int from, int to) {
     Query wholes = hour.job.queries().get(0);
     Query parts = hour.job.queries().get(1);
-    List<Breakdown.Pair> windows =
-        Breakdown.Pair.match(
+    List<BreakdownTotals.Pair> windows =
+        BreakdownTotals.Pair.match(
             hour.store.windows(wholes, START + from * WINDOW, START + to * WINDOW),
             hour.store.windows(parts, START + from * WINDOW, START + to * WINDOW));
-    Breakdown breakdown = Breakdown.of(hour.job, wholes, parts).orElseThrow();
+    BreakdownTotals breakdown = BreakdownTotals.of(hour.job, wholes, parts).orElseThrow();
     // The first has half of each group. The last has 1/128, and mostly no row.
     Map<Boolean, List<Total>> byWhetherFirst =
-        breakdown.totals(windows, 0, Filter.ALL, 0, 2).stream()
+        breakdown.totals(windows, 0, GroupFilter.ALL, 0, 2).stream()
             .collect(Collectors.partitioningBy(total -> "p0".equals(total.group().value(1))));
     score("top " + name, byWhetherFirst.get(true), hour.truth.subList(from, to), 0, 2);
     score("other " + name, byWhetherFirst.get(false), hour.truth.subList(from, to), 0, 2);
   }
 
-  private void score(String name, List<Total> totals, List<Map<Group, Long>> windows, int... by) {
-    Map<Group, Long> truth = new HashMap<>();
-    for (Map<Group, Long> window : windows) {
+  private void score(
+      String name, List<Total> totals, List<Map<GroupValues, Long>> windows, int... by) {
+    Map<GroupValues, Long> truth = new HashMap<>();
+    for (Map<GroupValues, Long> window : windows) {
       window.forEach((group, spend) -> truth.merge(group.project(by), spend, Long::sum));
     }
     Score score = scores.computeIfAbsent(name, n -> new Score());

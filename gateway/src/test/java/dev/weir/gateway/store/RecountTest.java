@@ -26,16 +26,16 @@ class RecountTest {
   private static final int HOUR = 360;
 
   private final Log log = new Log(2);
-  private final Map<Location, Result> kafka = new ConcurrentHashMap<>();
+  private final Map<ResultLocation, ShardResult> kafka = new ConcurrentHashMap<>();
 
-  private Store gateway(long budgetBytes) {
-    Store store = log.store(budgetBytes);
+  private ResultStore gateway(long budgetBytes) {
+    ResultStore store = log.store(budgetBytes);
     store.readOldRowsFrom(
         (wanted, found) -> wanted.stream().map(kafka::get).filter(Objects::nonNull).forEach(found));
     return store;
   }
 
-  private Result saved(Result result) {
+  private ShardResult saved(ShardResult result) {
     kafka.put(result.location(), result);
     return result;
   }
@@ -54,7 +54,7 @@ class RecountTest {
     }
   }
 
-  private static void recount(Store store, Result recount) {
+  private static void recount(ResultStore store, ShardResult recount) {
     patiently(
         () -> {
           store.addRecount(recount);
@@ -62,12 +62,12 @@ class RecountTest {
         });
   }
 
-  private static Span span(Store store, int from, int to) {
+  private static RangeAddends span(ResultStore store, int from, int to) {
     return patiently(() -> store.span(PACING, START + from * WINDOW, START + to * WINDOW));
   }
 
-  private static Total total(Store store, int from, int to) {
-    return span(store, from, to).totals(Filter.ALL).get(0);
+  private static Total total(ResultStore store, int from, int to) {
+    return span(store, from, to).totals(GroupFilter.ALL).get(0);
   }
 
   private static long truth(int nth, int shard) {
@@ -81,8 +81,8 @@ class RecountTest {
   }
 
   /** A third are exact, a third sampled, and the others open or have a huge worst case. */
-  private List<Result> publish(Store store, int from, int to) {
-    List<Result> recounts = new ArrayList<>();
+  private List<ShardResult> publish(ResultStore store, int from, int to) {
+    List<ShardResult> recounts = new ArrayList<>();
     for (int nth = from; nth < to; nth++) {
       for (int shard = 0; shard < 2; shard++) {
         long spend = truth(nth, shard);
@@ -106,8 +106,8 @@ class RecountTest {
 
   @Test
   void aBotsRepeatedTotalIsWhatAFreshOneWouldBeThroughRecountsOfAnyAge() {
-    Store store = gateway(Long.MAX_VALUE);
-    Filter one = Filter.ALL.and(0, List.of("c1"));
+    ResultStore store = gateway(Long.MAX_VALUE);
+    GroupFilter one = GroupFilter.ALL.and(0, List.of("c1"));
     Random random = new Random(1);
     for (int nth = 0; nth < 4 * HOUR; nth++) {
       for (int shard = 0; shard < 2; shard++) {
@@ -125,7 +125,7 @@ class RecountTest {
       int[] by = nth % 3 == 0 ? new int[] {1} : new int[0];
       RunningTotals repeated = patiently(() -> store.totals(PACING, START, toMs, one, by));
 
-      Span fresh = span(store, 0, nth + 1);
+      RangeAddends fresh = span(store, 0, nth + 1);
       assertThat(repeated.totals()).containsExactlyInAnyOrderElementsOf(fresh.totals(one, by));
       assertThat(repeated.counts()).isEqualTo(fresh.counts());
     }
@@ -133,13 +133,13 @@ class RecountTest {
 
   @Test
   void anyRangeIsBoundedWhileRecountsArriveInAnyOrderAndExactOnceTheyAllHave() {
-    Store store = gateway(2_000_000);
-    List<Result> recounts = publish(store, 0, 3 * HOUR);
+    ResultStore store = gateway(2_000_000);
+    List<ShardResult> recounts = publish(store, 0, 3 * HOUR);
     recounts.addAll(List.copyOf(recounts));
     Random random = new Random(1);
     Collections.shuffle(recounts, random);
 
-    for (Result recount : recounts) {
+    for (ShardResult recount : recounts) {
       recount(store, recount);
       int from = random.nextInt(3 * HOUR);
       int to = random.nextInt(from, 3 * HOUR) + 1;
@@ -159,8 +159,8 @@ class RecountTest {
 
   @Test
   void aStoreRestoredFromASnapshotAndToldTheRestAgreesWithOneThatSawItAll() {
-    Store first = gateway(Long.MAX_VALUE);
-    List<Result> recounts = publish(first, 0, 2 * HOUR + 40);
+    ResultStore first = gateway(Long.MAX_VALUE);
+    List<ShardResult> recounts = publish(first, 0, 2 * HOUR + 40);
     recounts.subList(0, 201).forEach(recount -> recount(first, recount));
     Snapshot taken = first.snapshot();
     List<ShardSums> reread =
@@ -169,13 +169,13 @@ class RecountTest {
             .toList();
     publish(first, 2 * HOUR + 40, 2 * HOUR + 50);
 
-    Store second = gateway(Long.MAX_VALUE);
+    ResultStore second = gateway(Long.MAX_VALUE);
     second.restore(new Snapshot(taken.results(), taken.recounts(), reread));
     kafka.values().stream()
         .filter(result -> !result.location().recount())
         .filter(result -> result.startMs() >= START + (2 * HOUR + 30) * WINDOW)
         .forEach(second::add);
-    for (Store store : List.of(first, second)) {
+    for (ResultStore store : List.of(first, second)) {
       recounts.subList(190, 700).forEach(recount -> recount(store, recount));
     }
 
@@ -188,7 +188,7 @@ class RecountTest {
 
   @Test
   void aWindowThatCannotBeRecountedKeepsItsBound() {
-    Store store = gateway(Long.MAX_VALUE);
+    ResultStore store = gateway(Long.MAX_VALUE);
     publish(store, 2, 3);
     Total before = total(store, 2, 3);
 
@@ -200,16 +200,16 @@ class RecountTest {
 
   @Test
   void anExactAnswerThatDiffersRaisesTheAlarmAndTotalsTakeTheRecount() {
-    Store store = gateway(Long.MAX_VALUE);
+    ResultStore store = gateway(Long.MAX_VALUE);
     publish(store, 0, 2);
 
     recount(store, log.window(0, 0).row("c\ud8000", "east", truth(0, 0)).recount());
-    Audit agreed = store.audit(PACING, START, Long.MAX_VALUE);
+    CoverageAudit agreed = store.audit(PACING, START, Long.MAX_VALUE);
     recount(store, log.window(1, 0).row("c\ud8000", "east", truth(1, 0) + 1).recount());
 
-    assertThat(agreed.byBasis().get(Basis.EXACT)).isEqualTo(new Audit.Score(7, 7, false));
+    assertThat(agreed.byBasis().get(Basis.EXACT)).isEqualTo(new CoverageAudit.Score(7, 7, false));
     assertThat(store.audit(PACING, START, Long.MAX_VALUE).byBasis().get(Basis.EXACT))
-        .isEqualTo(new Audit.Score(14, 13, true));
+        .isEqualTo(new CoverageAudit.Score(14, 13, true));
     assertThat(total(store, 0, 2).bounds().get(0).high()).isEqualTo(truth(0, 2, 2) + 1);
   }
 
@@ -217,7 +217,7 @@ class RecountTest {
   void aGroupThatAnExactResultLeftOutOrMadeUpRaisesTheAlarm() {
     for (Log.Draft recount :
         List.of(log.window(0, 0), log.window(0, 0).row("c1", "east", 1).row("c2", "east", 1))) {
-      Store store = gateway(Long.MAX_VALUE);
+      ResultStore store = gateway(Long.MAX_VALUE);
       store.add(log.window(0, 0).row("c1", "east", 1).commit());
 
       recount(store, recount.recount());
@@ -228,7 +228,7 @@ class RecountTest {
 
   @Test
   void aWorstCaseLeavesSomethingToPaceOnAndWithoutOneThatIsTheUpperBound() {
-    Store store = gateway(Long.MAX_VALUE);
+    ResultStore store = gateway(Long.MAX_VALUE);
     publish(store, 0, 6);
 
     Total sampled = total(store, 0, 4);

@@ -2,19 +2,19 @@ package dev.weir.gateway.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Cover;
-import dev.weir.core.merge.Doubts;
+import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Slice;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
-import dev.weir.gateway.log.Groups;
+import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
@@ -68,16 +68,16 @@ final class SampledHour {
   }
 
   final Job job;
-  final Store store;
+  final ResultStore store;
 
   /** Spend by window, and by campaign, region and publisher. */
-  final List<Map<Group, Long>> truth = new ArrayList<>();
+  final List<Map<GroupValues, Long>> truth = new ArrayList<>();
 
   private final Trouble trouble;
   private final SplittableRandom random;
-  private final Layout layout;
-  private final Scanner scanner;
-  private final Groups groups = new Groups();
+  private final CompiledJob layout;
+  private final BatchScanner scanner;
+  private final GroupInterner groups = new GroupInterner();
   private long inputOffset;
   private long resultOffset;
 
@@ -85,11 +85,11 @@ final class SampledHour {
     this.trouble = trouble;
     random = new SplittableRandom(seed);
     job = JobFile.parse(jobFile(trouble != Trouble.NO_PEEK && trouble != Trouble.CHEAP_TAIL));
-    layout = new Layout(job);
-    var setup = new Scanner.Setup(layout, Decoders.of(job), seed, SHARDS, (p, o, why) -> {});
-    scanner = new Scanner(setup);
-    store = new Store(job, SHARDS, Log.START, Long.MAX_VALUE);
-    store.loaded(Cursor.start(SHARDS), 0);
+    layout = new CompiledJob(job);
+    var setup = new BatchScanner.Setup(layout, Decoders.of(job), seed, SHARDS, (p, o, why) -> {});
+    scanner = new BatchScanner(setup);
+    store = new ResultStore(job, SHARDS, Log.START, Long.MAX_VALUE);
+    store.loaded(ResultsCursor.start(SHARDS), 0);
     for (int nth = 0; nth < WINDOWS; nth++) {
       truth.add(new HashMap<>());
       publish(Log.START + nth * Log.WINDOW, nth % 10 == 9);
@@ -135,7 +135,8 @@ final class SampledHour {
       for (int block = 0; block < BLOCKS / 3; block++) {
         read(block(windowMs, third * BLOCKS / 3 + block), skips);
       }
-      var span = new dev.weir.core.sample.Span(0, from, inputOffset, third == 0, third == 2, false);
+      var span =
+          new dev.weir.core.sample.OffsetSpan(0, from, inputOffset, third == 0, third == 2, false);
       thirds.add(scanner.finish(new Partial.Header(from, 0, windowMs, List.of(span))).partials());
     }
     if (unlucky && trouble == Trouble.MISSING_INPUT) {
@@ -146,9 +147,9 @@ final class SampledHour {
       for (List<Partial> third : thirds) {
         partials.add(third.get(shard));
       }
-      var sums = new WindowSums(layout, Cover.of(partials), 1, 1000);
-      var doubts = Doubts.none(layout);
-      var result = Answering.result(layout, windowMs, shard, sums, doubts);
+      var sums = new WindowSums(layout, PartialSelection.of(partials), 1, 1000);
+      var priorEvidence = PriorWindowEvidence.none(layout);
+      var result = ResultBuilder.result(layout, windowMs, shard, sums, priorEvidence);
       ResultParser parser = new ResultParser(job, false, shard, groups);
       for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {
         parser.read(json, 0, json.length, resultOffset++);
@@ -158,20 +159,20 @@ final class SampledHour {
   }
 
   /** Skipping reads two fifths of a block, from a random start and around its end. */
-  private void read(Block block, boolean skips) {
+  private void read(EventBatch block, boolean skips) {
     if (!skips) {
       scanner.read(0, block, false);
       return;
     }
     int read = BLOCK_EVENTS * 2 / 5;
     long start = block.baseOffset() + random.nextInt(BLOCK_EVENTS);
-    scanner.readInRange(0, Slice.of(block, start, start + read), false);
-    scanner.readInRange(0, Slice.of(block, 0, start + read - BLOCK_EVENTS), false);
+    scanner.readInRange(0, BatchSlice.of(block, start, start + read), false);
+    scanner.readInRange(0, BatchSlice.of(block, 0, start + read - BLOCK_EVENTS), false);
     scanner.endRange(0, block.baseOffset(), read, BLOCK_EVENTS - read);
     scanner.endBlock();
   }
 
-  private Block block(long windowMs, int nth) {
+  private EventBatch block(long windowMs, int nth) {
     int favourite = random.nextInt(CAMPAIGNS);
     List<Written> events = new ArrayList<>();
     for (int i = 0; i < BLOCK_EVENTS; i++) {
@@ -183,7 +184,9 @@ final class SampledHour {
       long cost = cheap ? random.nextInt(CAP / 10) : CAP - random.nextInt(CAP / 4);
       boolean valid = trouble != Trouble.RARE_INVALID || random.nextInt(20_000) > 0;
       if (valid) {
-        truth.get(truth.size() - 1).merge(new Group(campaign, region, publisher), cost, Long::sum);
+        truth
+            .get(truth.size() - 1)
+            .merge(new GroupValues(campaign, region, publisher), cost, Long::sum);
       }
       String key = campaign + "|" + region;
       String value =
@@ -204,7 +207,8 @@ final class SampledHour {
 
   private record Written(String key, String value) {}
 
-  private record Listed(long baseOffset, long timestampMs, List<Written> all) implements Block {
+  private record Listed(long baseOffset, long timestampMs, List<Written> all)
+      implements EventBatch {
 
     @Override
     public long nextOffset() {

@@ -14,17 +14,17 @@ import org.junit.jupiter.api.Test;
 /** What totals allow for the groups that have no row, and when they may be called exact. */
 class UnlistedTotalsTest {
 
-  private static final Filter CAMPAIGN = Filter.ALL.and(0, List.of("c1"));
-  private static final Filter GROUP = CAMPAIGN.and(1, List.of("east"));
+  private static final GroupFilter CAMPAIGN = GroupFilter.ALL.and(0, List.of("c1"));
+  private static final GroupFilter GROUP = CAMPAIGN.and(1, List.of("east"));
 
   private final Log log = new Log(2);
-  private final Store store = log.store(Long.MAX_VALUE);
+  private final ResultStore store = log.store(Long.MAX_VALUE);
 
-  private Total total(int windows, Filter filter, int... by) {
+  private Total total(int windows, GroupFilter filter, int... by) {
     return store.span(PACING, START, START + windows * WINDOW).totals(filter, by).get(0);
   }
 
-  private Bound spend(int windows, Filter filter, int... by) {
+  private Bound spend(int windows, GroupFilter filter, int... by) {
     return total(windows, filter, by).bounds().get(0);
   }
 
@@ -37,14 +37,15 @@ class UnlistedTotalsTest {
             .commit());
     store.add(log.window(0, 1).skipping(1e9, 40).commit());
 
-    assertThat(List.of(total(1, CAMPAIGN), total(1, Filter.ALL, 0), total(1, Filter.ALL, 1)))
+    assertThat(
+            List.of(total(1, CAMPAIGN), total(1, GroupFilter.ALL, 0), total(1, GroupFilter.ALL, 1)))
         .allSatisfy(
             total -> {
               assertThat(total.bounds().get(0).high()).isBetween(175.0, 176.0);
               assertThat(total.pace()).containsEntry("spend", total.bounds().get(0).high());
               assertThat(total.reasons()).containsExactly("accuracy");
             });
-    assertThat(List.of(spend(1, GROUP), spend(1, CAMPAIGN, 1), spend(1, Filter.ALL, 0, 1)))
+    assertThat(List.of(spend(1, GROUP), spend(1, CAMPAIGN, 1), spend(1, GroupFilter.ALL, 0, 1)))
         .containsOnly(new Bound(125, 125, 125.14));
   }
 
@@ -73,7 +74,8 @@ class UnlistedTotalsTest {
 
     assertThat(spend(100, GROUP)).isEqualTo(new Bound(800, 800, 80 * 12 + 20 * 7));
     assertThat(spend(100, CAMPAIGN)).isEqualTo(new Bound(800, 800, 80 * 12 + 100 * 7));
-    assertThat(spend(100, Filter.ALL.and(0, List.of("never")))).isEqualTo(new Bound(0, 0, 700));
+    assertThat(spend(100, GroupFilter.ALL.and(0, List.of("never"))))
+        .isEqualTo(new Bound(0, 0, 700));
   }
 
   @Test
@@ -83,8 +85,8 @@ class UnlistedTotalsTest {
     store.add(listed.row("c1", "east", bound(10, 10, 17), 1, 0, "missing_input").commit());
     store.add(log.window(0, 1).unlisted(7).with("reasons", missing).commit());
 
-    assertThat(spend(1, Filter.ALL).high()).isEqualTo(17 + 7 + 7);
-    assertThat(total(1, Filter.ALL).reasons()).containsExactly("accuracy", "missing_input");
+    assertThat(spend(1, GroupFilter.ALL).high()).isEqualTo(17 + 7 + 7);
+    assertThat(total(1, GroupFilter.ALL).reasons()).containsExactly("accuracy", "missing_input");
     assertThat(spend(1, GROUP).high()).isEqualTo(17);
   }
 

@@ -8,8 +8,8 @@ import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
 import dev.weir.query.json.FieldReader;
-import dev.weir.query.json.NameSearch;
-import dev.weir.query.json.Vectors;
+import dev.weir.query.json.MemberNameSearch;
+import dev.weir.query.json.VectorApiSwitch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -101,10 +101,10 @@ public final class PeekBench implements Runnable {
     private final JsonDecoder decoder = new JsonDecoder(job);
     private final Event event = new Event(names.size());
     private final FieldReader[] readers = new FieldReader[names.size()];
-    private final NameSearch costSearch = new NameSearch(List.of(names.get(COST)));
-    private final WordScan wordScan = new WordScan(names.get(COST));
-    private final Skim costSkim = new Skim(List.of(names.get(COST)));
-    private final Skim skim = new Skim(names);
+    private final MemberNameSearch costSearch = new MemberNameSearch(List.of(names.get(COST)));
+    private final WordScanPeek wordScan = new WordScanPeek(names.get(COST));
+    private final StructureWalkPeek costSkim = new StructureWalkPeek(List.of(names.get(COST)));
+    private final StructureWalkPeek skim = new StructureWalkPeek(names);
     private final JsonFactory jackson = new JsonFactory();
 
     Designs() {
@@ -113,7 +113,7 @@ public final class PeekBench implements Runnable {
 
     Map<String, Design> all() {
       Map<String, Design> designs = new LinkedHashMap<>();
-      if (Vectors.areAvailable()) {
+      if (VectorApiSwitch.areAvailable()) {
         designs.put("sizes: vectors", this::sizesByVectors);
       }
       designs.put("sizes: name search", this::sizesByNameSearch);
@@ -139,7 +139,7 @@ public final class PeekBench implements Runnable {
 
     private long sizesByWordScan(byte[] buffer, int start, int end) {
       int at = wordScan.valueStart(buffer, start, end);
-      return at == WordScan.UNSURE ? sizesBySkim(buffer, start, end) : cost(buffer, at, end);
+      return at == WordScanPeek.UNSURE ? sizesBySkim(buffer, start, end) : cost(buffer, at, end);
     }
 
     private long sizesBySkim(byte[] buffer, int start, int end) {

@@ -1,7 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.lab.bench.Contender.Unit;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,11 +17,11 @@ final class Bench {
 
   private final BenchOptions options;
   private final PrintWriter out;
-  private final Cores cores = Cores.allowed();
+  private final CoreSet cores = CoreSet.allowed();
   private final Path folder;
   private final List<Measurement> everything = new ArrayList<>();
   private int trials;
-  private Upstream lastUpstream;
+  private UpstreamCpu lastUpstream;
 
   Bench(BenchOptions options, PrintWriter out) throws IOException {
     this.options = options;
@@ -35,14 +35,15 @@ final class Bench {
       throws IOException, InterruptedException {
     List<Contender> yardsticks = new ArrayList<>();
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.EXACT_IN_BURST)) {
-      yardsticks.add(Contender.parse("exact").inCpus(Engine.EXACT.ampleCores(workload.peakRate())));
+      yardsticks.add(
+          Contender.parse("exact").inCpus(EngineKind.EXACT.ampleCores(workload.peakRate())));
     }
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.FLINK_AT_NORMAL)) {
       // With few tasks, since idle ones cost CPU too and would inflate what Flink is said to need.
-      double cpus = Engine.FLINK.ampleCores(workload.load().eventsPerSecond());
+      double cpus = EngineKind.FLINK.ampleCores(workload.load().eventsPerSecond());
       yardsticks.add(Contender.parse("flink").inCpus(cpus));
     }
-    Launcher launcher = new Launcher(options);
+    EngineLauncher launcher = new EngineLauncher(options);
     contenders.forEach(launcher::build);
     yardsticks.forEach(launcher::build);
 
@@ -83,13 +84,13 @@ final class Bench {
       out.println();
       out.println(title + ": " + workload);
       List<Measurement> found = attempt(heat, workload);
-      Tables.trial(found, out);
+      MeasurementTables.trial(found, out);
       if (options.producers.areStock() || options.firehose) {
         out.println(lastUpstream.describe(found.get(0).burstEvents()));
       }
       measurements.addAll(found);
       everything.addAll(found);
-      Files.write(folder.resolve("measurements.json"), Json.write(everything));
+      Files.write(folder.resolve("measurements.json"), JsonRecords.write(everything));
     }
     return measurements;
   }

@@ -78,11 +78,12 @@ public final class BenchCommand {
       all.addAll(bench.measure("Run " + (run + 1), order, options.workload(run, factor)));
       Collections.reverse(order); // So that nobody keeps the same cores and neighbours.
     }
-    Tables.summary(all, out);
-    boolean hasWeir = systems.stream().anyMatch(system -> system.engine() == Engine.WEIR);
-    Engine judged = hasWeir ? Engine.WEIR : systems.get(0).engine();
+    MeasurementTables.summary(all, out);
+    boolean hasWeir = systems.stream().anyMatch(system -> system.engine() == EngineKind.WEIR);
+    EngineKind judged = hasWeir ? EngineKind.WEIR : systems.get(0).engine();
     double capacity =
-        Tables.goodCapacity(all.stream().filter(m -> m.engine() == judged).toList()).median();
+        MeasurementTables.goodCapacity(all.stream().filter(m -> m.engine() == judged).toList())
+            .median();
     out.printf(Locale.ROOT, "%ngood capacity: %.0f events/cpu-s%n", capacity);
     return capacity > 0 ? 0 : 1;
   }

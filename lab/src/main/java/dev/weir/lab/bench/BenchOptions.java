@@ -1,6 +1,6 @@
 package dev.weir.lab.bench;
 
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.generate.LoadOptions;
 import dev.weir.lab.traffic.Scenario;
@@ -113,7 +113,7 @@ final class BenchOptions {
           "Send and judge the load with the firehose, which needs far fewer cores, and not with generate and verify.")
   boolean firehose;
 
-  @Mixin Producers producers = new Producers();
+  @Mixin ProducerOptions producers = new ProducerOptions();
 
   /** Whether nodes only read, and each job has a merger on the load's cores that is not metered. */
   boolean mergerApart;
@@ -151,6 +151,7 @@ final class BenchOptions {
   }
 
   Path workDir() {
-    return (workDir == null ? Home.path().resolve(".weir/bench") : workDir).toAbsolutePath();
+    return (workDir == null ? InstallDirectory.path().resolve(".weir/bench") : workDir)
+        .toAbsolutePath();
   }
 }

@@ -9,7 +9,7 @@ import picocli.CommandLine.TypeConversionException;
  *
  * @param name as it was written, such as {@code weir:60%}
  */
-record Contender(String name, Engine engine, double amount, Unit unit) {
+record Contender(String name, EngineKind engine, double amount, Unit unit) {
 
   /** What a CPU budget is counted in. The last two take a trial to find out. */
   enum Unit {
@@ -27,14 +27,14 @@ record Contender(String name, Engine engine, double amount, Unit unit) {
     String[] parts = text.split(":", -1);
     String engineName = parts[0].replaceFirst("^checkout/.*", "checkout");
     var engine =
-        Arrays.stream(Engine.values()).filter(e -> e.toString().equals(engineName)).findAny();
+        Arrays.stream(EngineKind.values()).filter(e -> e.toString().equals(engineName)).findAny();
     if (engine.isPresent() && parts.length == 1) {
       return new Contender(text, engine.get(), 1, Unit.AMPLE);
     }
     if (engine.isEmpty() || parts.length != 2 || !parts[1].matches("flink|\\d*\\.?\\d+%?")) {
       throw new TypeConversionException(
           "'%s' is not ENGINE:CPUS, such as weir:0.8 or weir:60%%. The engines are %s."
-              .formatted(text, Arrays.toString(Engine.values())));
+              .formatted(text, Arrays.toString(EngineKind.values())));
     }
     if (parts[1].equals("flink")) {
       return new Contender(text, engine.get(), 1, Unit.FLINK_AT_NORMAL);

@@ -1,6 +1,6 @@
 package dev.weir.lab.bench;
 
-import static dev.weir.lab.bench.Schedule.WINDOW_MS;
+import static dev.weir.lab.bench.TrialSchedule.WINDOW_MS;
 
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.lab.firehose.Judge;
@@ -17,13 +17,13 @@ final class FirehoseAudit implements AutoCloseable {
   private final List<WindowReport> reports = new ArrayList<>();
 
   /** Make it before the load starts. */
-  FirehoseAudit(KafkaSettings kafka, List<Entrant> entrants) {
+  FirehoseAudit(KafkaSettings kafka, List<ContenderProcesses> entrants) {
     List<String> jobs = entrants.stream().map(entrant -> entrant.topics().namespace()).toList();
     judge = new Judge(kafka, Trial.INPUT, jobs, /* pumps= */ 1);
   }
 
   /** Waits for the burst's last window to be judged, and checks that the pump did its part. */
-  void finish(Schedule schedule) throws InterruptedException, Trial.Spoiled {
+  void finish(TrialSchedule schedule) throws InterruptedException, Trial.Spoiled {
     long giveUpMs =
         Math.max(System.currentTimeMillis(), schedule.burstEndMs()) + 2 * Judge.PATIENCE_MS;
     while (reports.stream().noneMatch(report -> report.endMs() >= schedule.burstEndMs())) {
@@ -48,9 +48,9 @@ final class FirehoseAudit implements AutoCloseable {
     }
   }
 
-  Audited of(Entrant entrant) {
+  AuditedResults of(ContenderProcesses entrant) {
     String job = entrant.topics().namespace();
-    return Audited.of(
+    return AuditedResults.of(
         reports.stream().filter(report -> report.job().equals(job)).toList(), judge.strays(job));
   }
 

@@ -1,7 +1,7 @@
 package dev.weir.lab.bench;
 
-import dev.weir.cli.local.LastWill;
 import dev.weir.cli.local.LocalKafka;
+import dev.weir.cli.local.OnExitCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,12 +13,12 @@ import java.util.stream.Stream;
 final class FreshBroker implements AutoCloseable {
 
   private final Path log;
-  private final LastWill cleanUp;
+  private final OnExitCommand cleanUp;
   private final LocalKafka kafka;
 
-  FreshBroker(Path folder, Cores cores) throws IOException {
+  FreshBroker(Path folder, CoreSet cores) throws IOException {
     log = Files.createDirectories(folder.resolve("kafka"));
-    cleanUp = LastWill.of("sleep 1; rm -rf \"$1\"", log.toString());
+    cleanUp = OnExitCommand.of("sleep 1; rm -rf \"$1\"", log.toString());
     kafka =
         LocalKafka.in(log)
             .prefix(id -> cores.pin(List.of()))

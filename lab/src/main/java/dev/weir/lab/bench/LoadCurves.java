@@ -49,7 +49,7 @@ final class LoadCurves {
   private Chart chart(
       String title, Axis y, ToDoubleFunction<Measurement> value, List<Series> guides) {
     List<Series> series = new ArrayList<>();
-    for (Engine engine : Engine.values()) {
+    for (EngineKind engine : EngineKind.values()) {
       List<Point> points = new ArrayList<>();
       byFactor.forEach(
           (factor, measurements) ->

@@ -22,7 +22,7 @@ import java.util.List;
  */
 record Measurement(
     String name,
-    Engine engine,
+    EngineKind engine,
     long seed,
     double cpus,
     boolean heldToBudget,
@@ -40,7 +40,7 @@ record Measurement(
     List<Long> delaysMs,
     long absent,
     List<String> violations,
-    Rerun rerun) {
+    ReplayOutcome rerun) {
 
   /**
    * How wide one window's bounds are, as shares of their estimates. An open one counts as infinite.

@@ -74,7 +74,7 @@ final class OverloadCommand implements Callable<Integer> {
     for (int run = 0; run < runs; run++) {
       List<Measurement> found =
           bench.measure("Run " + (run + 1), order, options.workload(run, factor));
-      Tables.bounds(found, out);
+      MeasurementTables.bounds(found, out);
       all.addAll(found);
       for (Measurement measurement : found) {
         record(measurement, options.workload(run, factor));

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.weir.lab.common.Quantiles;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
@@ -39,12 +40,12 @@ final class OverloadCurves {
       double delayMs) {
 
     static Run of(String series, double cpuShare, Measurement m) {
-      boolean onTime = m.longestDelayMs() <= Schedule.DEADLINE_MS;
+      boolean onTime = m.longestDelayMs() <= TrialSchedule.DEADLINE_MS;
       return new Run(
           series,
           100 * cpuShare,
-          100 * Spread.of(m.windows(), Measurement.Bounds::spend).max(),
-          onTime ? 100 * Spread.of(m.windows(), Measurement.Bounds::spendWithinTarget).min() : 0,
+          100 * Quantiles.of(m.windows(), Measurement.Bounds::spend).max(),
+          onTime ? 100 * Quantiles.of(m.windows(), Measurement.Bounds::spendWithinTarget).min() : 0,
           (double) m.longestDelayMs());
     }
 
@@ -131,7 +132,8 @@ final class OverloadCurves {
           List<Point> points = new ArrayList<>();
           runs.stream()
               .collect(groupingBy(Run::cpuPercent, TreeMap::new, toList()))
-              .forEach((cpu, same) -> points.add(new Point(cpu, Spread.of(same, value).median())));
+              .forEach(
+                  (cpu, same) -> points.add(new Point(cpu, Quantiles.of(same, value).median())));
           series.add(Series.lineWithDots(name, points));
         });
     if (!Double.isNaN(level)) {

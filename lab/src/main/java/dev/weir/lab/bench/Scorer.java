@@ -1,14 +1,15 @@
 package dev.weir.lab.bench;
 
-import static dev.weir.lab.bench.Schedule.DEADLINE_MS;
-import static dev.weir.lab.bench.Schedule.WINDOW_MS;
+import static dev.weir.lab.bench.TrialSchedule.DEADLINE_MS;
+import static dev.weir.lab.bench.TrialSchedule.WINDOW_MS;
 
 import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.Part;
+import dev.weir.lab.common.Quantiles;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.verify.Verifier;
 import dev.weir.lab.verify.audit.Audit;
-import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.InputCensus;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,9 +25,9 @@ final class Scorer {
   private final Job job = JobFile.parse(JobFile.defaultText());
   private final KafkaSettings kafka;
   private final Workload workload;
-  private final Schedule schedule;
+  private final TrialSchedule schedule;
 
-  Scorer(KafkaSettings kafka, Workload workload, Schedule schedule) {
+  Scorer(KafkaSettings kafka, Workload workload, TrialSchedule schedule) {
     this.kafka = kafka;
     this.workload = workload;
     this.schedule = schedule;
@@ -34,32 +35,35 @@ final class Scorer {
 
   /** Compares a contender's results with the truth. */
   interface Auditor {
-    Audited audit(Entrant entrant) throws InterruptedException;
+    AuditedResults audit(ContenderProcesses entrant) throws InterruptedException;
   }
 
   /** Reads the input once for all contenders, and gives the means to verify each against it. */
-  Auditor readLog(List<Entrant> entrants) throws InterruptedException {
+  Auditor readLog(List<ContenderProcesses> entrants) throws InterruptedException {
     int threads = Runtime.getRuntime().availableProcessors();
-    Census census = verifier(entrants.get(0)).census(Part.WHOLE, List.of(), threads);
-    return entrant -> Audited.of(verifier(entrant).audit(List.of(census)));
+    InputCensus census = verifier(entrants.get(0)).census(WorkShare.WHOLE, List.of(), threads);
+    return entrant -> AuditedResults.of(verifier(entrant).audit(List.of(census)));
   }
 
   /** Each is audited before its {@code rerun}, which may delete its results. */
-  List<Measurement> measure(List<Entrant> entrants, Auditor auditor, Function<Entrant, Rerun> rerun)
+  List<Measurement> measure(
+      List<ContenderProcesses> entrants,
+      Auditor auditor,
+      Function<ContenderProcesses, ReplayOutcome> rerun)
       throws InterruptedException {
     long burstEvents =
         workload
             .topic(Trial.INPUT)
             .eventsBetween(kafka, schedule.burstStartMs(), schedule.burstEndMs());
     List<Measurement> measurements = new ArrayList<>();
-    for (Entrant entrant : entrants) {
-      Audited audited = auditor.audit(entrant);
+    for (ContenderProcesses entrant : entrants) {
+      AuditedResults audited = auditor.audit(entrant);
       measurements.add(score(entrant, audited, burstEvents, rerun.apply(entrant)));
     }
     return measurements;
   }
 
-  private Verifier verifier(Entrant entrant) {
+  private Verifier verifier(ContenderProcesses entrant) {
     return new Verifier(
         kafka,
         job,
@@ -71,15 +75,17 @@ final class Scorer {
             Duration.ZERO));
   }
 
-  private Measurement score(Entrant entrant, Audited audited, long burstEvents, Rerun rerun) {
-    List<Audited.Window> burst =
+  private Measurement score(
+      ContenderProcesses entrant, AuditedResults audited, long burstEvents, ReplayOutcome rerun) {
+    List<AuditedResults.Window> burst =
         audited.windows().stream()
             .filter(w -> w.startMs() >= schedule.firstBurstWindowMs())
             .toList();
     // The verifier goes by the commit's stamp. A good answer must also have reached the client.
-    List<Audited.Window> onTime =
+    List<AuditedResults.Window> onTime =
         burst.stream().filter(w -> delayMs(entrant, w) <= DEADLINE_MS).toList();
-    List<Audited.Window> published = burst.stream().filter(Audited.Window::published).toList();
+    List<AuditedResults.Window> published =
+        burst.stream().filter(AuditedResults.Window::published).toList();
     long startMs = schedule.burstStartMs();
     long endMs = schedule.burstEndMs();
     OptionalLong finishedMs = entrant.arrivals().of(endMs - WINDOW_MS);
@@ -98,11 +104,12 @@ final class Scorer {
             ? entrant.cpu(startMs, finishedMs.getAsLong()).seconds()
             : Double.NaN,
         inBurst.compilerSeconds() / inBurst.seconds(),
-        sum(onTime, Audited.Window::goodGroups) / sum(burst, Audited.Window::groups),
-        sum(onTime, Audited.Window::goodSpend) / sum(burst, Audited.Window::spend),
-        sum(published, Audited.Window::eventsDecoded) / sum(published, Audited.Window::events),
-        Spread.of(published, Audited.Window::medianArm).median(),
-        burst.stream().map(Audited.Window::bounds).toList(),
+        sum(onTime, AuditedResults.Window::goodGroups) / sum(burst, AuditedResults.Window::groups),
+        sum(onTime, AuditedResults.Window::goodSpend) / sum(burst, AuditedResults.Window::spend),
+        sum(published, AuditedResults.Window::eventsDecoded)
+            / sum(published, AuditedResults.Window::events),
+        Quantiles.of(published, AuditedResults.Window::medianArm).median(),
+        burst.stream().map(AuditedResults.Window::bounds).toList(),
         inBurst.bytesRead(),
         burst.stream().map(window -> delayMs(entrant, window)).sorted().toList(),
         burst.size() - published.size(),
@@ -110,12 +117,13 @@ final class Scorer {
         rerun);
   }
 
-  private long delayMs(Entrant entrant, Audited.Window window) {
+  private long delayMs(ContenderProcesses entrant, AuditedResults.Window window) {
     long arrivedMs = entrant.arrivals().of(window.startMs()).orElse(schedule.giveUpMs());
     return arrivedMs - window.startMs() - WINDOW_MS;
   }
 
-  private static double sum(List<Audited.Window> windows, ToDoubleFunction<Audited.Window> value) {
+  private static double sum(
+      List<AuditedResults.Window> windows, ToDoubleFunction<AuditedResults.Window> value) {
     return windows.stream().mapToDouble(value).sum();
   }
 }

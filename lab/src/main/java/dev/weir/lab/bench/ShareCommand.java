@@ -1,5 +1,6 @@
 package dev.weir.lab.bench;
 
+import dev.weir.lab.common.Quantiles;
 import dev.weir.lab.traffic.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -113,7 +114,7 @@ final class ShareCommand implements Callable<Integer> {
         "%-12s %9d %4.0f%% %14.0f %7.0f ms %7.0f%n",
         runs.get(0).measurement().name(),
         campaigns,
-        100 * Spread.of(runs, Cost::readShare).median(),
+        100 * Quantiles.of(runs, Cost::readShare).median(),
         nanos(runs),
         delays(runs).median(),
         delays(runs).max());
@@ -137,11 +138,11 @@ final class ShareCommand implements Callable<Integer> {
   }
 
   private static double nanos(List<Cost> runs) {
-    return Spread.of(runs, Cost::nanosPerEventRead).median();
+    return Quantiles.of(runs, Cost::nanosPerEventRead).median();
   }
 
-  private static Spread delays(List<Cost> runs) {
-    return Spread.of(
+  private static Quantiles delays(List<Cost> runs) {
+    return Quantiles.of(
         runs.stream().flatMap(cost -> cost.measurement().delaysMs().stream()).toList(), ms -> ms);
   }
 }

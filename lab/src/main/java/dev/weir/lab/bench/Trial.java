@@ -1,14 +1,14 @@
 package dev.weir.lab.bench;
 
-import static dev.weir.lab.bench.Schedule.DEADLINE_MS;
-import static dev.weir.lab.bench.Schedule.WINDOW_MS;
+import static dev.weir.lab.bench.TrialSchedule.DEADLINE_MS;
+import static dev.weir.lab.bench.TrialSchedule.WINDOW_MS;
 
 import dev.weir.cli.local.Broker;
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.LocalKafka;
+import dev.weir.engine.kafka.KafkaFutures;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Replies;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,10 +40,10 @@ final class Trial {
   private final BenchOptions options;
   private final Workload workload;
   private final Path folder;
-  private final List<Entrant> entrants = new ArrayList<>();
-  private final List<Child> generators = new ArrayList<>();
-  private final List<Child> mergers = new ArrayList<>();
-  private Upstream upstream;
+  private final List<ContenderProcesses> entrants = new ArrayList<>();
+  private final List<ChildProcess> generators = new ArrayList<>();
+  private final List<ChildProcess> mergers = new ArrayList<>();
+  private UpstreamCpu upstream;
   private boolean stopped;
 
   Trial(BenchOptions options, Workload workload, Path folder) {
@@ -52,11 +52,11 @@ final class Trial {
     this.folder = folder;
   }
 
-  List<Measurement> run(List<Contender> contenders, Cores cores)
+  List<Measurement> run(List<Contender> contenders, CoreSet cores)
       throws IOException, InterruptedException, Spoiled {
-    Cores spare = cores.skip(contenders.stream().mapToInt(Contender::cores).sum());
+    CoreSet spare = cores.skip(contenders.stream().mapToInt(Contender::cores).sum());
     // A machine that is too small still gives a figure, but contenders then share with the load.
-    Cores forLoad = spare.count() < options.loadCores(workload) ? cores : spare;
+    CoreSet forLoad = spare.count() < options.loadCores(workload) ? cores : spare;
     try (FreshBroker broker = new FreshBroker(folder, forLoad)) {
       LocalKafka kafka = broker.kafka();
       workload.topic(INPUT).ensure(kafka.settings());
@@ -65,25 +65,25 @@ final class Trial {
         awaitStart(kafka.settings());
         return options.firehose ? pumpAndScore(kafka, forLoad) : generateAndScore(kafka, forLoad);
       } finally {
-        generators.forEach(Child::kill);
+        generators.forEach(ChildProcess::kill);
         stopContenders();
       }
     }
   }
 
-  private List<Measurement> generateAndScore(LocalKafka kafka, Cores cores)
+  private List<Measurement> generateAndScore(LocalKafka kafka, CoreSet cores)
       throws IOException, InterruptedException, Spoiled {
-    Schedule schedule = play(kafka, cores);
-    generators.forEach(Child::kill);
+    TrialSchedule schedule = play(kafka, cores);
+    generators.forEach(ChildProcess::kill);
     stopContenders();
     Scorer scorer = new Scorer(kafka.settings(), workload, schedule);
     return scorer.measure(entrants, scorer.readLog(entrants), e -> rerun(e, kafka.settings()));
   }
 
-  private List<Measurement> pumpAndScore(LocalKafka kafka, Cores cores)
+  private List<Measurement> pumpAndScore(LocalKafka kafka, CoreSet cores)
       throws IOException, InterruptedException, Spoiled {
     try (FirehoseAudit audit = new FirehoseAudit(kafka.settings(), entrants)) {
-      Schedule schedule = play(kafka, cores);
+      TrialSchedule schedule = play(kafka, cores);
       stopContenders();
       audit.finish(schedule);
       return new Scorer(kafka.settings(), workload, schedule)
@@ -94,22 +94,23 @@ final class Trial {
   private void stopContenders() {
     if (!stopped) {
       stopped = true;
-      entrants.parallelStream().forEach(Entrant::close);
-      mergers.forEach(Child::kill);
+      entrants.parallelStream().forEach(ContenderProcesses::close);
+      mergers.forEach(ChildProcess::kill);
     }
   }
 
-  private void enter(List<Contender> contenders, Cores cores, Cores forLoad, KafkaSettings kafka)
+  private void enter(
+      List<Contender> contenders, CoreSet cores, CoreSet forLoad, KafkaSettings kafka)
       throws IOException {
-    Cores free = cores;
+    CoreSet free = cores;
     for (Contender contender : contenders) {
-      Topics topics = new Topics(namespace(contender, entrants.size()));
-      Cores own = free.first(contender.cores());
+      TopicNames topics = new TopicNames(namespace(contender, entrants.size()));
+      CoreSet own = free.first(contender.cores());
       free = free.skip(own.count());
       Path home = folder.resolve(topics.namespace());
-      Launcher launcher = new Launcher(options);
+      EngineLauncher launcher = new EngineLauncher(options);
       var processes = launcher.start(contender, kafka.bootstrap(), topics, home);
-      entrants.add(new Entrant(contender, own, processes, kafka, topics));
+      entrants.add(new ContenderProcesses(contender, own, processes, kafka, topics));
       if (options.mergerApart) {
         mergers.add(launcher.startMerger(contender, kafka.bootstrap(), home, forLoad));
       }
@@ -124,7 +125,7 @@ final class Trial {
     long untilMs = System.currentTimeMillis() + LONGEST_START_MS;
     try (Admin admin = kafka.admin()) {
       while (System.currentTimeMillis() < untilMs) {
-        Set<String> made = Replies.await(admin.listTopics().names());
+        Set<String> made = KafkaFutures.await(admin.listTopics().names());
         if (entrants.stream().allMatch(e -> !e.isAlive() || made.contains(e.topics().results()))) {
           return;
         }
@@ -133,33 +134,34 @@ final class Trial {
     }
   }
 
-  private Schedule play(LocalKafka kafka, Cores cores)
+  private TrialSchedule play(LocalKafka kafka, CoreSet cores)
       throws IOException, InterruptedException, Spoiled {
-    Schedule schedule =
-        Schedule.startingAfter(
-            System.currentTimeMillis() + Schedule.BOOT_MS,
+    TrialSchedule schedule =
+        TrialSchedule.startingAfter(
+            System.currentTimeMillis() + TrialSchedule.BOOT_MS,
             options.warmUpSeconds * 1000L,
             options.burstSeconds * 1000L);
-    Child generator = startLoad(kafka.bootstrap(), schedule, cores);
+    ChildProcess generator = startLoad(kafka.bootstrap(), schedule, cores);
 
     // Sharing one core with its work, a JIT needs minutes. So as a rule nobody is confined until
     // now.
     watch(options.cold ? 0 : schedule.warmMs(), () -> false);
-    for (Entrant entrant : entrants) {
+    for (ContenderProcesses entrant : entrants) {
       entrant.confine(options);
     }
     Broker broker = kafka.broker(0);
     watch(schedule.burstStartMs(), () -> false);
-    Upstream before = Upstream.read(generator.pid(), broker);
+    UpstreamCpu before = UpstreamCpu.read(generator.pid(), broker);
     watch(schedule.burstEndMs(), () -> false);
-    upstream = Upstream.read(generator.pid(), broker).minus(before);
+    upstream = UpstreamCpu.read(generator.pid(), broker).minus(before);
     watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;
   }
 
   /** Gives the generator that will send the burst. */
-  private Child startLoad(String bootstrap, Schedule schedule, Cores cores) throws IOException {
+  private ChildProcess startLoad(String bootstrap, TrialSchedule schedule, CoreSet cores)
+      throws IOException {
     int rehearsalS = options.rehearsalSeconds;
     if (options.firehose) {
       return generate(cores.pin(workload.pump(bootstrap, schedule, rehearsalS)), "pump.log");
@@ -172,16 +174,16 @@ final class Trial {
     return generate(cores.pin(measured), "generate.log");
   }
 
-  private Rerun rerun(Entrant entrant, KafkaSettings kafka) {
-    Topics topics = entrant.topics();
-    return options.replay && entrant.contender().engine() == Engine.WEIR
-        ? Rerun.of(kafka, topics, folder.resolve(topics.namespace()).resolve("replay.log"))
-        : Rerun.NOT_TRIED;
+  private ReplayOutcome rerun(ContenderProcesses entrant, KafkaSettings kafka) {
+    TopicNames topics = entrant.topics();
+    return options.replay && entrant.contender().engine() == EngineKind.WEIR
+        ? ReplayOutcome.of(kafka, topics, folder.resolve(topics.namespace()).resolve("replay.log"))
+        : ReplayOutcome.NOT_TRIED;
   }
 
-  private Child generate(List<String> command, String log) throws IOException {
-    Child generator =
-        Child.start(
+  private ChildProcess generate(List<String> command, String log) throws IOException {
+    ChildProcess generator =
+        ChildProcess.start(
             options.producers.applyTo(command, folder),
             options.producers.environment(workload),
             folder.resolve(log));
@@ -194,11 +196,11 @@ final class Trial {
   }
 
   /** What producers and the broker spent during the burst. */
-  Upstream upstream() {
+  UpstreamCpu upstream() {
     return upstream;
   }
 
-  private boolean allArrived(Schedule schedule) {
+  private boolean allArrived(TrialSchedule schedule) {
     long lastMs = schedule.burstEndMs() - WINDOW_MS;
     return entrants.stream().allMatch(e -> !e.isAlive() || e.arrivals().of(lastMs).isPresent());
   }
@@ -210,7 +212,7 @@ final class Trial {
       last = System.currentTimeMillis() >= untilMs || done.getAsBoolean();
       Thread.sleep(READ_CPU_EVERY_MS);
       entrants.forEach(entrant -> entrant.readCpu(System.currentTimeMillis()));
-      for (Child generator : generators) {
+      for (ChildProcess generator : generators) {
         if (!generator.isAlive() && generator.onExit().join() != 0) {
           throw new Spoiled(generator.lastLines(1));
         }

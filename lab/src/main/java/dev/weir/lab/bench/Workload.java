@@ -2,8 +2,8 @@ package dev.weir.lab.bench;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.weir.cli.local.Home;
-import dev.weir.lab.firehose.Keying;
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.lab.firehose.KeyDistribution;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -52,7 +52,7 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
     return (int) Math.ceil(peakRate() / EVENTS_PER_THREAD);
   }
 
-  List<String> warmUp(String bootstrap, Schedule schedule, long rehearsalMs) {
+  List<String> warmUp(String bootstrap, TrialSchedule schedule, long rehearsalMs) {
     long lengthMs = schedule.warmMs() - schedule.startMs();
     Workload gentle = new Workload(load, scenarios, Math.min(burstFactor, REHEARSAL_FACTOR), seed);
     return gentle.generate(
@@ -69,13 +69,13 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
    * Warm-up and burst from one process. A stock producer's CPU is measured, and one that is seconds
    * old spends the start of a burst in cold code, and falls behind.
    */
-  List<String> unbroken(String bootstrap, Schedule schedule, int rehearsalSeconds) {
+  List<String> unbroken(String bootstrap, TrialSchedule schedule, int rehearsalSeconds) {
     List<String> command = new ArrayList<>(measured(bootstrap, schedule, schedule.startMs()));
     command.add("--rehearsal=" + rehearsalSeconds);
     return command;
   }
 
-  List<String> measured(String bootstrap, Schedule schedule, long startMs) {
+  List<String> measured(String bootstrap, TrialSchedule schedule, long startMs) {
     long burstMs = schedule.burstEndMs() - schedule.burstStartMs();
     return generate(
         bootstrap,
@@ -88,12 +88,12 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
   }
 
   /** Warm-up and burst from one of the firehose's pumps. */
-  List<String> pump(String bootstrap, Schedule schedule, int rehearsalSeconds) {
-    Keying keys = Keying.of(scenarios);
+  List<String> pump(String bootstrap, TrialSchedule schedule, int rehearsalSeconds) {
+    KeyDistribution keys = KeyDistribution.of(scenarios);
     List<Scenario> others = new ArrayList<>(List.of(Scenario.REFERENCE));
     scenarios.stream().filter(scenario -> scenario != keys.scenario()).forEach(others::add);
     long startSeconds = schedule.startMs() / 1000;
-    return Home.weir(
+    return InstallDirectory.weir(
         "firehose",
         "pump",
         "--bootstrap=" + bootstrap,
@@ -119,7 +119,7 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
       long burstAfterMs,
       long burstMs,
       long lagMs) {
-    return Home.weir(
+    return InstallDirectory.weir(
         "generate",
         "--bootstrap=" + bootstrap,
         "--seed=" + seed,

@@ -2,13 +2,14 @@ package dev.weir.lab.faults;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.Json;
-import dev.weir.lab.faults.judge.Logbook;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.lab.faults.judge.RunLog;
 import dev.weir.lab.faults.judge.Verdict;
+import dev.weir.lab.faults.model.Fault;
 import dev.weir.lab.faults.rig.FakeClock;
-import dev.weir.lab.faults.rig.Link;
-import dev.weir.lab.faults.rig.Namespace;
-import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.faults.rig.NetworkLink;
+import dev.weir.lab.faults.rig.NetworkNamespace;
+import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.slowness.SlownessCommand;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.query.JobFile;
@@ -42,7 +43,7 @@ public final class FaultsCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Option(names = "--profile", description = "One of: ${COMPLETION-CANDIDATES}. Default: MIXED.")
-  private Profile profile = Profile.MIXED;
+  private FaultProfile profile = FaultProfile.MIXED;
 
   @Option(names = "--seed", description = "For the faults and the traffic. Default: 1.")
   private long seed = 1;
@@ -130,18 +131,18 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Run nothing: judge the logbooks of earlier runs together.")
   private List<Path> logbookFiles = List.of();
 
-  @Option(names = Namespace.FLAG, hidden = true)
+  @Option(names = NetworkNamespace.FLAG, hidden = true)
   private boolean inNamespace;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<Logbook> logbooks = new ArrayList<>();
+    List<RunLog> logbooks = new ArrayList<>();
     for (Path file : logbookFiles) {
-      logbooks.add(Json.read(Files.readAllBytes(file), Logbook.class));
+      logbooks.add(JsonRecords.read(Files.readAllBytes(file), RunLog.class));
     }
     if (logbooks.isEmpty()) {
-      if (!inNamespace && needs(Fault.Need.LINKS) && Link.isPossible()) {
-        return Namespace.runAgain(spec.commandLine().getParseResult().originalArgs());
+      if (!inNamespace && needs(Fault.Need.LINKS) && NetworkLink.isPossible()) {
+        return NetworkNamespace.runAgain(spec.commandLine().getParseResult().originalArgs());
       }
       logbooks.add(run());
     }
@@ -156,7 +157,7 @@ public final class FaultsCommand implements Callable<Integer> {
         .anyMatch(card -> card.fault().need == need);
   }
 
-  private Logbook run() throws IOException, InterruptedException {
+  private RunLog run() throws IOException, InterruptedException {
     Path folder = (dir == null ? Files.createTempDirectory("weir-faults") : dir).toAbsolutePath();
     if (Files.exists(folder.resolve("job.yaml"))) {
       throw new SetupException(folder + " holds an earlier run. Give --dir a new folder.");
@@ -164,8 +165,8 @@ public final class FaultsCommand implements Callable<Integer> {
     Files.createDirectories(folder);
     say("Logs and the logbook go to " + folder);
     try (Trial trial = new Trial(plan(folder), this::say)) {
-      Logbook logbook = trial.run();
-      Files.write(folder.resolve("logbook.json"), Json.write(logbook));
+      RunLog logbook = trial.run();
+      Files.write(folder.resolve("logbook.json"), JsonRecords.write(logbook));
       return logbook;
     }
   }
@@ -174,7 +175,7 @@ public final class FaultsCommand implements Callable<Integer> {
     String jobText = jobFile == null ? profile.usualJob() : Files.readString(jobFile);
     jobText += "\nshards: " + shards + "\n";
     Job job = JobFile.parse(jobText);
-    if (job.windowMs() != Track.WINDOW_MS || job.deadlineMs() != Logbook.DEADLINE_MS) {
+    if (job.windowLengthMs() != FaultSequence.WINDOW_MS || job.deadlineMs() != RunLog.DEADLINE_MS) {
       throw new SetupException(
           "Faults are aimed for a 10 s window and a 2 s deadline. Give a --job that has those.");
     }
@@ -202,8 +203,8 @@ public final class FaultsCommand implements Callable<Integer> {
         partitions,
         inputReplicas,
         job,
-        waitForRecounts || profile == Profile.RECOUNTS,
-        new Rig.Spec(
+        waitForRecounts || profile == FaultProfile.RECOUNTS,
+        new TestCluster.Spec(
             folder,
             jobCopy,
             nodes,
@@ -211,10 +212,10 @@ public final class FaultsCommand implements Callable<Integer> {
             quota,
             quotaAfter * 1000,
             exact,
-            profile == Profile.STOCK,
+            profile == FaultProfile.STOCK,
             inNamespace,
             fakeClocks,
-            operated ? Operator.BROKER_SETTINGS : Map.of()));
+            operated ? OperatorActions.BROKER_SETTINGS : Map.of()));
   }
 
   private void skipUnless(boolean available, Fault.Need need, Set<Fault> faults) {

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.engine.kafka.Json;
-import dev.weir.lab.faults.judge.Served;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.lab.faults.judge.GatewayResponses;
 import dev.weir.lab.faults.rig.Host;
-import dev.weir.lab.faults.rig.Rig;
+import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -33,18 +33,18 @@ final class GatewayClient {
 
   private record Streamed(long startMs, boolean late, long rowsHash) {}
 
-  private final Rig rig;
+  private final TestCluster rig;
   private final Query query;
   private final List<String> groupFields;
   private final List<Streamed> streamed = new CopyOnWriteArrayList<>();
-  private final List<Served.Latest> latest = new CopyOnWriteArrayList<>();
+  private final List<GatewayResponses.Latest> latest = new CopyOnWriteArrayList<>();
   private final Set<JsonNode> totals = ConcurrentHashMap.newKeySet();
   private final AtomicInteger connections = new AtomicInteger();
   private String resumeHeader = "";
   private int streamTurn;
   private int askTurn;
 
-  GatewayClient(Rig rig, Job job) {
+  GatewayClient(TestCluster rig, Job job) {
     this.rig = rig;
     query = job.queries().get(0);
     groupFields = query.groupBy().stream().map(field -> job.fields().get(field).name()).toList();
@@ -59,7 +59,7 @@ final class GatewayClient {
     }
     for (Matcher event = EVENT.matcher(response); event.find(); ) {
       JsonNode window = parse(event.group(1));
-      long rowsHash = window.path("rows").valueStream().mapToLong(Client::hashOfRow).sum();
+      long rowsHash = window.path("rows").valueStream().mapToLong(ResultsClient::hashOfRow).sum();
       streamed.add(
           new Streamed(
               window.path("window_start").asLong(), window.path("late").asBoolean(), rowsHash));
@@ -79,7 +79,10 @@ final class GatewayClient {
     Host node = node(askTurn++);
     long askedMs = System.currentTimeMillis();
     get(node, "latest")
-        .map(window -> new Served.Latest(node.name(), askedMs, window.path("window_end").asLong()))
+        .map(
+            window ->
+                new GatewayResponses.Latest(
+                    node.name(), askedMs, window.path("window_end").asLong()))
         .ifPresent(latest::add);
     get(node, "totals?last=1m&by=" + String.join(",", groupFields)).ifPresent(totals::add);
   }
@@ -104,19 +107,21 @@ final class GatewayClient {
   }
 
   private static JsonNode parse(String json) {
-    return Json.read(json.getBytes(UTF_8), JsonNode.class);
+    return JsonRecords.read(json.getBytes(UTF_8), JsonNode.class);
   }
 
   /** All that it was given, beside what the results topic and the input log really hold. */
-  Served served(Client client, NavigableMap<Long, WindowTruth> truth, long toMs) {
-    List<Served.Event> events = new ArrayList<>();
+  GatewayResponses served(ResultsClient client, NavigableMap<Long, WindowTruth> truth, long toMs) {
+    List<GatewayResponses.Event> events = new ArrayList<>();
     for (Streamed event : streamed) {
       boolean sameRows = event.rowsHash() == client.rowsHash(query.name(), event.startMs());
-      events.add(new Served.Event(event.startMs() + Track.WINDOW_MS, event.late(), sameRows));
+      events.add(
+          new GatewayResponses.Event(
+              event.startMs() + FaultSequence.WINDOW_MS, event.late(), sameRows));
     }
-    Served.Sums sums =
+    GatewayResponses.Sums sums =
         new TotalsCheck(query, groupFields, truth)
             .of(totals.stream().filter(answer -> answer.path("to").asLong() <= toMs).toList());
-    return new Served(events, connections.get(), List.copyOf(latest), sums);
+    return new GatewayResponses(events, connections.get(), List.copyOf(latest), sums);
   }
 }

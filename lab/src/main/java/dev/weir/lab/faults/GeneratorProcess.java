@@ -1,13 +1,13 @@
 package dev.weir.lab.faults;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.Part;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.lab.generate.AckedRange;
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -26,7 +26,7 @@ final class GeneratorProcess implements LoadSource {
   private final Trial.Plan plan;
   private final Path ackFile;
   private final Set<AckedRange> checked = new HashSet<>();
-  private Child generator;
+  private ChildProcess generator;
 
   GeneratorProcess(KafkaSettings kafka, Trial.Plan plan) {
     this.kafka = kafka;
@@ -37,11 +37,11 @@ final class GeneratorProcess implements LoadSource {
   @Override
   public void start() {
     List<String> command =
-        Home.weir("generate", "--bootstrap", kafka.bootstrap(), "--acks", ackFile);
+        InstallDirectory.weir("generate", "--bootstrap", kafka.bootstrap(), "--acks", ackFile);
     // It must outlast any outage, and then sends all that fell due.
     command.addAll(List.of("--topic", plan.job().topic(), "--max-lag", "600"));
     command.addAll(plan.trafficOptions());
-    generator = Child.start(command, plan.rig().folder().resolve("generate.log"));
+    generator = ChildProcess.start(command, plan.rig().folder().resolve("generate.log"));
     if (!Wait.until(Trial.START_PATIENCE, () -> generator.output().contains("\"start\""))) {
       throw new IllegalStateException("The generator did not start:\n" + generator.lastLines(10));
     }
@@ -58,15 +58,16 @@ final class GeneratorProcess implements LoadSource {
   }
 
   @Override
-  public Census count(Span span, boolean isLast) throws InterruptedException {
+  public InputCensus count(WindowRange span, boolean isLast) throws InterruptedException {
     String topic = plan.job().topic();
-    Map<TopicPartition, Long> ends = Bookkeeper.offsetsAt(kafka, topic, span.toMs());
+    Map<TopicPartition, Long> ends = RollingVerifier.offsetsAt(kafka, topic, span.toMs());
     List<AckedRange> due =
         AckedRange.read(ackFile).stream()
             .filter(range -> !checked.contains(range))
             .filter(r -> isLast || r.start() < ends.get(new TopicPartition(topic, r.partition())))
             .toList();
-    Census census = Bookkeeper.verifier(kafka, plan.job(), span).census(Part.WHOLE, due, THREADS);
+    InputCensus census =
+        RollingVerifier.verifier(kafka, plan.job(), span).census(WorkShare.WHOLE, due, THREADS);
     if (census.intactFromMs() > span.fromMs()) {
       throw new AssertionError("Input was deleted before it was counted, at " + span.fromMs());
     }

@@ -1,7 +1,7 @@
 package dev.weir.lab.faults;
 
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.util.List;
 
 /** Sends a run's input, and can tell the exact answers afterwards. */
@@ -19,5 +19,5 @@ interface LoadSource {
    *
    * @param isLast whether the input has ended
    */
-  Census count(Span span, boolean isLast) throws InterruptedException;
+  InputCensus count(WindowRange span, boolean isLast) throws InterruptedException;
 }

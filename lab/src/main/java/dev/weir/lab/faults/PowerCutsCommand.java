@@ -3,19 +3,19 @@ package dev.weir.lab.faults;
 import dev.weir.cli.watch.Result;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.kafka.TopicSpec;
-import dev.weir.engine.kafka.Topics;
 import dev.weir.engine.recount.RangeRecount;
 import dev.weir.lab.faults.rig.Host;
-import dev.weir.lab.faults.rig.PowerSupply;
-import dev.weir.lab.faults.rig.Rig;
-import dev.weir.lab.faults.rig.Subscription;
+import dev.weir.lab.faults.rig.PowerCutEmulator;
+import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
+import dev.weir.lab.faults.rig.TopicSubscription;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.lab.generate.InputTopic;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowRange;
 import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -79,29 +79,31 @@ final class PowerCutsCommand implements Callable<Integer> {
     Files.createDirectories(folder);
     say("Logs go to " + folder);
     Path jobFile = Files.writeString(folder.resolve("job.yaml"), JobFile.defaultText());
-    var hosts = new Rig.Spec(folder, jobFile, 1, 1, false, 0, false, stock, false, false, Map.of());
-    try (Rig rig = new Rig(hosts)) {
+    var hosts =
+        new TestCluster.Spec(folder, jobFile, 1, 1, false, 0, false, stock, false, false, Map.of());
+    try (TestCluster rig = new TestCluster(hosts)) {
       rig.startBrokers();
       new InputTopic(job.topic(), 3, 0, 0).ensure(rig.kafka());
       rig.nodes().forEach(Host::start);
       List<String> load = List.of("--rate", "1000", "--scenario", "steady", "--duration", "0");
       RecordingProducer producer = new RecordingProducer(rig.kafka(), job, load);
       producer.start();
-      String results = new Topics(job.namespace()).results();
-      Subscription listening = new Subscription(rig.kafka(), results, 1, this::hear);
+      String results = new TopicNames(job.namespace()).results();
+      TopicSubscription listening = new TopicSubscription(rig.kafka(), results, 1, this::hear);
       try (listening;
           TopicAdmin admin = new TopicAdmin(rig.kafka())) {
         awaitExact(producer, System.currentTimeMillis())
             .orElseThrow(() -> new SetupException("The node gave no exact answer before any cut."));
-        admin.set(Topics.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
-        return cutAndJudge(rig.kafka(), new PowerSupply(rig, admin), producer) ? 0 : 1;
+        admin.set(TopicNames.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
+        return cutAndJudge(rig.kafka(), new PowerCutEmulator(rig, admin), producer) ? 0 : 1;
       } finally {
         producer.stop();
       }
     }
   }
 
-  private boolean cutAndJudge(KafkaSettings kafka, PowerSupply power, RecordingProducer producer) {
+  private boolean cutAndJudge(
+      KafkaSettings kafka, PowerCutEmulator power, RecordingProducer producer) {
     Random dice = new Random(seed);
     int recovered = 0;
     int wrongBills = 0;
@@ -111,12 +113,12 @@ final class PowerCutsCommand implements Callable<Integer> {
       if (keepsSome) {
         power.writeBack();
       }
-      Wait.millis(dice.nextLong(job.windowMs()));
+      Wait.millis(dice.nextLong(job.windowLengthMs()));
       long lost = power.cut(OUTAGE_MS).getOrDefault(job.topic(), 0L);
       long backMs = System.currentTimeMillis();
       OptionalLong exactMs = awaitExact(producer, backMs);
       long tookMs = exactMs.orElse(Long.MAX_VALUE) - backMs;
-      recovered += tookMs <= ALLOWED_WINDOWS * job.windowMs() ? 1 : 0;
+      recovered += tookMs <= ALLOWED_WINDOWS * job.windowLengthMs() ? 1 : 0;
       say(
           "Cut %d lost %s, with %d events. %s"
               .formatted(
@@ -143,17 +145,17 @@ final class PowerCutsCommand implements Callable<Integer> {
   /** The bill across a cut may be refused, and that of the latest window after it may not. */
   private boolean billsAreRight(
       KafkaSettings kafka, RecordingProducer producer, long beforeMs, long afterMs) {
-    Charter charter = Charter.read(kafka, new Topics(job.namespace())).orElseThrow();
+    JobManifest manifest = JobManifest.read(kafka, new TopicNames(job.namespace())).orElseThrow();
     boolean right = true;
     for (long fromMs : List.of(beforeMs, afterMs)) {
-      Span span = new Span(fromMs, afterMs + job.windowMs());
+      WindowRange span = new WindowRange(fromMs, afterMs + job.windowLengthMs());
       long truth =
           producer.count(span, false).windows().values().stream()
               .mapToLong(WindowTruth::events)
               .sum();
       try {
         long billed =
-            new RangeRecount(kafka, charter, job, job.queries().get(0), fromMs, span.toMs())
+            new RangeRecount(kafka, manifest, job, job.queries().get(0), fromMs, span.toMs())
                 .run()
                 .events();
         say("  Billed %d events of %d".formatted(billed, truth));
@@ -167,7 +169,7 @@ final class PowerCutsCommand implements Callable<Integer> {
   }
 
   private long absentUpTo(long lastMs) {
-    return LongStream.of(new Span(heard.firstKey(), lastMs).windows(job.windowMs()))
+    return LongStream.of(new WindowRange(heard.firstKey(), lastMs).windows(job.windowLengthMs()))
         .filter(windowMs -> !heard.containsKey(windowMs))
         .count();
   }
@@ -179,7 +181,7 @@ final class PowerCutsCommand implements Callable<Integer> {
   }
 
   private OptionalLong firstExactMs(RecordingProducer producer, long afterMs) {
-    var truth = producer.count(new Span(afterMs, Long.MAX_VALUE), false);
+    var truth = producer.count(new WindowRange(afterMs, Long.MAX_VALUE), false);
     return heard.tailMap(afterMs).entrySet().stream()
         .filter(window -> window.getValue().isExact() && window.getValue().events() > 0)
         .filter(window -> window.getValue().events() == truth.window(window.getKey()).events())

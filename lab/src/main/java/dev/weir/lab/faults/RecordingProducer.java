@@ -9,10 +9,10 @@ import dev.weir.lab.traffic.EventWriter;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.lab.verify.truth.AckTally;
 import dev.weir.lab.verify.truth.Acknowledgements;
-import dev.weir.lab.verify.truth.Census;
 import dev.weir.lab.verify.truth.EventParser;
+import dev.weir.lab.verify.truth.InputCensus;
 import dev.weir.lab.verify.truth.ParsedEvent;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowRange;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +91,7 @@ final class RecordingProducer implements LoadSource {
     traffic = options.traffic(options.load().withPartitions(SLOTS));
     writer = new EventWriter(traffic);
     parser = new EventParser(job);
-    unplaced = new Acknowledgements(job, new Span(0, Long.MAX_VALUE), truth);
+    unplaced = new Acknowledgements(job, new WindowRange(0, Long.MAX_VALUE), truth);
   }
 
   @Override
@@ -143,8 +143,8 @@ final class RecordingProducer implements LoadSource {
   }
 
   @Override
-  public synchronized Census count(Span span, boolean isLast) {
-    return new Census(
+  public synchronized InputCensus count(WindowRange span, boolean isLast) {
+    return new InputCensus(
         IntStream.range(0, partitions).boxed().collect(Collectors.toSet()),
         span,
         span.fromMs(),

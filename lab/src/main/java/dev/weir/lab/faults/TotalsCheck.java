@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Query;
-import dev.weir.lab.faults.judge.Served;
+import dev.weir.lab.faults.judge.GatewayResponses;
 import dev.weir.lab.verify.audit.Bound;
 import dev.weir.lab.verify.truth.Totals;
 import dev.weir.lab.verify.truth.WindowTruth;
@@ -33,7 +33,7 @@ final class TotalsCheck {
   }
 
   /** Of answers that all differ, each with a total for every group. */
-  Served.Sums of(List<JsonNode> answers) {
+  GatewayResponses.Sums of(List<JsonNode> answers) {
     answers.stream()
         .filter(answer -> answer.path("missing_windows").asLong() == 0)
         .collect(
@@ -48,7 +48,7 @@ final class TotalsCheck {
               }
             });
     answers.forEach(this::check);
-    return new Served.Sums(exact, bounded, missed, query.confidence(), wrong);
+    return new GatewayResponses.Sums(exact, bounded, missed, query.confidence(), wrong);
   }
 
   private void check(JsonNode answer) {
@@ -75,7 +75,7 @@ final class TotalsCheck {
 
   private void check(JsonNode row, int measure, double sum) {
     String name = query.measures().get(measure).name();
-    Bound bound = Client.bound(row.path("measures").path(name));
+    Bound bound = ResultsClient.bound(row.path("measures").path(name));
     boolean misses = sum < bound.low() || sum > bound.high();
     if (bound.isExact()) {
       exact++;

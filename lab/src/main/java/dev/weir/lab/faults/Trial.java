@@ -1,22 +1,22 @@
 package dev.weir.lab.faults;
 
-import static dev.weir.lab.faults.Track.WINDOW_MS;
+import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.lab.faults.judge.Logbook;
-import dev.weir.lab.faults.judge.Served;
-import dev.weir.lab.faults.judge.Strike;
-import dev.weir.lab.faults.judge.Window;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.lab.faults.judge.GatewayResponses;
+import dev.weir.lab.faults.judge.InjectedFault;
+import dev.weir.lab.faults.judge.RunLog;
+import dev.weir.lab.faults.judge.WindowOutcome;
 import dev.weir.lab.faults.rig.CpuMeter;
+import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.Host;
-import dev.weir.lab.faults.rig.Rig;
-import dev.weir.lab.faults.rig.Roles;
+import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.lab.generate.InputTopic;
-import dev.weir.lab.verify.audit.Breach;
+import dev.weir.lab.verify.audit.ContractBreach;
 import dev.weir.lab.verify.audit.Report;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,17 +49,17 @@ final class Trial implements AutoCloseable {
    * @param traffic the options for {@code generate}
    */
   record Plan(
-      Profile profile,
+      FaultProfile profile,
       long seed,
       long durationMs,
-      List<Track> tracks,
+      List<FaultSequence> tracks,
       List<String> traffic,
       double scale,
       int partitions,
       int inputReplicas,
       Job job,
       boolean awaitsRecounts,
-      Rig.Spec rig) {
+      TestCluster.Spec rig) {
 
     /** All that describes the traffic, which is endless. */
     List<String> trafficOptions() {
@@ -71,28 +71,31 @@ final class Trial implements AutoCloseable {
 
   private final Plan plan;
   private final Consumer<String> news;
-  private final Rig rig;
+  private final TestCluster rig;
   private final CpuMeter cpuMeter;
-  private final Topics topics;
+  private final TopicNames topics;
   private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(11);
-  private final List<Strike> strikes = new CopyOnWriteArrayList<>();
-  private final List<Logbook.Vitals> vitals = new CopyOnWriteArrayList<>();
+  private final List<InjectedFault> strikes = new CopyOnWriteArrayList<>();
+  private final List<RunLog.Vitals> vitals = new CopyOnWriteArrayList<>();
 
   Trial(Plan plan, Consumer<String> news) {
     this.plan = plan;
     this.news = news;
-    rig = new Rig(plan.rig());
+    rig = new TestCluster(plan.rig());
     cpuMeter = new CpuMeter(rig.nodes(), plan.rig());
-    topics = new Topics(plan.job().namespace());
+    topics = new TopicNames(plan.job().namespace());
   }
 
-  Logbook run() throws InterruptedException {
+  RunLog run() throws InterruptedException {
     Optional<RecordingProducer> recording = Optional.empty();
-    if (plan.profile() == Profile.OPERATORS) {
+    if (plan.profile() == FaultProfile.OPERATORS) {
       recording =
           Optional.of(new RecordingProducer(rig.kafka(), plan.job(), plan.trafficOptions()));
       if (plan.rig().fakeClocks()) {
-        rig.brokers().get(Operator.SLOW_BROKER).clock().shift(-Operator.SLOW_BY_SECONDS);
+        rig.brokers()
+            .get(OperatorActions.SLOW_BROKER)
+            .clock()
+            .shift(-OperatorActions.SLOW_BY_SECONDS);
       }
     }
     rig.startBrokers();
@@ -102,21 +105,23 @@ final class Trial implements AutoCloseable {
     rig.nodes().forEach(Host::start);
     every(1000, rig::reviveCrashed);
     every(1000, cpuMeter::read);
-    return run(awaitCharter(), recording);
+    return run(awaitManifest(), recording);
   }
 
   /** With a producer that keeps the truth itself, the log is left to an operator. */
-  private Logbook run(Charter charter, Optional<RecordingProducer> recording)
+  private RunLog run(JobManifest manifest, Optional<RecordingProducer> recording)
       throws InterruptedException {
     LoadSource load =
         recording.isPresent() ? recording.get() : new GeneratorProcess(rig.kafka(), plan);
-    Forgeries forgeries = new Forgeries(rig.kafka(), plan.job().topic(), topics);
-    try (Roles roles = new Roles(rig, topics, charter.shards());
-        Client client = new Client(rig.kafka(), plan.job(), charter.shards())) {
-      Bookkeeper bookkeeper = new Bookkeeper(rig.kafka(), plan.job(), charter, client, load);
-      Effects effects = new Effects(rig, roles, forgeries, bookkeeper);
-      Optional<Operator> operator =
-          recording.map(p -> new Operator(rig, plan.job(), p, client, bookkeeper, forgeries));
+    ForgedRecordWriter forgeries = new ForgedRecordWriter(rig.kafka(), plan.job().topic(), topics);
+    try (CurrentRoles roles = new CurrentRoles(rig, topics, manifest.shards());
+        ResultsClient client = new ResultsClient(rig.kafka(), plan.job(), manifest.shards())) {
+      RollingVerifier bookkeeper =
+          new RollingVerifier(rig.kafka(), plan.job(), manifest, client, load);
+      FaultInjector effects = new FaultInjector(rig, roles, forgeries, bookkeeper);
+      Optional<OperatorActions> operator =
+          recording.map(
+              p -> new OperatorActions(rig, plan.job(), p, client, bookkeeper, forgeries));
       effects.awaitBack(rig.nodes());
       load.start();
       long loadedMs = System.currentTimeMillis();
@@ -136,18 +141,19 @@ final class Trial implements AutoCloseable {
       awaitQuotas();
       long warmMs = System.currentTimeMillis();
       news.accept("The cluster is up and under load");
-      FirstAnswers firstAnswers = new FirstAnswers(rig, client, plan.job());
-      inflict(new Striker(rig, roles, effects, operator, firstAnswers), roles);
-      operator.ifPresent(Operator::close);
+      StartupAnswerProbe firstAnswers = new StartupAnswerProbe(rig, client, plan.job());
+      inflict(new FaultScheduler(rig, roles, effects, operator, firstAnswers), roles);
+      operator.ifPresent(OperatorActions::close);
 
       Wait.millis(REST_MS);
       List<String> crashes = new ArrayList<>(load.stop());
       long toMs = plan.job().windowOf(System.currentTimeMillis()) + WINDOW_MS;
       long[] owed =
-          LongStream.iterate(charter.firstWindowMs(), w -> w < toMs, w -> w + WINDOW_MS).toArray();
+          LongStream.iterate(manifest.firstWindowMs(), w -> w < toMs, w -> w + WINDOW_MS).toArray();
       news.accept("All is healed; waiting for the last results");
-      Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(client::has));
-      Wait.until(Effects.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
+      Wait.until(FaultInjector.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(client::has));
+      Wait.until(
+          FaultInjector.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
       chores.shutdown();
       Report report = bookkeeper.finish(toMs, plan.awaitsRecounts(), operator.isPresent());
       try {
@@ -168,27 +174,27 @@ final class Trial implements AutoCloseable {
     }
   }
 
-  private Charter awaitCharter() {
+  private JobManifest awaitManifest() {
     Wait.until(
         START_PATIENCE,
-        () -> !rig.crashes().isEmpty() || Charter.read(rig.kafka(), topics).isPresent());
-    return Charter.read(rig.kafka(), topics)
+        () -> !rig.crashes().isEmpty() || JobManifest.read(rig.kafka(), topics).isPresent());
+    return JobManifest.read(rig.kafka(), topics)
         .orElseThrow(() -> new SetupException("The nodes did not start. " + rig.crashes()));
   }
 
   /** Verify must find the harness's own junk among the results and recounts, and no other. */
-  private List<Report.Violation> apartFromJunk(Report report, Forgeries forgeries) {
+  private List<Report.Violation> apartFromJunk(Report report, ForgedRecordWriter forgeries) {
     long junk = (long) forgeries.junkIn(topics.results()) + forgeries.junkIn(topics.recounts());
     return report.violations().stream()
-        .filter(v -> v.breach() != Breach.MALFORMED || v.count() != junk)
+        .filter(v -> v.breach() != ContractBreach.MALFORMED || v.count() != junk)
         .toList();
   }
 
-  private void inflict(Striker striker, Roles roles) {
+  private void inflict(FaultScheduler striker, CurrentRoles roles) {
     long endMs = System.currentTimeMillis() + plan.durationMs();
     Random seeds = new Random(plan.seed());
     List<CompletableFuture<Void>> playing = new ArrayList<>();
-    for (Track track : plan.tracks()) {
+    for (FaultSequence track : plan.tracks()) {
       Random random = new Random(seeds.nextLong());
       playing.add(CompletableFuture.runAsync(() -> play(track, random, striker, endMs), chores));
     }
@@ -202,12 +208,12 @@ final class Trial implements AutoCloseable {
     }
   }
 
-  private void play(Track track, Random random, Striker striker, long endMs) {
+  private void play(FaultSequence track, Random random, FaultScheduler striker, long endMs) {
     boolean once = plan.durationMs() == 0;
     do {
-      for (Track.Step step : track.deal(random)) {
+      for (FaultSequence.Step step : track.deal(random)) {
         if (once || System.currentTimeMillis() < endMs) {
-          Strike strike = striker.strike(step);
+          InjectedFault strike = striker.strike(step);
           strikes.add(strike);
           news.accept(strike.toText());
           // Forgeries cost nothing, and should not swell the count of faults.
@@ -226,11 +232,11 @@ final class Trial implements AutoCloseable {
   }
 
   /** In mid-window, since measuring a heap pauses it. */
-  private void takeVitals(Roles roles) {
+  private void takeVitals(CurrentRoles roles) {
     Wait.untilTime(plan.job().windowOf(System.currentTimeMillis() - 2500) + WINDOW_MS + 2500);
     for (Host node : rig.nodes()) {
       vitals.add(
-          new Logbook.Vitals(
+          new RunLog.Vitals(
               node.name(),
               System.currentTimeMillis(),
               roles.assignments(node),
@@ -254,14 +260,15 @@ final class Trial implements AutoCloseable {
         TimeUnit.MILLISECONDS);
   }
 
-  private List<Window> windows(long[] owed, Report report, Client client, Bookkeeper bookkeeper) {
+  private List<WindowOutcome> windows(
+      long[] owed, Report report, ResultsClient client, RollingVerifier bookkeeper) {
     Map<Long, Report.Window> verified =
         report.windows().stream()
             .collect(Collectors.toMap(Report.Window::windowStart, w -> w, (first, other) -> first));
     return LongStream.of(owed)
         .mapToObj(
             startMs ->
-                new Window(
+                new WindowOutcome(
                     startMs + WINDOW_MS,
                     verified.get(startMs).events(),
                     verified.get(startMs).eventsDecoded(),
@@ -273,16 +280,16 @@ final class Trial implements AutoCloseable {
         .toList();
   }
 
-  private Logbook logbook(
+  private RunLog logbook(
       long warmMs,
-      List<Window> windows,
+      List<WindowOutcome> windows,
       Report report,
       List<Report.Violation> violations,
       List<String> crashes,
-      List<Logbook.FirstAnswer> firstAnswers,
-      Served served) {
-    return new Logbook(
-        new Logbook.Setup(
+      List<RunLog.FirstAnswer> firstAnswers,
+      GatewayResponses served) {
+    return new RunLog(
+        new RunLog.Setup(
             plan.profile().name(),
             plan.seed(),
             plan.scale(),
@@ -292,7 +299,7 @@ final class Trial implements AutoCloseable {
             plan.traffic(),
             plan.profile().goals()),
         warmMs,
-        strikes.stream().sorted(Comparator.comparingLong(Strike::startMs)).toList(),
+        strikes.stream().sorted(Comparator.comparingLong(InjectedFault::startMs)).toList(),
         windows,
         violations,
         report.coverage(),

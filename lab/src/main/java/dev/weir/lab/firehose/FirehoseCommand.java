@@ -3,7 +3,7 @@ package dev.weir.lab.firehose;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.KafkaOptions;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.kafka.KafkaSettings;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ public final class FirehoseCommand {
 
     @Override
     public Integer call() throws InterruptedException, ExecutionException {
-      try (Pump pump = new Pump(ensureTopics(kafka, load), load)) {
+      try (LoadPump pump = new LoadPump(ensureTopics(kafka, load), load)) {
         pump.run(
             broker == null ? OptionalInt.empty() : OptionalInt.of(broker),
             start == null ? OptionalLong.empty() : OptionalLong.of(1000 * start),
@@ -148,7 +148,7 @@ public final class FirehoseCommand {
     }
 
     private void print(Map<String, Object> object, String text) {
-      out().println(json ? new String(Json.write(object), UTF_8) : text);
+      out().println(json ? new String(JsonRecords.write(object), UTF_8) : text);
     }
 
     private PrintWriter out() {

@@ -1,7 +1,7 @@
 package dev.weir.lab.firehose;
 
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.lab.verify.audit.Result;
 import dev.weir.lab.verify.audit.ResultParser;
 import dev.weir.query.JobFile;
@@ -30,26 +30,26 @@ public final class Judge implements AutoCloseable {
   /** One job's results. */
   private static final class Results {
     final String job;
-    final Follower follower;
-    final Map<Long, Answer> pending = new HashMap<>();
+    final TopicFollower follower;
+    final Map<Long, PublishedWindow> pending = new HashMap<>();
     final Set<Long> judgedWhole = new HashSet<>();
     final Set<String> strays = new LinkedHashSet<>();
 
-    Results(String job, Follower follower) {
+    Results(String job, TopicFollower follower) {
       this.job = job;
       this.follower = follower;
     }
 
-    Answer answer(long windowMs) {
-      return pending.computeIfAbsent(windowMs, start -> new Answer());
+    PublishedWindow answer(long windowMs) {
+      return pending.computeIfAbsent(windowMs, start -> new PublishedWindow());
     }
   }
 
   private final int pumps;
   private final ResultParser parser = new ResultParser(JobFile.parse(JobFile.defaultText()));
-  private final Follower truthFollower;
+  private final TopicFollower truthFollower;
   private final List<Results> jobs = new ArrayList<>();
-  private final NavigableMap<Long, Truth> truths = new TreeMap<>();
+  private final NavigableMap<Long, AckedTruth> truths = new TreeMap<>();
   private long nextWindowMs;
   private boolean finished;
 
@@ -60,10 +60,11 @@ public final class Judge implements AutoCloseable {
    */
   public Judge(KafkaSettings kafka, String topic, List<String> namespaces, int pumps) {
     this.pumps = pumps;
-    nextWindowMs = Truth.windowOf(System.currentTimeMillis());
-    truthFollower = new Follower(kafka, Truth.topicFor(topic), nextWindowMs);
+    nextWindowMs = AckedTruth.windowOf(System.currentTimeMillis());
+    truthFollower = new TopicFollower(kafka, AckedTruth.topicFor(topic), nextWindowMs);
     for (String job : namespaces) {
-      jobs.add(new Results(job, new Follower(kafka, new Topics(job).results(), nextWindowMs)));
+      jobs.add(
+          new Results(job, new TopicFollower(kafka, new TopicNames(job).results(), nextWindowMs)));
     }
   }
 
@@ -71,14 +72,14 @@ public final class Judge implements AutoCloseable {
   public List<WindowReport> poll() {
     long nowMs = System.currentTimeMillis();
     List<WindowReport> reports = new ArrayList<>();
-    if (nowMs % Truth.WINDOW_MS < QUIET_MS) {
+    if (nowMs % AckedTruth.WINDOW_MS < QUIET_MS) {
       return reports;
     }
-    truthFollower.drain(arrival -> hear(Truth.parse(arrival.value())));
+    truthFollower.drain(arrival -> hear(AckedTruth.parse(arrival.value())));
     jobs.forEach(results -> results.follower.drain(arrival -> hear(results, arrival)));
     while (!truths.isEmpty() && isReady(truths.firstEntry().getValue(), nowMs)) {
-      Truth truth = truths.pollFirstEntry().getValue();
-      nextWindowMs = truth.windowMs() + Truth.WINDOW_MS;
+      AckedTruth truth = truths.pollFirstEntry().getValue();
+      nextWindowMs = truth.windowMs() + AckedTruth.WINDOW_MS;
       finished |= truth.last();
       jobs.forEach(results -> reports.add(judge(results, truth)));
     }
@@ -98,13 +99,13 @@ public final class Judge implements AutoCloseable {
         .toList();
   }
 
-  private void hear(Truth truth) {
+  private void hear(AckedTruth truth) {
     if (truth.windowMs() >= nextWindowMs) {
-      truths.merge(truth.windowMs(), truth, Truth::plus);
+      truths.merge(truth.windowMs(), truth, AckedTruth::plus);
     }
   }
 
-  private void hear(Results results, Follower.Arrival arrival) {
+  private void hear(Results results, TopicFollower.Arrival arrival) {
     Result result = parser.parse(arrival.value());
     if (result instanceof Result.Malformed malformed) {
       results.strays.add(results.job + " published a malformed record: " + malformed.problem());
@@ -113,21 +114,21 @@ public final class Judge implements AutoCloseable {
       if (results.judgedWhole.contains(windowMs)) {
         results.strays.add(
             "%s added to its result for the window that ends at %tT"
-                .formatted(results.job, windowMs + Truth.WINDOW_MS));
+                .formatted(results.job, windowMs + AckedTruth.WINDOW_MS));
       } else if (windowMs >= nextWindowMs) {
         results.answer(windowMs).add(record, arrival.atMs());
       }
     }
   }
 
-  private boolean isReady(Truth truth, long nowMs) {
-    return nowMs > truth.windowMs() + Truth.WINDOW_MS + PATIENCE_MS
+  private boolean isReady(AckedTruth truth, long nowMs) {
+    return nowMs > truth.windowMs() + AckedTruth.WINDOW_MS + PATIENCE_MS
         || (truth.pumps() >= pumps
             && jobs.stream().allMatch(results -> results.answer(truth.windowMs()).isWhole()));
   }
 
-  private WindowReport judge(Results results, Truth truth) {
-    Answer answer = results.answer(truth.windowMs());
+  private WindowReport judge(Results results, AckedTruth truth) {
+    PublishedWindow answer = results.answer(truth.windowMs());
     results.pending.keySet().removeIf(windowMs -> windowMs < nextWindowMs);
     if (answer.isWhole()) {
       results.judgedWhole.add(truth.windowMs());

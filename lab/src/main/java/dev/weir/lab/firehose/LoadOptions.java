@@ -86,7 +86,7 @@ final class LoadOptions {
   int campaigns = 820;
 
   @Option(names = "--keys", description = "One of: ${COMPLETION-CANDIDATES}. Default: spread.")
-  Keying keys = Keying.SPREAD;
+  KeyDistribution keys = KeyDistribution.SPREAD;
 
   @Option(
       names = "--run",
@@ -137,7 +137,7 @@ final class LoadOptions {
   }
 
   InputTopic truth() {
-    return new InputTopic(Truth.topicFor(topic), 1, 0, 0, replicas);
+    return new InputTopic(AckedTruth.topicFor(topic), 1, 0, 0, replicas);
   }
 
   Traffic traffic() {

@@ -36,7 +36,7 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Sends whole batches on the lane's own thread, through Kafka's own network client.
+ * Sends whole batches on the sender thread's own thread, through Kafka's own network client.
  *
  * <p>The log cannot tell it from a stock idempotent producer with {@code acks=all}. It leaves out
  * the future, the callback and the hand-over between threads that a stock one spends on every
@@ -49,7 +49,7 @@ final class BatchSink implements Sink {
   private static final long BLOCKED_POLL_MS = 5;
   private static final long METADATA_AGE_MS = 60_000;
 
-  private record Partition(TopicPartition id, Batcher batcher, Outbox<Batch> outbox) {}
+  private record Partition(TopicPartition id, Batcher batcher, UnackedBatches<Batch> outbox) {}
 
   /** A batch in a request. A refusal is final only if no older batch could be the cause. */
   private record Attempt(Batch batch, boolean oldest) {}
@@ -125,7 +125,7 @@ final class BatchSink implements Sink {
     }
     for (int i = 0; i < partitionCount; i++) {
       TopicPartition id = new TopicPartition(topic, i);
-      partitions.add(new Partition(id, new Batcher(config, identity), new Outbox<>()));
+      partitions.add(new Partition(id, new Batcher(config, identity), new UnackedBatches<>()));
     }
   }
 

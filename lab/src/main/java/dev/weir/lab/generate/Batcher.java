@@ -19,7 +19,7 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 /**
  * Packs one partition's records into numbered batches, of the size that a stock producer would.
  * Records are laid out here and compressed all at once, because Kafka's builder passes each byte of
- * their framing through a synchronized stream, which took a fifth of a lane's time.
+ * their framing through a synchronized stream, which took a fifth of a sender thread's time.
  */
 final class Batcher {
 

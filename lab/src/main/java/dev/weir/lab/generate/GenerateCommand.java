@@ -5,9 +5,9 @@ import static dev.weir.lab.generate.TrafficOptions.positive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.KafkaOptions;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.Part;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
 import java.nio.file.Path;
@@ -64,9 +64,9 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--part",
       paramLabel = "I/N",
-      converter = Part.Converter.class,
+      converter = WorkShare.Converter.class,
       description = "Send one of N shares of the traffic, counting from 0.")
-  private Part part = Part.WHOLE;
+  private WorkShare part = WorkShare.WHOLE;
 
   @Option(
       names = "--threads",
@@ -134,6 +134,6 @@ public final class GenerateCommand implements Callable<Integer> {
   }
 
   private void print(Object line) {
-    spec.commandLine().getOut().println(new String(Json.write(line), UTF_8));
+    spec.commandLine().getOut().println(new String(JsonRecords.write(line), UTF_8));
   }
 }

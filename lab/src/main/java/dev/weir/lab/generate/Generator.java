@@ -2,7 +2,7 @@ package dev.weir.lab.generate;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.Part;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
@@ -17,7 +17,7 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Plays traffic into a topic in real time. The calling thread supervises the sending ones, so a
- * lane that is stuck inside its sink is still found to be behind.
+ * sender thread that is stuck inside its sink is still found to be behind.
  */
 public final class Generator implements AutoCloseable {
 
@@ -39,7 +39,7 @@ public final class Generator implements AutoCloseable {
       String topic,
       Traffic traffic,
       long durationMs,
-      Part part,
+      WorkShare part,
       int threads,
       long maxLagMs,
       boolean stock,
@@ -64,19 +64,20 @@ public final class Generator implements AutoCloseable {
   private final Options options;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<SenderThread> senderThreads = new ArrayList<>();
 
   public Generator(KafkaSettings kafka, Options options) {
     this.options = options;
     Optional<AckFile> ackFile = options.acks().map(AckFile::new);
     for (int i = 0; i < options.threads(); i++) {
       sinks.add(sink(kafka));
-      lanes.add(new Lane(options, new Part(i, options.threads()), sinks.get(i), ackFile));
+      senderThreads.add(
+          new SenderThread(options, new WorkShare(i, options.threads()), sinks.get(i), ackFile));
     }
   }
 
   /** Enough threads for one part of the traffic at its peak, if the machine has the cores. */
-  public static int threadsFor(Traffic traffic, Part part) {
+  public static int threadsFor(Traffic traffic, WorkShare part) {
     double peak = traffic.load().eventsPerSecond() * Math.max(1, traffic.bursts().factor());
     int wanted = (int) Math.ceil(peak / part.count() / EVENTS_PER_THREAD);
     return Math.max(1, Math.min(wanted, Runtime.getRuntime().availableProcessors()));
@@ -92,7 +93,7 @@ public final class Generator implements AutoCloseable {
       throws InterruptedException {
     sinks.forEach(Sink::connect);
     Stopwatch clock = Stopwatch.startingAt(startFromReady.applyAsLong(System.currentTimeMillis()));
-    lanes.forEach(lane -> threads.add(start(lane, clock)));
+    senderThreads.forEach(senderThread -> threads.add(start(senderThread, clock)));
     listener.accept(change("start", clock, 0, 1));
 
     long announcedMs = 0;
@@ -103,9 +104,9 @@ public final class Generator implements AutoCloseable {
       for (; announcedMs < Math.min(nowMs, options.durationMs()); announcedMs++) {
         burstEdge(clock, announcedMs).ifPresent(listener);
       }
-      for (int i = 0; i < lanes.size(); i++) {
+      for (int i = 0; i < senderThreads.size(); i++) {
         if (threads.get(i).isAlive()) {
-          maxLagMs = Math.max(maxLagMs, nowMs - lanes.get(i).positionMs());
+          maxLagMs = Math.max(maxLagMs, nowMs - senderThreads.get(i).positionMs());
         }
       }
       requireOnSchedule(maxLagMs, nowMs);
@@ -113,14 +114,15 @@ public final class Generator implements AutoCloseable {
     } while (threads.stream().anyMatch(Thread::isAlive));
     requireNoFailure();
 
-    long events = lanes.stream().mapToLong(Lane::sent).sum();
+    long events = senderThreads.stream().mapToLong(SenderThread::sent).sum();
     long endMs = clock.startEpochMs() + clock.elapsedMs();
-    return new Summary("summary", clock.startEpochMs(), endMs, events, lanes.size(), maxLagMs);
+    return new Summary(
+        "summary", clock.startEpochMs(), endMs, events, senderThreads.size(), maxLagMs);
   }
 
   /** Makes {@link #run} finish early, but cleanly. Any thread may call this. */
   public void stop() {
-    lanes.forEach(Lane::stop);
+    senderThreads.forEach(SenderThread::stop);
   }
 
   @Override
@@ -167,8 +169,8 @@ public final class Generator implements AutoCloseable {
     return settings;
   }
 
-  private static Thread start(Lane lane, Stopwatch clock) {
-    Thread thread = new Thread(() -> lane.run(clock), "generate");
+  private static Thread start(SenderThread senderThread, Stopwatch clock) {
+    Thread thread = new Thread(() -> senderThread.run(clock), "generate");
     thread.setDaemon(true);
     thread.start();
     return thread;
@@ -201,9 +203,9 @@ public final class Generator implements AutoCloseable {
   }
 
   private void requireNoFailure() {
-    for (Lane lane : lanes) {
-      if (lane.failure().isPresent()) {
-        Exception cause = lane.failure().get();
+    for (SenderThread senderThread : senderThreads) {
+      if (senderThread.failure().isPresent()) {
+        Exception cause = senderThread.failure().get();
         throw new SetupException("Kafka did not take an event: " + cause.getMessage(), cause);
       }
     }

@@ -1,6 +1,6 @@
 package dev.weir.lab.generate;
 
-import static dev.weir.engine.kafka.Replies.await;
+import static dev.weir.engine.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.SetupException;

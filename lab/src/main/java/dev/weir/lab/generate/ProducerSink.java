@@ -21,7 +21,7 @@ final class ProducerSink implements Sink {
   private final String topic;
   private final boolean transactional;
   private final boolean keepsReceipts;
-  private final Receipts receipts = new Receipts();
+  private final AckRangeCollector receipts = new AckRangeCollector();
   private final Callback noteFailure = (metadata, error) -> noteFailure(error);
   private boolean inTransaction;
 

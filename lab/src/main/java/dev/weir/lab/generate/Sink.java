@@ -3,8 +3,9 @@ package dev.weir.lab.generate;
 import java.util.List;
 
 /**
- * One lane's way into the topic, as an idempotent producer. One thread uses it at a time. Any
- * method may block, until the thread is interrupted, and throws once a send has failed for good.
+ * One sender thread's way into the topic, as an idempotent producer. One thread uses it at a time.
+ * Any method may block, until the thread is interrupted, and throws once a send has failed for
+ * good.
  */
 interface Sink extends AutoCloseable {
 

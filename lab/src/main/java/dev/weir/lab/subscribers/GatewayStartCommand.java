@@ -1,14 +1,14 @@
 package dev.weir.lab.subscribers;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.Ports;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.Json;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -74,7 +74,7 @@ public final class GatewayStartCommand implements Callable<Integer> {
   private Path folder;
 
   private final HttpClient http = HttpClient.newHttpClient();
-  private final int port = Ports.free();
+  private final int port = FreePorts.free();
   private Job job;
   private long firstMs;
   private int published;
@@ -88,13 +88,14 @@ public final class GatewayStartCommand implements Callable<Integer> {
     Files.writeString(folder.resolve("job.yaml"), jobText);
     long agoMs = System.currentTimeMillis() - Duration.ofHours(hours).toMillis();
     firstMs = agoMs / QUARTER_HOUR_MS * QUARTER_HOUR_MS;
-    Topics topics = new Topics(job.namespace());
+    TopicNames topics = new TopicNames(job.namespace());
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start()) {
       SubscribersCommand.createInput(kafka.settings(), job);
-      try (Child first = launch(kafka, "first");
-          var results = new MadeUpResults(kafka.settings(), topics.results(), shards, campaigns);
+      try (ChildProcess first = launch(kafka, "first");
+          var results =
+              new SyntheticResults(kafka.settings(), topics.results(), shards, campaigns);
           var recounts =
-              new MadeUpResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
+              new SyntheticResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
         await(first, "/readyz", answer -> answer.has("status"));
         publish(results, hours * 360 - 5 * starts - 1);
         await(first, totals(0), answer -> answer.path("windows").asInt() == published);
@@ -112,7 +113,7 @@ public final class GatewayStartCommand implements Callable<Integer> {
     return wrong == 0 ? 0 : 1;
   }
 
-  private void publish(MadeUpResults results, int windows) {
+  private void publish(SyntheticResults results, int windows) {
     for (int left = windows - 1; left >= 0; left--) {
       results.write(startMs(published), published % sampledEvery > 0);
       published++;
@@ -124,7 +125,7 @@ public final class GatewayStartCommand implements Callable<Integer> {
 
   private void time(LocalKafka kafka, int nth) throws Exception {
     long launchedNs = System.nanoTime();
-    try (Child gateway = launch(kafka, "new-" + nth)) {
+    try (ChildProcess gateway = launch(kafka, "new-" + nth)) {
       await(gateway, "/readyz", answer -> answer.has("status"));
       long readyNs = System.nanoTime();
       check(0, nth + 1);
@@ -148,8 +149,8 @@ public final class GatewayStartCommand implements Callable<Integer> {
     JsonNode answer = get(totals(from));
     double truth = 0;
     for (int nth = from; nth < published; nth++) {
-      for (int region = 0; region < MadeUpResults.REGIONS; region++) {
-        double spend = MadeUpResults.spend(startMs(nth), 0, region);
+      for (int region = 0; region < SyntheticResults.REGIONS; region++) {
+        double spend = SyntheticResults.spend(startMs(nth), 0, region);
         truth += Math.rint(spend / 2000);
       }
     }
@@ -161,28 +162,29 @@ public final class GatewayStartCommand implements Callable<Integer> {
   }
 
   private long startMs(int nth) {
-    return firstMs + nth * job.windowMs();
+    return firstMs + nth * job.windowLengthMs();
   }
 
   private String totals(int from) {
     return "/api/queries/pacing/totals?campaign_id=%s&from=%d"
-        .formatted(MadeUpResults.campaign(0), startMs(from));
+        .formatted(SyntheticResults.campaign(0), startMs(from));
   }
 
-  private Child launch(LocalKafka kafka, String name) throws Exception {
+  private ChildProcess launch(LocalKafka kafka, String name) throws Exception {
     List<String> command = new ArrayList<>();
     if (gatewayCpus != null) {
       command.addAll(List.of("taskset", "-c", gatewayCpus));
     }
-    command.addAll(Home.weir("run", "--bootstrap", kafka.bootstrap(), "--roles", "gateway"));
+    command.addAll(
+        InstallDirectory.weir("run", "--bootstrap", kafka.bootstrap(), "--roles", "gateway"));
     command.add("--job=" + folder.resolve("job.yaml"));
     command.add("--data-dir=" + folder.resolve(name));
     command.add("--http-port=" + port);
     command.add("--start=" + firstMs);
-    return Child.start(command, Map.of(), folder.resolve(name + ".log"));
+    return ChildProcess.start(command, Map.of(), folder.resolve(name + ".log"));
   }
 
-  private void await(Child gateway, String path, Predicate<JsonNode> expected)
+  private void await(ChildProcess gateway, String path, Predicate<JsonNode> expected)
       throws InterruptedException {
     long untilNs = System.nanoTime() + PATIENCE.toNanos();
     while (gateway.isAlive() && System.nanoTime() < untilNs) {
@@ -200,7 +202,7 @@ public final class GatewayStartCommand implements Callable<Integer> {
 
   private JsonNode get(String path) throws IOException, InterruptedException {
     var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
-    return Json.read(
+    return JsonRecords.read(
         http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);
   }
 

@@ -51,11 +51,11 @@ final class PublishedSpend {
   private double sum(int campaign, long fromMs, long toMs, boolean recounted) {
     double sum = 0;
     for (long startMs = fromMs; startMs < toMs; startMs += windowMs) {
-      for (int region = 0; region < MadeUpResults.REGIONS; region++) {
+      for (int region = 0; region < SyntheticResults.REGIONS; region++) {
         sum +=
             recounted || isExact(startMs)
-                ? (double) MadeUpResults.exactSpend(startMs, campaign, region)
-                : MadeUpResults.spend(startMs, campaign, region);
+                ? (double) SyntheticResults.exactSpend(startMs, campaign, region)
+                : SyntheticResults.spend(startMs, campaign, region);
       }
     }
     return sum;

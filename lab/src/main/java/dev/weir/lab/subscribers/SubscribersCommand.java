@@ -1,15 +1,15 @@
 package dev.weir.lab.subscribers;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.Ports;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.gateway.auth.Access;
-import dev.weir.gateway.auth.Tokens;
+import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -111,14 +111,14 @@ public final class SubscribersCommand implements Callable<Integer> {
   @Option(names = "--dir", description = "An empty folder for Kafka's data and all logs.")
   private Path folder;
 
-  private final Tokens.Parties parties = new Tokens.Parties(Optional.empty(), "weir");
-  private final List<Child> gateways = new ArrayList<>();
-  private final Queue<Audience.Receipt> unchecked = new ConcurrentLinkedQueue<>();
+  private final TokenVerifier.Parties parties = new TokenVerifier.Parties(Optional.empty(), "weir");
+  private final List<ChildProcess> gateways = new ArrayList<>();
+  private final Queue<SseClients.Receipt> unchecked = new ConcurrentLinkedQueue<>();
   private final AtomicInteger received = new AtomicInteger();
   private volatile int killAtReceipt = Integer.MAX_VALUE;
-  private volatile Audience audience;
-  private Visitors visitors;
-  private Deliveries deliveries;
+  private volatile SseClients audience;
+  private DashboardAndBotClients visitors;
+  private DeliveryChecker deliveries;
   private long windowMs;
   private long firstLiveMs;
 
@@ -132,25 +132,28 @@ public final class SubscribersCommand implements Callable<Integer> {
     Job job = JobFile.parse(jobText);
     Files.writeString(folder.resolve("job.yaml"), jobText);
     Files.writeString(secret(), UUID.randomUUID().toString());
-    List<Integer> ports = Stream.generate(Ports::free).limit(kill == Kill.NEVER ? 1 : 2).toList();
-    windowMs = job.windowMs();
+    List<Integer> ports =
+        Stream.generate(FreePorts::free).limit(kill == Kill.NEVER ? 1 : 2).toList();
+    windowMs = job.windowLengthMs();
     firstLiveMs = job.windowOf(System.currentTimeMillis());
     long firstMs = job.windowOf(firstLiveMs - (long) (pastHours * 3_600_000));
     var published = new PublishedSpend(campaigns, windowMs, firstLiveMs);
-    visitors = new Visitors(dashboards, bots, campaigns, windowMs, published, this::sign);
-    deliveries = new Deliveries(streams(), campaigns);
+    visitors =
+        new DashboardAndBotClients(dashboards, bots, campaigns, windowMs, published, this::sign);
+    deliveries = new DeliveryChecker(streams(), campaigns);
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
-        Audience listening = new Audience(ports, this::receive)) {
+        SseClients listening = new SseClients(ports, this::receive)) {
       audience = listening;
       createInput(kafka.settings(), job);
       for (int port : ports) {
         gateways.add(startGateway(kafka, port, firstMs));
         await(() -> get(port, "/readyz").isPresent(), "a gateway to start");
       }
-      Topics topics = new Topics(job.namespace());
-      try (var results = new MadeUpResults(kafka.settings(), topics.results(), shards, campaigns);
+      TopicNames topics = new TopicNames(job.namespace());
+      try (var results =
+              new SyntheticResults(kafka.settings(), topics.results(), shards, campaigns);
           var recounts =
-              new MadeUpResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
+              new SyntheticResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
         publishPast(firstMs, results, published, ports);
         join();
         for (int nth = 0; nth < warmUp + windows; nth++) {
@@ -160,7 +163,7 @@ public final class SubscribersCommand implements Callable<Integer> {
         check();
       }
     } finally {
-      gateways.forEach(Child::kill);
+      gateways.forEach(ChildProcess::kill);
     }
     return report();
   }
@@ -170,7 +173,7 @@ public final class SubscribersCommand implements Callable<Integer> {
   }
 
   private void publishPast(
-      long firstMs, MadeUpResults results, PublishedSpend published, List<Integer> ports) {
+      long firstMs, SyntheticResults results, PublishedSpend published, List<Integer> ports) {
     if (firstMs == firstLiveMs) {
       return;
     }
@@ -190,7 +193,7 @@ public final class SubscribersCommand implements Callable<Integer> {
     received.set(-streams()); // Each stream will begin with the last of these.
   }
 
-  private void publish(int nth, MadeUpResults results, MadeUpResults recounts) {
+  private void publish(int nth, SyntheticResults results, SyntheticResults recounts) {
     long startMs = firstLiveMs + nth * windowMs;
     long nextMs = System.currentTimeMillis() + everyMs;
     int receivedByNext = (nth + 1) * streams();
@@ -220,8 +223,10 @@ public final class SubscribersCommand implements Callable<Integer> {
     }
     stirUntil(() -> false, nextMs - System.currentTimeMillis());
     check();
-    Deliveries.Tally tally = deliveries.windows().get(nth);
-    out().printf("window %2d %s   %s%n", nth, Deliveries.percentiles(List.of(tally)), note).flush();
+    DeliveryChecker.Tally tally = deliveries.windows().get(nth);
+    out()
+        .printf("window %2d %s   %s%n", nth, DeliveryChecker.percentiles(List.of(tally)), note)
+        .flush();
   }
 
   private void stirUntil(BooleanSupplier done, long patienceMs) {
@@ -233,7 +238,7 @@ public final class SubscribersCommand implements Callable<Integer> {
         patienceMs);
   }
 
-  private void receive(Audience.Receipt receipt) {
+  private void receive(SseClients.Receipt receipt) {
     unchecked.add(receipt);
     visitors.react(receipt, audience);
     if (receipt.event().equals("window") && received.incrementAndGet() == killAtReceipt) {
@@ -244,7 +249,7 @@ public final class SubscribersCommand implements Callable<Integer> {
   /** Parsing waits until a window has been delivered, so that it adds nothing to the delays. */
   private void check() {
     while (!unchecked.isEmpty()) {
-      Audience.Receipt receipt = unchecked.remove();
+      SseClients.Receipt receipt = unchecked.remove();
       switch (receipt.event()) {
         case "window" -> deliveries.check(receipt);
         case "summary" -> visitors.checkSummary(receipt, this::commitIfTimed);
@@ -260,11 +265,11 @@ public final class SubscribersCommand implements Callable<Integer> {
   }
 
   private int report() {
-    List<Deliveries.Tally> timed = deliveries.windows().subList(warmUp, warmUp + windows);
-    out().printf("%-13s%s%n", "windows", Deliveries.percentiles(timed));
+    List<DeliveryChecker.Tally> timed = deliveries.windows().subList(warmUp, warmUp + windows);
+    out().printf("%-13s%s%n", "windows", DeliveryChecker.percentiles(timed));
     visitors
         .delaysMs()
-        .forEach((kind, ms) -> out().printf("%-13s%s%n", kind, Deliveries.percentilesOf(ms)));
+        .forEach((kind, ms) -> out().printf("%-13s%s%n", kind, DeliveryChecker.percentilesOf(ms)));
     int wrong = deliveries.wrong() + visitors.wrong();
     int failed = visitors.failed(windows);
     out()
@@ -280,7 +285,7 @@ public final class SubscribersCommand implements Callable<Integer> {
       if (subscriber < visitors.count()) {
         visitors.join(subscriber, audience);
       } else {
-        String campaign = MadeUpResults.campaign(subscriber % campaigns);
+        String campaign = SyntheticResults.campaign(subscriber % campaigns);
         audience.join(
             subscriber, "/api/queries/pacing/stream?campaign_id=" + campaign, tokenFor(campaign));
       }
@@ -294,22 +299,23 @@ public final class SubscribersCommand implements Callable<Integer> {
   }
 
   private String sign(Access access) {
-    return Tokens.sign(secret(), parties, access);
+    return TokenVerifier.sign(secret(), parties, access);
   }
 
-  private Child startGateway(LocalKafka kafka, int port, long firstMs) {
+  private ChildProcess startGateway(LocalKafka kafka, int port, long firstMs) {
     List<String> command = new ArrayList<>();
     if (!gatewayCpus.isEmpty()) {
       command.addAll(
           List.of("taskset", "-c", gatewayCpus.get(gateways.size() % gatewayCpus.size())));
     }
-    command.addAll(Home.weir("run", "--bootstrap", kafka.bootstrap(), "--roles", "gateway"));
+    command.addAll(
+        InstallDirectory.weir("run", "--bootstrap", kafka.bootstrap(), "--roles", "gateway"));
     command.add("--job=" + folder.resolve("job.yaml"));
     command.add("--data-dir=" + folder.resolve("gateway-" + port));
     command.add("--start=" + Instant.ofEpochMilli(firstMs));
     command.add("--http-port=" + port);
     command.add("--jwt-secret-file=" + secret());
-    return Child.start(
+    return ChildProcess.start(
         command, Map.of("WEIR_JAVA_OPTS", "-Xmx512m"), folder.resolve("gateway-" + port + ".log"));
   }
 
@@ -327,7 +333,7 @@ public final class SubscribersCommand implements Callable<Integer> {
     try {
       var connection = URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
       connection.setRequestProperty(
-          "Authorization", "Bearer " + tokenFor(MadeUpResults.campaign(0)));
+          "Authorization", "Bearer " + tokenFor(SyntheticResults.campaign(0)));
       try (var body = connection.getInputStream()) {
         return Optional.of(new String(body.readAllBytes(), StandardCharsets.UTF_8));
       }

@@ -39,8 +39,8 @@ public final class AdEvent {
   int publisher;
   int partition;
   Key key = Key.WELL_FORMED;
-  Defect defect = Defect.NONE;
-  Disguise disguise = Disguise.NONE;
+  EventDefect defect = EventDefect.NONE;
+  MisleadingEncoding disguise = MisleadingEncoding.NONE;
 
   /** Seeds the parts of the value that no job reads. */
   long noise;
@@ -92,14 +92,14 @@ public final class AdEvent {
   }
 
   public boolean valid() {
-    return defect == Defect.NONE;
+    return defect == EventDefect.NONE;
   }
 
-  public Defect defect() {
+  public EventDefect defect() {
     return defect;
   }
 
-  public Disguise disguise() {
+  public MisleadingEncoding disguise() {
     return disguise;
   }
 }

@@ -25,12 +25,13 @@ public final class EventWriter {
       "\"type\":\"click\",\"campaign_id\":\"decoy\",\"region\":\"nowhere\",\"cost_micros\":";
   private static final String QUOTED_DECOY_FIELDS = DECOY_FIELDS.replace("\"", "\\\"");
 
-  private static final byte[] ID_NAME = Ascii.bytes("\"event_id\":\"");
-  private static final byte[] TIME_NAME = Ascii.bytes("\"ts\":");
-  private static final byte[] CAMPAIGN_NAME = Ascii.bytes("\"campaign_id\":\"c");
-  private static final byte[] ESCAPED_CAMPAIGN_NAME = Ascii.bytes("\"campaign_id\":\"\\u0063");
-  private static final byte[] COST_NAME = Ascii.bytes("\"cost_micros\":");
-  private static final byte[] ENDING = Ascii.bytes("\"schema\":2}");
+  private static final byte[] ID_NAME = AsciiBuffer.bytes("\"event_id\":\"");
+  private static final byte[] TIME_NAME = AsciiBuffer.bytes("\"ts\":");
+  private static final byte[] CAMPAIGN_NAME = AsciiBuffer.bytes("\"campaign_id\":\"c");
+  private static final byte[] ESCAPED_CAMPAIGN_NAME =
+      AsciiBuffer.bytes("\"campaign_id\":\"\\u0063");
+  private static final byte[] COST_NAME = AsciiBuffer.bytes("\"cost_micros\":");
+  private static final byte[] ENDING = AsciiBuffer.bytes("\"schema\":2}");
   private static final byte[][] TYPES = members("type", Stream.of("impression", "click", "view"));
   private static final byte[][] REGIONS = members("region", AdEvent.REGIONS.stream());
   private static final byte[][] DEVICES = members("device", AdEvent.DEVICES.stream());
@@ -64,7 +65,7 @@ public final class EventWriter {
           .toArray(Member[][]::new);
 
   private final Keys keys;
-  private final Ascii out = new Ascii(HUGE_BYTES + 1_000);
+  private final AsciiBuffer out = new AsciiBuffer(HUGE_BYTES + 1_000);
   private final PseudoRandomGenerator random =
       PseudoRandomGeneratorProvider.splitMix64_V1().create();
 
@@ -84,12 +85,12 @@ public final class EventWriter {
 
   /** The record's value in a new array, or null. */
   public byte[] value(AdEvent event) {
-    if (event.defect == Defect.NULL_VALUE) {
+    if (event.defect == EventDefect.NULL_VALUE) {
       return null;
     }
     random.reset(event.noise);
     out.truncate(0);
-    if (event.defect == Defect.INSIDE_AN_ARRAY) {
+    if (event.defect == EventDefect.INSIDE_AN_ARRAY) {
       out.add('[');
     }
     out.add('{');
@@ -105,27 +106,31 @@ public final class EventWriter {
     switch (member) {
       case ID -> id();
       case TIME -> out.add(TIME_NAME).decimal(EPOCH_MS + event.timeMs - upTo(400));
-      case TYPE -> out.add(TYPES[event.defect == Defect.UNKNOWN_TYPE ? 2 : event.click ? 1 : 0]);
+      case TYPE ->
+          out.add(TYPES[event.defect == EventDefect.UNKNOWN_TYPE ? 2 : event.click ? 1 : 0]);
       case CAMPAIGN -> {
-        out.add(event.disguise == Disguise.ESCAPED_VALUE ? ESCAPED_CAMPAIGN_NAME : CAMPAIGN_NAME);
+        out.add(
+            event.disguise == MisleadingEncoding.ESCAPED_VALUE
+                ? ESCAPED_CAMPAIGN_NAME
+                : CAMPAIGN_NAME);
         out.decimal(event.campaign, 4).add('"');
       }
       case REGION -> {
-        int shift = event.disguise == Disguise.CONTRADICTS_KEY ? 1 : 0;
+        int shift = event.disguise == MisleadingEncoding.CONTRADICTS_KEY ? 1 : 0;
         out.add(REGIONS[(event.region + shift) % REGIONS.length]);
       }
       case COST -> cost(event);
       case DEVICE -> out.add(DEVICES[event.device]);
       case PUBLISHER -> out.add(PUBLISHERS[event.publisher]);
-      case CREATIVE -> filler(Filler.CREATIVES, 6).add('}');
-      case USER -> filler(Filler.USERS, 16).add('}');
-      case PAGE -> filler(Filler.PAGES, 8);
-      case AUCTION -> filler(Filler.AUCTIONS, 16).add('}');
+      case CREATIVE -> filler(FillerFields.CREATIVES, 6).add('}');
+      case USER -> filler(FillerFields.USERS, 16).add('}');
+      case PAGE -> filler(FillerFields.PAGES, 8);
+      case AUCTION -> filler(FillerFields.AUCTIONS, 16).add('}');
     }
   }
 
-  private Ascii filler(byte[][] variants, int idDigits) {
-    return out.add(variants[upTo(Filler.VARIANTS)]).hex(random.nextLong(), idDigits).add('"');
+  private AsciiBuffer filler(byte[][] variants, int idDigits) {
+    return out.add(variants[upTo(FillerFields.VARIANTS)]).hex(random.nextLong(), idDigits).add('"');
   }
 
   private void id() {
@@ -147,7 +152,7 @@ public final class EventWriter {
     }
   }
 
-  private void disguisedCost(Disguise disguise, long cost) {
+  private void disguisedCost(MisleadingEncoding disguise, long cost) {
     switch (disguise) {
       case NESTED_DECOY, ESCAPED_NAME ->
           out.add("\"previous\":{").add(DECOY_FIELDS).decimal(decoyCost()).add("},");
@@ -186,7 +191,7 @@ public final class EventWriter {
   }
 
   private static byte[][] members(String name, Stream<String> values) {
-    return Ascii.table(values.map(value -> '"' + name + "\":\"" + value + '"'));
+    return AsciiBuffer.table(values.map(value -> '"' + name + "\":\"" + value + '"'));
   }
 
   private int upTo(int bound) {

@@ -48,13 +48,15 @@ public final class Traffic {
   private static final int CLUMP_EVENTS = 2_000;
   private static final long CHURN_MS = 7_000;
   private static final long FIRST_FLOOD_CAMPAIGN = 1_000_000_000;
-  private static final Defect[] SMALL_DEFECTS =
-      EnumSet.range(Defect.TRUNCATED, Defect.UNKNOWN_TYPE).toArray(Defect[]::new);
-  private static final Disguise[] DECOY_FORMS = {
-    Disguise.NESTED_DECOY, Disguise.QUOTED_DECOY, Disguise.REPEATED_NAME
+  private static final EventDefect[] SMALL_DEFECTS =
+      EnumSet.range(EventDefect.TRUNCATED, EventDefect.UNKNOWN_TYPE).toArray(EventDefect[]::new);
+  private static final MisleadingEncoding[] DECOY_FORMS = {
+    MisleadingEncoding.NESTED_DECOY,
+    MisleadingEncoding.QUOTED_DECOY,
+    MisleadingEncoding.REPEATED_NAME
   };
-  private static final Disguise[] ESCAPE_FORMS = {
-    Disguise.ESCAPED_NAME, Disguise.ESCAPED_VALUE, Disguise.SPACED
+  private static final MisleadingEncoding[] ESCAPE_FORMS = {
+    MisleadingEncoding.ESCAPED_NAME, MisleadingEncoding.ESCAPED_VALUE, MisleadingEncoding.SPACED
   };
 
   /** The independent random choices that make an event. */
@@ -134,7 +136,7 @@ public final class Traffic {
     event.partition = partition(number, event);
     event.costMicros = (int) Math.min(AdEvent.COST_CAP_MICROS, price(number, event));
     event.defect = defect(number, event);
-    event.disguise = event.valid() ? disguise(number, event) : Disguise.NONE;
+    event.disguise = event.valid() ? disguise(number, event) : MisleadingEncoding.NONE;
     event.noise = bits(Draw.NOISE, number);
   }
 
@@ -208,35 +210,35 @@ public final class Traffic {
     return MEDIAN_MICROS * LOGNORMAL[(int) (quantile * LOGNORMAL.length)];
   }
 
-  private Defect defect(long number, AdEvent event) {
+  private EventDefect defect(long number, AdEvent event) {
     double chance = has(BROKEN) ? 0.01 : 0;
     if (has(BROKEN_DEAR) && event.costMicros > DEAR_MICROS) {
       chance = 0.2;
     }
     if (chance == 0 || unit(Draw.BREAKAGE, number) >= chance) {
-      return Defect.NONE;
+      return EventDefect.NONE;
     }
     // The two bulky defects are rare, or they would be most of the bytes.
     int draw = below(5_000, Draw.DEFECT, number);
     if (draw < 10) {
-      return draw == 0 ? Defect.HUGE : Defect.TOO_DEEP;
+      return draw == 0 ? EventDefect.HUGE : EventDefect.TOO_DEEP;
     }
     return SMALL_DEFECTS[draw % SMALL_DEFECTS.length];
   }
 
-  private Disguise disguise(long number, AdEvent event) {
+  private MisleadingEncoding disguise(long number, AdEvent event) {
     if (!has(DECOYS) && !has(ESCAPES) && !has(MIXED_KEYS)) {
-      return Disguise.NONE;
+      return MisleadingEncoding.NONE;
     }
     int percent = below(100, Draw.DISGUISE, number);
     if (percent < 20) {
-      return has(DECOYS) ? DECOY_FORMS[percent % DECOY_FORMS.length] : Disguise.NONE;
+      return has(DECOYS) ? DECOY_FORMS[percent % DECOY_FORMS.length] : MisleadingEncoding.NONE;
     }
     if (percent < 40) {
-      return has(ESCAPES) ? ESCAPE_FORMS[percent % ESCAPE_FORMS.length] : Disguise.NONE;
+      return has(ESCAPES) ? ESCAPE_FORMS[percent % ESCAPE_FORMS.length] : MisleadingEncoding.NONE;
     }
     boolean contradicts = percent == 40 && has(MIXED_KEYS) && event.keyed();
-    return contradicts ? Disguise.CONTRADICTS_KEY : Disguise.NONE;
+    return contradicts ? MisleadingEncoding.CONTRADICTS_KEY : MisleadingEncoding.NONE;
   }
 
   private long bits(Draw draw, long number) {

@@ -3,19 +3,19 @@ package dev.weir.lab.verify;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.log.Groups;
+import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
-import dev.weir.gateway.store.Cursor;
-import dev.weir.gateway.store.Filter;
-import dev.weir.gateway.store.Group;
-import dev.weir.gateway.store.Result;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.RunningTotals;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.Total;
-import dev.weir.gateway.store.Totalling;
+import dev.weir.gateway.store.TotalsRules;
 import dev.weir.lab.verify.audit.Bound;
 import dev.weir.lab.verify.audit.TotalsSource;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,10 +36,10 @@ public final class GatewayTotals {
 
   private final Job job;
   private final int shards;
-  private final Groups groups = new Groups();
+  private final GroupInterner groups = new GroupInterner();
   private final Map<Partition, ResultParser> parsers = new HashMap<>();
-  private final List<Result> results = new ArrayList<>();
-  private final List<Result> recounts = new ArrayList<>();
+  private final List<ShardResult> results = new ArrayList<>();
+  private final List<ShardResult> recounts = new ArrayList<>();
 
   public GatewayTotals(Job job, int shards) {
     this.job = job;
@@ -64,7 +64,7 @@ public final class GatewayTotals {
   }
 
   /** By name, the totals of some windows before any recount and, if there are some, after all. */
-  public Map<String, TotalsSource> sources(Span span) {
+  public Map<String, TotalsSource> sources(WindowRange span) {
     Map<String, TotalsSource> sources = new LinkedHashMap<>();
     sources.put("totals", source(store(span)));
     var byWindow =
@@ -73,37 +73,38 @@ public final class GatewayTotals {
             .collect(
                 Collectors.groupingBy(each -> List.of(each.startMs(), each.summary().query())));
     if (!byWindow.isEmpty()) {
-      Store store = store(span);
-      byWindow.values().forEach(window -> store.addRecount(window.toArray(Result[]::new)));
+      ResultStore store = store(span);
+      byWindow.values().forEach(window -> store.addRecount(window.toArray(ShardResult[]::new)));
       sources.put("recounted totals", source(store));
     }
     return sources;
   }
 
-  private Store store(Span span) {
-    Store store = new Store(job, shards, span.fromMs(), Long.MAX_VALUE);
-    store.loaded(Cursor.start(shards), 0);
+  private ResultStore store(WindowRange span) {
+    ResultStore store = new ResultStore(job, shards, span.fromMs(), Long.MAX_VALUE);
+    store.loaded(ResultsCursor.start(shards), 0);
     results.stream().filter(result -> span.contains(result.startMs())).forEach(store::add);
     return store;
   }
 
-  private TotalsSource source(Store store) {
+  private TotalsSource source(ResultStore store) {
     return (query, span) -> {
       var pieces = store.span(query, span.fromMs(), span.toMs());
       return by ->
-          served(query, pieces.running(Filter.ALL, by.stream().mapToInt(i -> i).toArray()));
+          served(query, pieces.running(GroupFilter.ALL, by.stream().mapToInt(i -> i).toArray()));
     };
   }
 
   private TotalsSource.Served served(Query query, RunningTotals running) {
-    List<Measure> measures = new Totalling(job, query).measures();
+    List<Measure> measures = new TotalsRules(job, query).measures();
     Map<List<String>, Map<String, Bound>> listed = new HashMap<>();
     for (Total total : running.totals()) {
-      Group key = total.group();
+      GroupValues key = total.group();
       listed.put(
           IntStream.range(0, key.size()).mapToObj(key::value).toList(), bounds(total, measures));
     }
-    return new TotalsSource.Served(listed, bounds(running.withoutRows(new Group()), measures));
+    return new TotalsSource.Served(
+        listed, bounds(running.withoutRows(new GroupValues()), measures));
   }
 
   private static Map<String, Bound> bounds(Total total, List<Measure> measures) {

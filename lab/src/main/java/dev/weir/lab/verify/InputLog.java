@@ -7,13 +7,13 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.Part;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.verify.truth.AckTally;
 import dev.weir.lab.verify.truth.Acknowledgements;
-import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.InputCensus;
 import dev.weir.lab.verify.truth.PartitionCensus;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -68,7 +68,7 @@ final class InputLog {
    */
   private record Task(
       TopicPartition partition,
-      Span span,
+      WindowRange span,
       long start,
       long end,
       long logEnd,
@@ -110,15 +110,20 @@ final class InputLog {
    *
    * @param progress hears every few seconds what share has been read
    */
-  Census census(Span span, Part part, List<AckedRange> acked, int threads, DoubleConsumer progress)
+  InputCensus census(
+      WindowRange span,
+      WorkShare part,
+      List<AckedRange> acked,
+      int threads,
+      DoubleConsumer progress)
       throws InterruptedException {
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
     try {
       int runs = TASKS_PER_THREAD * threads * part.count() / partitions.size();
-      List<Span> spans = span.split(runs, job.windowMs());
+      List<WindowRange> spans = span.split(runs, job.windowLengthMs());
       List<Task> tasks = tasks(spans, part, acked);
-      Queue<Future<Census>> pending = new ArrayDeque<>();
+      Queue<Future<InputCensus>> pending = new ArrayDeque<>();
       double offsets = (double) tasks.stream().mapToLong(task -> task.end() - task.start()).sum();
       AtomicLong done = new AtomicLong();
       tasks.forEach(task -> pending.add(pool.submit(() -> read(task, done))));
@@ -128,14 +133,14 @@ final class InputLog {
               PROGRESS_S,
               PROGRESS_S,
               TimeUnit.SECONDS);
-      Map<Span, Census> bySpan = new LinkedHashMap<>();
-      spans.forEach(run -> bySpan.put(run, Census.of(run, new TreeMap<>())));
+      Map<WindowRange, InputCensus> bySpan = new LinkedHashMap<>();
+      spans.forEach(run -> bySpan.put(run, InputCensus.of(run, new TreeMap<>())));
       while (!pending.isEmpty()) {
-        Census next = pending.remove().get();
-        bySpan.merge(next.span(), next, Census::merge);
+        InputCensus next = pending.remove().get();
+        bySpan.merge(next.span(), next, InputCensus::merge);
       }
       return withAcks(
-          bySpan.values().stream().reduce(Census::followedBy).orElseThrow(), part, acked);
+          bySpan.values().stream().reduce(InputCensus::followedBy).orElseThrow(), part, acked);
     } catch (ExecutionException e) {
       throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
     } finally {
@@ -144,7 +149,7 @@ final class InputLog {
     }
   }
 
-  private Census withAcks(Census census, Part part, List<AckedRange> acked) {
+  private InputCensus withAcks(InputCensus census, WorkShare part, List<AckedRange> acked) {
     List<AckedRange> own =
         acked.stream().filter(range -> range.partition() % part.count() == part.index()).toList();
     new Acknowledgements(job, census.span(), census.windows()).addAll(own);
@@ -157,13 +162,13 @@ final class InputLog {
   }
 
   /** The longest come first, so that a hot partition does not start last. */
-  private List<Task> tasks(List<Span> spans, Part part, List<AckedRange> acked)
+  private List<Task> tasks(List<WindowRange> spans, WorkShare part, List<AckedRange> acked)
       throws InterruptedException {
     var ends = list(OffsetSpec.latest());
     var firsts = list(OffsetSpec.forTimestamp(spans.get(0).fromMs()));
     var unclaimed = acked.stream().collect(groupingBy(AckedRange::partition));
     List<Task> tasks = new ArrayList<>();
-    for (Span span : spans) {
+    for (WindowRange span : spans) {
       boolean isLast = span.equals(spans.get(spans.size() - 1));
       var nexts = list(OffsetSpec.forTimestamp(span.toMs()));
       for (int i = part.index(); i < partitions.size(); i += part.count()) {
@@ -189,7 +194,7 @@ final class InputLog {
     return tasks;
   }
 
-  private Census read(Task task, AtomicLong done) {
+  private InputCensus read(Task task, AtomicLong done) {
     TopicPartition partition = task.partition();
     try (var consumer = kafka.consumer(BULK_READ)) {
       consumer.assign(List.of(partition));

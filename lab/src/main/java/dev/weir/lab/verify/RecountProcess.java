@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.cli.KafkaOptions;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.lab.verify.audit.BillAudit.Printed;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,9 +18,9 @@ import java.util.List;
 /** Runs {@code weir recount} as a user would, so that the verifier shares no logic with it. */
 record RecountProcess(KafkaOptions kafka, Job job) {
 
-  Printed run(Query query, Span span) {
+  Printed run(Query query, WindowRange span) {
     List<String> command =
-        Home.weir(
+        InstallDirectory.weir(
             "recount",
             "--namespace",
             job.namespace(),

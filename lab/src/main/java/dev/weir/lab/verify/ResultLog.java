@@ -3,8 +3,8 @@ package dev.weir.lab.verify;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.verify.audit.Delivery;
 import dev.weir.lab.verify.audit.Result;
+import dev.weir.lab.verify.audit.ResultDelivery;
 import dev.weir.lab.verify.audit.ResultParser;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,7 +67,7 @@ final class ResultLog implements AutoCloseable {
   }
 
   /** Passes on whatever has been committed since the last call. */
-  void catchUp(Consumer<Delivery> sink) {
+  void catchUp(Consumer<ResultDelivery> sink) {
     Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
     Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
     for (TopicPartition partition : partitions) {
@@ -120,7 +120,7 @@ final class ResultLog implements AutoCloseable {
   }
 
   private void deliver(
-      TopicPartition partition, List<Appended> records, long end, Consumer<Delivery> sink) {
+      TopicPartition partition, List<Appended> records, long end, Consumer<ResultDelivery> sink) {
     int first = 0;
     for (int i = 0; i < records.size(); i++) {
       long next = i + 1 < records.size() ? records.get(i + 1).offset() : end;
@@ -128,7 +128,8 @@ final class ResultLog implements AutoCloseable {
         long committedMs = commitTime(partition, records.get(i));
         transactions++;
         for (Appended record : records.subList(first, i + 1)) {
-          sink.accept(new Delivery(record.result(), transactions, record.stampMs(), committedMs));
+          sink.accept(
+              new ResultDelivery(record.result(), transactions, record.stampMs(), committedMs));
         }
         first = i + 1;
       }
@@ -136,7 +137,7 @@ final class ResultLog implements AutoCloseable {
     // No marker follows these, so each became visible by itself.
     for (Appended record : records.subList(first, records.size())) {
       sink.accept(
-          new Delivery(record.result(), ++transactions, record.stampMs(), record.stampMs()));
+          new ResultDelivery(record.result(), ++transactions, record.stampMs(), record.stampMs()));
     }
   }
 

@@ -4,16 +4,16 @@ import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.lab.Part;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.verify.audit.Audit;
 import dev.weir.lab.verify.audit.BillAudit;
 import dev.weir.lab.verify.audit.Report;
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
+import dev.weir.lab.verify.truth.WindowRange;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.time.Instant;
@@ -85,50 +85,53 @@ public final class Verifier {
 
   private final KafkaSettings kafka;
   private final Options options;
-  private final Optional<Charter> charter;
+  private final Optional<JobManifest> manifest;
   private final Job job;
   private final InputLog input;
 
-  /** The job is the one in the charter of {@code given}'s namespace, if there is one. */
+  /** The job is the one in the manifest of {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
     this.kafka = kafka;
     this.options = options;
-    charter = Charter.read(kafka, new Topics(given.namespace()));
-    job = charter.map(found -> JobFile.parse(found.jobFile())).orElse(given);
+    manifest = JobManifest.read(kafka, new TopicNames(given.namespace()));
+    job = manifest.map(found -> JobFile.parse(found.jobFile())).orElse(given);
     input = new InputLog(kafka, job);
   }
 
   /** Both steps, on this machine. */
   public Report verify(List<AckedRange> acked) throws InterruptedException {
-    return audit(List.of(census(Part.WHOLE, acked, Runtime.getRuntime().availableProcessors())));
+    return audit(
+        List.of(census(WorkShare.WHOLE, acked, Runtime.getRuntime().availableProcessors())));
   }
 
   /** Reads a share of the input, after waiting for its latest window to close. */
-  public Census census(Part part, List<AckedRange> acked, int threads) throws InterruptedException {
+  public InputCensus census(WorkShare part, List<AckedRange> acked, int threads)
+      throws InterruptedException {
     return census(part, acked, threads, share -> {});
   }
 
-  Census census(Part part, List<AckedRange> acked, int threads, DoubleConsumer progress)
+  InputCensus census(WorkShare part, List<AckedRange> acked, int threads, DoubleConsumer progress)
       throws InterruptedException {
     long deadlineMs = job.queries().stream().mapToLong(Query::deadlineMs).max().orElseThrow();
     long nowMs = System.currentTimeMillis();
     long dueMs = nowMs - deadlineMs;
     long lastStampMs = input.lastStampMs().orElse(0);
-    long inputEndMs = (lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs) + job.windowMs();
+    long inputEndMs =
+        (lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs) + job.windowLengthMs();
     long toMs = job.windowOf(options.toMs().orElse(Math.max(dueMs, inputEndMs)));
     Thread.sleep(Math.max(0, toMs - dueMs));
-    return input.census(new Span(firstWindowMs(toMs), toMs), part, acked, threads, progress);
+    return input.census(new WindowRange(firstWindowMs(toMs), toMs), part, acked, threads, progress);
   }
 
   /**
    * Checks the results against censuses that together cover each window of every partition once.
    */
-  public Report audit(List<Census> parts) throws InterruptedException {
-    Census census = merge(parts);
+  public Report audit(List<InputCensus> parts) throws InterruptedException {
+    InputCensus census = merge(parts);
     OptionalInt shards =
-        isChartered() ? OptionalInt.of(charter.get().shards()) : OptionalInt.empty();
+        isChartered() ? OptionalInt.of(manifest.get().shards()) : OptionalInt.empty();
     Audit audit = new Audit(job, shards, options.scope());
-    String topic = options.results().orElse(new Topics(job.namespace()).results());
+    String topic = options.results().orElse(new TopicNames(job.namespace()).results());
     GatewayTotals totals = new GatewayTotals(job, shards.orElse(0));
     if (isChartered()) {
       audit.judgeTotals(totals::sources);
@@ -138,7 +141,7 @@ public final class Verifier {
       while (true) {
         boolean lastTry = options.scope() == Audit.Scope.VALUES || Instant.now().isAfter(giveUp);
         results.catchUp(audit::add);
-        Span owed = owed(census, audit, results.intactFromMs());
+        WindowRange owed = owed(census, audit, results.intactFromMs());
         if (lastTry || audit.isComplete(owed)) {
           return isChartered()
               ? withRecounts(audit, totals, census, owed)
@@ -157,11 +160,12 @@ public final class Verifier {
         each -> totals.add(recounts, each.partition(), each.offset(), each.value()));
   }
 
-  private Report withRecounts(Audit audit, GatewayTotals totals, Census census, Span owed)
+  private Report withRecounts(
+      Audit audit, GatewayTotals totals, InputCensus census, WindowRange owed)
       throws InterruptedException {
     Optional<RecountsOwed> demand = options.recounts();
     Instant giveUp = Instant.now().plus(demand.map(RecountsOwed::patience).orElse(Duration.ZERO));
-    String topic = new Topics(job.namespace()).recounts();
+    String topic = new TopicNames(job.namespace()).recounts();
     if (ResultLog.exists(kafka, topic)) {
       try (ResultLog recounts = open(topic, totals, true)) {
         recounts.catchUp(audit::addRecount);
@@ -176,7 +180,7 @@ public final class Verifier {
   }
 
   /** Also has each query billed, which reads the input again, and judges that against a census. */
-  Report withBills(Report report, Census census, KafkaOptions connection) {
+  Report withBills(Report report, InputCensus census, KafkaOptions connection) {
     return isChartered()
         ? new BillAudit(job, census, new RecountProcess(connection, job)::run).addTo(report)
         : report;
@@ -184,20 +188,20 @@ public final class Verifier {
 
   private long firstWindowMs(long otherwiseMs) throws InterruptedException {
     if (options.fromMs().isPresent()) {
-      long asked = job.windowOf(options.fromMs().getAsLong() + job.windowMs() - 1);
-      return Math.max(asked, isChartered() ? charter.get().firstWindowMs() : 0);
+      long asked = job.windowOf(options.fromMs().getAsLong() + job.windowLengthMs() - 1);
+      return Math.max(asked, isChartered() ? manifest.get().firstWindowMs() : 0);
     }
     return isChartered()
-        ? charter.get().firstWindowMs()
+        ? manifest.get().firstWindowMs()
         : job.windowOf(input.firstStampMs().orElse(otherwiseMs));
   }
 
-  /** Whether these are the results that the charter promises. */
+  /** Whether these are the results that the manifest promises. */
   private boolean isChartered() {
-    return charter.isPresent() && options.results().isEmpty();
+    return manifest.isPresent() && options.results().isEmpty();
   }
 
-  private Span owed(Census census, Audit audit, long resultsIntactFromMs) {
+  private WindowRange owed(InputCensus census, Audit audit, long resultsIntactFromMs) {
     long fromMs = resultsIntactFromMs;
     if (!isChartered() && options.fromMs().isEmpty()) {
       fromMs = Math.max(fromMs, audit.firstWindowMs().orElse(fromMs));
@@ -209,18 +213,18 @@ public final class Verifier {
             .max()
             .orElse(0);
     long lastMs = Math.max(lastInputMs, audit.lastCompleteWindowMs().orElse(0));
-    long toMs = options.toMs().isPresent() ? Long.MAX_VALUE : lastMs + job.windowMs();
-    return census.span().intersect(new Span(fromMs, toMs));
+    long toMs = options.toMs().isPresent() ? Long.MAX_VALUE : lastMs + job.windowLengthMs();
+    return census.span().intersect(new WindowRange(fromMs, toMs));
   }
 
   /** Parts may split the time as well, so that several machines share a hot partition. */
-  private Census merge(List<Census> parts) {
-    Map<Long, List<Census>> byStart = new TreeMap<>();
+  private InputCensus merge(List<InputCensus> parts) {
+    Map<Long, List<InputCensus>> byStart = new TreeMap<>();
     parts.forEach(
         part -> byStart.computeIfAbsent(part.span().fromMs(), ms -> new ArrayList<>()).add(part));
-    Census all = null;
-    for (List<Census> together : byStart.values()) {
-      Census next = mergePartitions(together);
+    InputCensus all = null;
+    for (List<InputCensus> together : byStart.values()) {
+      InputCensus next = mergePartitions(together);
       if (all != null && all.span().toMs() != next.span().fromMs()) {
         throw new SetupException(
             "The saved parts leave out or repeat windows. Make each --from the last --to.");
@@ -230,7 +234,7 @@ public final class Verifier {
     return all;
   }
 
-  private Census mergePartitions(List<Census> parts) {
+  private InputCensus mergePartitions(List<InputCensus> parts) {
     List<Integer> read = parts.stream().flatMap(part -> part.partitions().stream()).toList();
     int partitions = input.partitionCount();
     if (read.size() != partitions || read.stream().distinct().count() != partitions) {
@@ -238,6 +242,6 @@ public final class Verifier {
           "The saved parts do not cover the %d partitions of %s once each. Give --merge one file for every part."
               .formatted(partitions, job.topic()));
     }
-    return parts.stream().reduce(Census::merge).orElseThrow();
+    return parts.stream().reduce(InputCensus::merge).orElseThrow();
   }
 }

@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.Json;
-import dev.weir.lab.Part;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.verify.audit.Audit;
 import dev.weir.lab.verify.audit.Report;
-import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.InputCensus;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -112,9 +112,9 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--part",
       paramLabel = "I/N",
-      converter = Part.Converter.class,
+      converter = WorkShare.Converter.class,
       description = "With --save, read one of N shares of the partitions, counting from 0.")
-  private Part part = Part.WHOLE;
+  private WorkShare part = WorkShare.WHOLE;
 
   @Option(
       names = "--save",
@@ -140,7 +140,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (save == null && !part.equals(Part.WHOLE)) {
+    if (save == null && !part.equals(WorkShare.WHOLE)) {
       throw new SetupException("One part proves nothing. Add --save FILE, and --merge all parts.");
     }
     if (!merge.isEmpty() && (save != null || !acks.isEmpty())) {
@@ -153,7 +153,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Report report;
     if (merge.isEmpty()) {
-      Census census = census(verifier);
+      InputCensus census = census(verifier);
       report = verifier.audit(List.of(census));
       report = noBill || valuesOnly ? report : verifier.withBills(report, census, kafkaOptions);
     } else {
@@ -177,7 +177,7 @@ public final class VerifyCommand implements Callable<Integer> {
         recountSeconds.map(seconds -> new Verifier.RecountsOwed(Duration.ofSeconds(seconds), 0)));
   }
 
-  private Census census(Verifier verifier) throws InterruptedException {
+  private InputCensus census(Verifier verifier) throws InterruptedException {
     List<AckedRange> acked = acks.stream().flatMap(file -> AckedRange.read(file).stream()).toList();
     PrintWriter err = spec.commandLine().getErr();
     return verifier.census(
@@ -190,7 +190,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private void print(Report report) {
     PrintWriter out = spec.commandLine().getOut();
     if (STANDARD_OUTPUT.equals(json)) {
-      out.println(new String(Json.write(report), UTF_8));
+      out.println(new String(JsonRecords.write(report), UTF_8));
       return;
     }
     ReportText.windows(report, out);
@@ -200,9 +200,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private static Census load(Path file) {
+  private static InputCensus load(Path file) {
     try {
-      return Json.read(read(file), Census.class);
+      return JsonRecords.read(read(file), InputCensus.class);
     } catch (UncheckedIOException e) {
       throw new SetupException(file + " is not a file from verify --save.", e);
     }
@@ -218,7 +218,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private static void write(Path file, Object value) {
     try {
-      Files.write(file, Json.write(value));
+      Files.write(file, JsonRecords.write(value));
     } catch (IOException e) {
       throw new SetupException("Cannot write " + file + ". Check the path.", e);
     }

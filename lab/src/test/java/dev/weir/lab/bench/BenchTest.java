@@ -3,6 +3,7 @@ package dev.weir.lab.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.lab.common.Quantiles;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,8 +16,8 @@ class BenchTest {
   @Test
   void goodCapacityIsEachRunsBestBudgetThatKeptEveryPromise() {
     var lie = List.of("an exact value is wrong");
-    Spread capacity =
-        Tables.goodCapacity(
+    Quantiles capacity =
+        MeasurementTables.goodCapacity(
             List.of(
                 measured(1, 100, 1, 1, NONE),
                 measured(1, 200, 0.99, 0.99, NONE),
@@ -45,8 +46,8 @@ class BenchTest {
 
   @Test
   void theBurstStartsInsideAWindowAndEndsOnAClose() {
-    Schedule schedule = Schedule.startingAfter(3_000, 40_000, 25_000);
-    assertThat(schedule).isEqualTo(new Schedule(3_000, 50_000, 65_000, 90_000));
+    TrialSchedule schedule = TrialSchedule.startingAfter(3_000, 40_000, 25_000);
+    assertThat(schedule).isEqualTo(new TrialSchedule(3_000, 50_000, 65_000, 90_000));
     assertThat(schedule.firstBurstWindowMs()).isEqualTo(60_000);
   }
 
@@ -54,7 +55,7 @@ class BenchTest {
       long seed, long eventsPerCpuSecond, double byGroup, double bySpend, List<String> violations) {
     return new Measurement(
         "weir:1",
-        Engine.WEIR,
+        EngineKind.WEIR,
         seed,
         1,
         true,
@@ -72,6 +73,6 @@ class BenchTest {
         List.of(100L),
         0,
         violations,
-        Rerun.NOT_TRIED);
+        ReplayOutcome.NOT_TRIED);
   }
 }

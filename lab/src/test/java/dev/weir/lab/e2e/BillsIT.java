@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.Result;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Json;
-import dev.weir.engine.kafka.Replies;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.engine.kafka.KafkaFutures;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +28,7 @@ class BillsIT {
   void anInputThatIsCreatedAgainAndRefilledIsNotBilledThoughNoNodeRuns() throws Exception {
     try (Site site = new Site(folder)) {
       site.createInput(2, "LogAppendTime");
-      Child node = site.startNode("--exact", "--roles", "reader,merger");
+      ChildProcess node = site.startNode("--exact", "--roles", "reader,merger");
       long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
       send(site, 200);
       site.awaitWindowsPast(System.currentTimeMillis());
@@ -58,7 +58,7 @@ class BillsIT {
       site.createInput(2, "LogAppendTime");
       long fromMs = foundWithoutInputId(site);
       site.startNode("--roles", "merger");
-      Child reader = site.startNode("--roles", "reader");
+      ChildProcess reader = site.startNode("--roles", "reader");
       send(site, 200);
       site.awaitWindowsPast(System.currentTimeMillis());
       reader.kill();
@@ -76,7 +76,7 @@ class BillsIT {
           .until(() -> recounts(site, lostFromMs, lostToMs), all -> !all.isEmpty());
       assertThat(recounts(site, lostFromMs, lostToMs))
           .allMatch(record -> record.json().path("unrecountable").asText().equals("input_lost"));
-      assertThat(Charter.read(site.kafka(), site.topics()).orElseThrow().inputId()).isNotNull();
+      assertThat(JobManifest.read(site.kafka(), site.topics()).orElseThrow().inputId()).isNotNull();
       MistakesIT.assertExplained(bill(site, fromMs), "cannot be recounted");
     }
   }
@@ -134,17 +134,18 @@ class BillsIT {
     }
   }
 
-  /** Writes the charter as the first version did, and gives the job's first window. */
+  /** Writes the manifest as the first version did, and gives the job's first window. */
   private static long foundWithoutInputId(Site site) {
     long firstMs = System.currentTimeMillis() / Site.WINDOW_MS * Site.WINDOW_MS;
-    Map<String, Object> charter =
+    Map<String, Object> manifest =
         Map.of("job_file", site.jobText(), "first_window", firstMs, "seed", 1, "shards", 1);
     try (Admin admin = site.kafka().admin();
         var producer = Impressions.producer(Map.of())) {
       String topic = site.topics().job();
-      Replies.await(admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all());
-      Replies.await(
-          producer.send(new ProducerRecord<>(topic, new String(Json.write(charter), UTF_8))));
+      KafkaFutures.await(admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all());
+      KafkaFutures.await(
+          producer.send(
+              new ProducerRecord<>(topic, new String(JsonRecords.write(manifest), UTF_8))));
     }
     return firstMs;
   }
@@ -168,7 +169,7 @@ class BillsIT {
     site.createInput(2, "LogAppendTime");
   }
 
-  private static Child bill(Site site, long fromMs) {
+  private static ChildProcess bill(Site site, long fromMs) {
     String namespace = site.topics().namespace();
     return site.start(
         "recount", "--namespace", namespace, "--from", fromMs, "--to", System.currentTimeMillis());

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.Ports;
-import dev.weir.engine.kafka.Json;
-import dev.weir.engine.kafka.Replies;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.engine.kafka.KafkaFutures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -27,17 +27,18 @@ import org.junit.jupiter.api.io.TempDir;
 class DeadBrokersIT {
 
   @TempDir private Path folder;
-  private final int port = Ports.free();
+  private final int port = FreePorts.free();
   private int commands;
 
   @Test
   void theyNameTheBrokersAndBlameNeitherNodesNorReplication() throws IOException {
     try (LocalKafka kafka = LocalKafka.in(folder).brokers(3).heap("400m").start();
-        Child node = weir(kafka, "run", "--data-dir", folder + "/node", "--http-port", "" + port)) {
+        ChildProcess node =
+            weir(kafka, "run", "--data-dir", folder + "/node", "--http-port", "" + port)) {
       try (Admin admin = kafka.settings().admin()) {
         var input = new NewTopic("impressions", 3, (short) 3);
         input.configs(Map.of("message.timestamp.type", "LogAppendTime"));
-        Replies.await(admin.createTopics(List.of(input)).all());
+        KafkaFutures.await(admin.createTopics(List.of(input)).all());
       }
       awaitHeadline("No input");
       await().atMost(Site.PATIENCE).untilAsserted(this::assertThatACloseIsTimedByBroker);
@@ -52,7 +53,7 @@ class DeadBrokersIT {
 
       kafka.broker(2).kill();
       awaitHeadline("Kafka brokers 1 and 2 are down, and writes are failing");
-      Child status = weir(kafka, "status");
+      ChildProcess status = weir(kafka, "status");
       assertThat(status.awaitExit(Site.PATIENCE)).isEqualTo(1);
       assertThat(status.output()).contains("Kafka brokers 1 and 2 are down");
       assertThat(troubles().findValuesAsText("cause")).doesNotContain("node", "no_input");
@@ -85,18 +86,19 @@ class DeadBrokersIT {
   private JsonNode cluster() throws IOException {
     try (InputStream in =
         URI.create("http://127.0.0.1:" + port + "/api/cluster").toURL().openStream()) {
-      return Json.read(in.readAllBytes(), JsonNode.class);
+      return JsonRecords.read(in.readAllBytes(), JsonNode.class);
     }
   }
 
-  private Child weir(LocalKafka kafka, String... arguments) {
-    List<String> command = new ArrayList<>(List.of(Home.path().resolve("weir").toString()));
+  private ChildProcess weir(LocalKafka kafka, String... arguments) {
+    List<String> command =
+        new ArrayList<>(List.of(InstallDirectory.path().resolve("weir").toString()));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--bootstrap", kafka.bootstrap()));
-    return Child.start(command, folder.resolve("command-" + commands++));
+    return ChildProcess.start(command, folder.resolve("command-" + commands++));
   }
 
-  private static String output(Child command) {
+  private static String output(ChildProcess command) {
     command.awaitExit(Site.PATIENCE);
     return command.output();
   }

@@ -3,8 +3,8 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,7 +26,7 @@ class DemoIT {
   void theDemoOfAReleaseSurvivesItsButtonsVerifiesItselfAndLeavesNothingBehind() throws Exception {
     Path launcher = unpackRelease();
     List<String> command = List.of(launcher.toString(), "demo", "--duration=40", "--scale=0.001");
-    try (Child demo = Child.start(command, folder.resolve("demo.log"))) {
+    try (ChildProcess demo = ChildProcess.start(command, folder.resolve("demo.log"))) {
       URI dashboard = URI.create(awaitText(demo, "Dashboard: (\\S+)"));
       Path files = Path.of(awaitText(demo, "deletes (.+)"));
       awaitText(demo, "(pacing) ");
@@ -52,9 +52,9 @@ class DemoIT {
   private Path unpackRelease() throws Exception {
     Path place = folder.resolve("my downloads");
     String script = "archive=$(\"$0\" \"$1\") && tar -xzf \"$archive\" -C \"$1\"";
-    String release = Home.path().resolve("scripts/release").toString();
+    String release = InstallDirectory.path().resolve("scripts/release").toString();
     List<String> command = List.of("bash", "-c", script, release, place.toString());
-    Child child = Child.start(command, folder.resolve("release.log"));
+    ChildProcess child = ChildProcess.start(command, folder.resolve("release.log"));
     assertThat(child.awaitExit(Duration.ofMinutes(2))).as(child::output).isZero();
     try (var made = Files.newDirectoryStream(place, "weir-[0-9]*.tar.gz")) {
       return Path.of(made.iterator().next().toString().replace(".tar.gz", "/bin/weir"));
@@ -70,7 +70,7 @@ class DemoIT {
     return HttpClient.newHttpClient().send(request, BodyHandlers.discarding()).statusCode();
   }
 
-  private static String awaitText(Child demo, String regex) {
+  private static String awaitText(ChildProcess demo, String regex) {
     Pattern pattern = Pattern.compile(regex);
     await()
         .atMost(Site.PATIENCE)

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.watch.Feed;
-import dev.weir.engine.kafka.Json;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.TopicFeed;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,16 +25,16 @@ class ExportIT {
     try (Site site = new Site(folder, "30s", JobFile.defaultText() + "\nshards: 2\n");
         var producer = Impressions.producer(Map.of())) {
       site.createInput(2, "LogAppendTime");
-      Child node = site.startNode("--exact");
+      ChildProcess node = site.startNode("--exact");
       site.awaitWindows(windows -> !windows.isEmpty());
       Impressions events = new Impressions(site.input());
 
-      Child killed = export(site);
+      ChildProcess killed = export(site);
       events.send(producer, 500, 2);
       await().atMost(Site.PATIENCE).until(() -> spend(rows(site)) == events.spend());
       killed.kill();
       events.send(producer, 500, 2);
-      Child overtaken = export(site);
+      ChildProcess overtaken = export(site);
       export(site);
       events.send(producer, 500, 2);
 
@@ -50,10 +50,10 @@ class ExportIT {
     }
   }
 
-  static Child export(Site site, Object... options) {
+  static ChildProcess export(Site site, Object... options) {
     List<Object> all = new ArrayList<>(List.of("--namespace", site.topics().namespace()));
     all.addAll(List.of(options));
-    Child exporter = site.start("export", all.toArray());
+    ChildProcess exporter = site.start("export", all.toArray());
     await().atMost(Site.PATIENCE).until(() -> exporter.output().contains("Exporting to"));
     return exporter;
   }
@@ -61,8 +61,9 @@ class ExportIT {
   static List<JsonNode> rows(Site site) {
     List<JsonNode> rows = new ArrayList<>();
     String topic = site.topics().namespace() + ".rows.pacing";
-    try (Feed<JsonNode> feed =
-        new Feed<>(site.kafka(), topic, 0, (value, stamp) -> Json.parse(value, JsonNode.class))) {
+    try (TopicFeed<JsonNode> feed =
+        new TopicFeed<>(
+            site.kafka(), topic, 0, (value, stamp) -> JsonRecords.parse(value, JsonNode.class))) {
       while (!feed.isCaughtUp()) {
         rows.addAll(feed.poll());
       }

@@ -3,8 +3,8 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
-import dev.weir.engine.Charter;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.engine.JobManifest;
 import dev.weir.lab.firehose.Judge;
 import dev.weir.lab.firehose.Summary;
 import dev.weir.lab.firehose.WindowReport;
@@ -38,7 +38,7 @@ class FirehoseIT {
             "pump --partitions=4 --campaigns=41 --keys=hashed --scenario=broken --rate=2000"
                 + " --calm=6 --burst=8 --tail=0 --batch=50 --pool=200 --topic=%s --bootstrap=%s";
         String command = "firehose " + load.formatted(site.input(), site.kafka().bootstrap());
-        Child pump = site.launch((Object[]) command.split(" ", -1));
+        ChildProcess pump = site.launch((Object[]) command.split(" ", -1));
         await()
             .atMost(Site.PATIENCE)
             .pollInSameThread()
@@ -54,6 +54,6 @@ class FirehoseIT {
   }
 
   private static boolean isStarted(Site site) {
-    return Charter.read(site.kafka(), site.topics()).isPresent();
+    return JobManifest.read(site.kafka(), site.topics()).isPresent();
   }
 }

@@ -3,7 +3,7 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +19,7 @@ class FirstWindowIT {
   void aNewJobMissesNoEventAndOwesNothingForTheTimeBeforeItsInputExisted() throws Exception {
     try (Site site = new Site(folder);
         var producer = Impressions.producer(Map.of())) {
-      Child node = site.startNode();
+      ChildProcess node = site.startNode();
       await().atMost(Site.PATIENCE).until(() -> node.output().contains("Waiting for the input"));
       long waitingMs = System.currentTimeMillis();
       await().until(() -> System.currentTimeMillis() > waitingMs + Site.WINDOW_MS);

@@ -8,12 +8,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Job;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.gateway.Gateway;
-import dev.weir.lab.subscribers.MadeUpResults;
+import dev.weir.lab.subscribers.SyntheticResults;
 import dev.weir.query.JobFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -48,7 +48,7 @@ class GatewayIT {
   void servesOnlyWhatWasCommittedAndJudgesLatenessByTheCommitMarker() throws Exception {
     KafkaSettings kafka = SharedKafka.get().settings();
     Job job = createJob(kafka, "markers", "LogAppendTime");
-    try (var results = new MadeUpResults(kafka, "markers.results", 1, 2)) {
+    try (var results = new SyntheticResults(kafka, "markers.results", 1, 2)) {
       results.write(0);
       results.abort();
       long startMs = job.windowOf(System.currentTimeMillis() + 1000 - job.deadlineMs());
@@ -201,13 +201,13 @@ class GatewayIT {
               "--max-lag=60"));
       List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
       assertThat(windows).anyMatch(window -> window.eventsDecoded() < window.events() / 2);
-      Charter charter = Charter.read(site.kafka(), site.topics()).orElseThrow();
-      Job job = JobFile.parse(charter.jobFile());
+      JobManifest manifest = JobManifest.read(site.kafka(), site.topics()).orElseThrow();
+      Job job = JobFile.parse(manifest.jobFile());
       long endMs = windows.stream().mapToLong(WindowSummary::windowStart).max().orElseThrow();
       String question = "totals?by=campaign_id&from=0&to=" + endMs;
 
-      try (Gateway one = follow(site.kafka(), job, charter);
-          Gateway other = follow(site.kafka(), job, charter)) {
+      try (Gateway one = follow(site.kafka(), job, manifest);
+          Gateway other = follow(site.kafka(), job, manifest)) {
         JsonNode totals = awaitAnswer(one.port(), question, answer -> answer.has("rows"));
         assertThat(awaitAnswer(other.port(), question, answer -> answer.has("rows")))
             .isEqualTo(totals);
@@ -253,7 +253,7 @@ class GatewayIT {
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
       while (partitions.stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
         for (var record : consumer.poll(Duration.ofMillis(200))) {
-          JsonNode event = Json.read(record.value(), JsonNode.class);
+          JsonNode event = JsonRecords.read(record.value(), JsonNode.class);
           spend.merge(
               event.get("campaign_id").asText(), event.get("cost_micros").asLong(), Long::sum);
         }
@@ -299,7 +299,7 @@ class GatewayIT {
 
   private static Job createJob(KafkaSettings kafka, String namespace, String timestampType)
       throws Exception {
-    Topics topics = new Topics(namespace);
+    TopicNames topics = new TopicNames(namespace);
     try (Admin admin = kafka.admin()) {
       NewTopic results = new NewTopic(topics.results(), 1, (short) 1);
       results.configs(Map.of("message.timestamp.type", timestampType));
@@ -313,13 +313,13 @@ class GatewayIT {
   }
 
   static Gateway follow(KafkaSettings kafka, Job job, long firstWindowMs, int shards) {
-    return follow(kafka, job, new Charter("", firstWindowMs, 0, shards, null));
+    return follow(kafka, job, new JobManifest("", firstWindowMs, 0, shards, null));
   }
 
-  private static Gateway follow(KafkaSettings kafka, Job job, Charter charter) {
+  private static Gateway follow(KafkaSettings kafka, Job job, JobManifest manifest) {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Gateway gateway = Gateway.start(Gateway.Options.local(0), meters);
-    gateway.serve(kafka, job, charter, System::currentTimeMillis, false);
+    gateway.serve(kafka, job, manifest, System::currentTimeMillis, false);
     return gateway;
   }
 
@@ -338,7 +338,7 @@ class GatewayIT {
   static JsonNode get(int port, String path) throws Exception {
     URI uri = URI.create("http://127.0.0.1:" + port + path);
     var request = HttpRequest.newBuilder(uri).build();
-    return Json.read(
+    return JsonRecords.read(
         HTTP.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);
   }
 }

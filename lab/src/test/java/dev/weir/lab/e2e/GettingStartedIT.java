@@ -3,9 +3,9 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
-import dev.weir.cli.local.Ports;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.InstallDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,21 +26,21 @@ class GettingStartedIT {
           "kafka", "Kafka is ready", "run", "is running", "tail", "", "bot", "2000 of 5000 spent");
 
   @TempDir private Path folder;
-  private final Map<String, Child> terminals = new HashMap<>();
+  private final Map<String, ChildProcess> terminals = new HashMap<>();
 
-  private final Map<String, Child> finished = new HashMap<>();
+  private final Map<String, ChildProcess> finished = new HashMap<>();
 
   @AfterEach
   void closeTerminals() {
-    terminals.values().forEach(Child::kill);
+    terminals.values().forEach(ChildProcess::kill);
   }
 
   @Test
   void everyCommandWorksAndTheResultsAreThoseShown() throws IOException {
     String page =
-        Files.readString(Home.path().resolve("docs/getting-started.md"))
-            .replaceAll("\\b9092\\b", Integer.toString(Ports.freePair()))
-            .replaceAll("\\b8080\\b", Integer.toString(Ports.free()))
+        Files.readString(InstallDirectory.path().resolve("docs/getting-started.md"))
+            .replaceAll("\\b9092\\b", Integer.toString(FreePorts.freePair()))
+            .replaceAll("\\b8080\\b", Integer.toString(FreePorts.free()))
             .replace("/tmp/weir", folder.toString());
     List<String> before = blocks(page.substring(0, page.indexOf("```text")), "sh");
     List<String> after = blocks(page.substring(page.indexOf("```text")), "sh");
@@ -62,7 +62,8 @@ class GettingStartedIT {
         words[0].equals("./weir") ? words[1] : words[0].endsWith("bot.py") ? "bot" : words[0];
     String script = "cd \"$0\" && exec " + block;
     Path log = folder.resolve("terminal-" + Integer.toHexString(block.hashCode()));
-    Child terminal = Child.start(List.of("bash", "-c", script, Home.path().toString()), log);
+    ChildProcess terminal =
+        ChildProcess.start(List.of("bash", "-c", script, InstallDirectory.path().toString()), log);
     if (FOREGROUND.containsKey(command)) {
       terminals.put(command, terminal);
       await()

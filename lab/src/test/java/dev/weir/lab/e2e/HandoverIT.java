@@ -2,7 +2,7 @@ package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +21,7 @@ class HandoverIT {
       site.createInput(4, "LogAppendTime");
       Impressions sent = new Impressions(site.input());
       // Being alone at first, this node is the publisher as well as a reader.
-      Child leaving = site.startNode("--exact");
+      ChildProcess leaving = site.startNode("--exact");
       site.awaitWindows(windows -> !windows.isEmpty());
       site.startNode("--exact");
       site.awaitWindows(

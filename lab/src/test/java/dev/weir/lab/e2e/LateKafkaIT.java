@@ -3,9 +3,9 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.Ports;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LateKafkaIT {
 
-  private final int port = Ports.free();
+  private final int port = FreePorts.free();
 
   @TempDir private Path folder;
 
@@ -27,7 +27,7 @@ class LateKafkaIT {
     try (Site site = new Site(folder);
         LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).build()) {
       site.connectWith("--bootstrap", kafka.bootstrap());
-      Child node = site.startNodeOn(port);
+      ChildProcess node = site.startNodeOn(port);
 
       awaitExcuse("waiting for a Kafka broker");
       assertThat(node.output()).contains(kafka.bootstrap(), "--bootstrap").doesNotContain("\tat ");

@@ -2,8 +2,8 @@ package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +23,11 @@ class MemoryIT {
   @Test
   void longNamesOfControlCharactersDoNotStopAJob() throws Exception {
     String job =
-        Files.readString(Home.path().resolve("examples/pacing-breakdown.yaml"))
+        Files.readString(InstallDirectory.path().resolve("examples/pacing-breakdown.yaml"))
             .replaceAll("(?m)^  pacing_by_\\w+:$", "$0\n    deadline: 30s");
     try (Site site = new Site(folder, "30s", job)) {
       site.createInput(4, "LogAppendTime");
-      Child node = site.startNode();
+      ChildProcess node = site.startNode();
       site.awaitWindows(windows -> !windows.isEmpty());
       String campaign = "\u0001".repeat(990);
       String event =
@@ -56,7 +56,7 @@ class MemoryIT {
     try (Site site = new Site(folder)) {
       site.createInput(1, "LogAppendTime");
       site.limitHeap("6m");
-      Child node = site.startNode();
+      ChildProcess node = site.startNode();
 
       assertThat(node.awaitExit(Site.PATIENCE)).isEqualTo(3);
       assertThat(node.output()).contains("out of memory", "WEIR_JAVA_OPTS=-Xmx");

@@ -3,8 +3,8 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Home;
-import dev.weir.cli.local.Ports;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.InstallDirectory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,7 +27,7 @@ class MetricNamesIT {
   void aNodeServesEveryMetricThatTheAlertsTheDashboardAndTheGuideName() throws Exception {
     try (Site site = new Site(folder)) {
       site.createInput(1, "LogAppendTime");
-      int port = Ports.free();
+      int port = FreePorts.free();
       site.startNodeOn(port);
       site.awaitWindows(windows -> !windows.isEmpty());
       var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"));
@@ -43,7 +43,7 @@ class MetricNamesIT {
       for (String file :
           List.of(
               "deploy/prometheus/alerts.yaml", "deploy/grafana/weir.json", "docs/operating.md")) {
-        List<String> named = metrics(Files.readString(Home.path().resolve(file)));
+        List<String> named = metrics(Files.readString(InstallDirectory.path().resolve(file)));
         assertThat(named).as(file).isNotEmpty().isSubsetOf(metrics(served));
       }
     }

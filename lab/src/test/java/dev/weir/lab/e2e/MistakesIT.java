@@ -3,10 +3,10 @@ package dev.weir.lab.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Ports;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Json;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +34,7 @@ class MistakesIT {
   @Test
   void aBrokerThatIsNotThere() {
     try (Site site = new Site(folder)) {
-      String nobody = "127.0.0.1:" + Ports.free();
+      String nobody = "127.0.0.1:" + FreePorts.free();
       site.connectWith("--bootstrap", nobody);
 
       assertExplained(site.start("status"), nobody, "--bootstrap");
@@ -45,7 +45,7 @@ class MistakesIT {
   void anInputTopicThatKeepsTheProducersClock() throws Exception {
     try (Site site = new Site(folder)) {
       site.createInput(1, "CreateTime");
-      Child doctor = site.start("doctor", "--topic", site.input());
+      ChildProcess doctor = site.start("doctor", "--topic", site.input());
 
       assertExplained(site.startNode(), site.input(), "message.timestamp.type=LogAppendTime");
       assertThat(doctor.awaitExit(Site.PATIENCE)).isEqualTo(1);
@@ -76,19 +76,20 @@ class MistakesIT {
 
   @Test
   void aJobWhoseFileHasALaterSettingIsLeftAsItWasFound() throws Exception {
-    var charter = new Charter(JobFile.defaultText() + "\ntelepathy: on\n", 0, 1, 1, null);
+    var manifest = new JobManifest(JobFile.defaultText() + "\ntelepathy: on\n", 0, 1, 1, null);
 
-    assertStaysOut(new String(Json.write(charter), UTF_8), "cannot read the file", "telepathy");
+    assertStaysOut(
+        new String(JsonRecords.write(manifest), UTF_8), "cannot read the file", "telepathy");
   }
 
-  private void assertStaysOut(String charter, String... words) throws Exception {
+  private void assertStaysOut(String manifest, String... words) throws Exception {
     try (Site site = new Site(folder);
         Admin admin = site.kafka().admin();
         var producer = Impressions.producer(Map.of())) {
       site.createInput(1, "LogAppendTime");
       String topic = site.topics().job();
       admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
-      producer.send(new ProducerRecord<>(topic, charter)).get();
+      producer.send(new ProducerRecord<>(topic, manifest)).get();
 
       assertExplained(site.startNode(), words);
       assertExplained(
@@ -106,7 +107,7 @@ class MistakesIT {
     }
   }
 
-  static void assertExplained(Child command, String... words) {
+  static void assertExplained(ChildProcess command, String... words) {
     assertThat(command.awaitExit(Site.PATIENCE)).as(command::output).isEqualTo(1);
     assertThat(command.output()).containsOnlyOnce("weir: ").contains(words).doesNotContain("\tat ");
   }

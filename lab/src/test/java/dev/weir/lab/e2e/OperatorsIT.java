@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.WindowSummary;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Replies;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.KafkaFutures;
+import dev.weir.engine.kafka.TopicNames;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ class OperatorsIT {
   private final Map<Long, Long> acknowledged = new TreeMap<>();
   private Site site;
   private Admin admin;
-  private Topics topics;
+  private TopicNames topics;
   private int cost;
 
   @BeforeEach
@@ -63,7 +63,7 @@ class OperatorsIT {
     for (long untilMs = System.currentTimeMillis() + 7000; System.currentTimeMillis() < untilMs; ) {
       send(1); // A stretch of the log that a search by time cannot get past.
     }
-    Child node = site.startNode("--exact");
+    ChildProcess node = site.startNode("--exact");
     assertThat(assertExactAgain(1)).allMatch(window -> window.reasons().isEmpty());
 
     set(site.input(), STAMPS, "CreateTime");
@@ -78,7 +78,7 @@ class OperatorsIT {
   @Test
   void anInputThatIsCreatedAgainIsFlaggedAndNotReplayed() throws Exception {
     site.createInput(3, "LogAppendTime");
-    Child node = site.startNode("--exact");
+    ChildProcess node = site.startNode("--exact");
     assertExactAgain(3);
 
     node.stop(Site.PATIENCE);
@@ -88,7 +88,7 @@ class OperatorsIT {
     send(3);
     site.startNode("--exact");
     assertExactAgain(3);
-    Child replay =
+    ChildProcess replay =
         site.start("replay", "--namespace", topics.namespace(), "--into", site.input() + "_again");
     assertThat(replay.awaitExit(Site.PATIENCE)).as(replay::output).isEqualTo(1);
     assertThat(replay.output()).contains("cannot be replayed", "created again");
@@ -108,15 +108,15 @@ class OperatorsIT {
     junk(List.of(topics.job()));
     assertThat(site.run("doctor", "--topic", site.input()))
         .contains(topics.clock() + ": " + STAMPS, topics.job() + ": retention.ms");
-    Child node = site.startNode("--exact", "--roles", "reader,merger");
+    ChildProcess node = site.startNode("--exact", "--roles", "reader,merger");
     assertExactAgain(2);
     assertThat(site.run("doctor")).doesNotContain(STAMPS, "retention.ms", "cleanup.policy");
-    Charter charter = Charter.read(site.kafka(), topics).orElseThrow();
+    JobManifest manifest = JobManifest.read(site.kafka(), topics).orElseThrow();
 
     admin.deleteTopics(handMade).all().get();
     assertExactAgain(2);
-    await().atMost(Site.PATIENCE).until(() -> Charter.read(site.kafka(), topics).isPresent());
-    assertThat(Charter.read(site.kafka(), topics)).contains(charter);
+    await().atMost(Site.PATIENCE).until(() -> JobManifest.read(site.kafka(), topics).isPresent());
+    assertThat(JobManifest.read(site.kafka(), topics)).contains(manifest);
 
     node.stop(Site.PATIENCE);
     junk(topics.all());
@@ -157,7 +157,7 @@ class OperatorsIT {
         var record =
             new ProducerRecord<String, String>(
                 site.input(), i % partitions, null, EVENT.formatted(++cost));
-        count(Replies.await(producer.send(record)).timestamp());
+        count(KafkaFutures.await(producer.send(record)).timestamp());
       }
     }
   }
@@ -167,7 +167,7 @@ class OperatorsIT {
     try (var producer = Impressions.producer(Map.of())) {
       var record =
           new ProducerRecord<String, String>(site.input(), 0, stampMs, null, EVENT.formatted(1));
-      long logged = Replies.await(producer.send(record)).timestamp();
+      long logged = KafkaFutures.await(producer.send(record)).timestamp();
       count(logged == stampMs ? System.currentTimeMillis() : logged);
       return logged;
     }
@@ -186,7 +186,7 @@ class OperatorsIT {
     AlterConfigOp change =
         new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    Replies.await(admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
+    KafkaFutures.await(admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
   }
 
   /** Under each key that Weir itself uses. */
@@ -196,7 +196,7 @@ class OperatorsIT {
         for (String key : List.of("published", "publisher", "pulse", "result", "trail")) {
           for (String value : new String[] {"junk", "", "null", "{}", null}) {
             byte[] bytes = value == null ? null : value.getBytes(UTF_8);
-            Replies.await(
+            KafkaFutures.await(
                 producer.send(new ProducerRecord<>(topic, 0, key.getBytes(UTF_8), bytes)));
           }
         }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.WindowSummary;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ class OrdinaryClientsIT {
       site.createInput(6, "LogAppendTime");
       site.startNode("--exact");
       int before = site.awaitWindows(windows -> !windows.isEmpty()).size();
-      Child console =
+      ChildProcess console =
           site.launch(
               "kafka-tool",
               "consumer.ConsoleConsumer",
@@ -93,7 +93,8 @@ class OrdinaryClientsIT {
     String tail = site.run("tail", "--from-start", "--rows", "--json", "--windows", windows);
     assertThat(Impressions.total(parse(tail), "spend")).isEqualTo(sent.spend());
 
-    JsonNode status = Json.read(site.run("status", "--json").getBytes(UTF_8), JsonNode.class);
+    JsonNode status =
+        JsonRecords.read(site.run("status", "--json").getBytes(UTF_8), JsonNode.class);
     assertThat(status.at("/nodes/0/partitions")).hasSize(6);
 
     assertThat(site.run("doctor")).contains("1 broker(s)").doesNotContain("TIME");

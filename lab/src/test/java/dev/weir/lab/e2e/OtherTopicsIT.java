@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.watch.Feed;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.TopicFeed;
 import dev.weir.cli.watch.WindowSummary;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -108,8 +108,8 @@ class OtherTopicsIT {
 
   private static List<String> deadLetters(Site site) {
     List<String> letters = new ArrayList<>();
-    try (Feed<String> feed =
-        new Feed<>(
+    try (TopicFeed<String> feed =
+        new TopicFeed<>(
             site.kafka(),
             site.topics().deadLetters(),
             0,
@@ -126,7 +126,7 @@ class OtherTopicsIT {
     try (Site site = new Site(folder, "2s", ORDERS);
         var producer = Impressions.producer(Map.of("batch.size", 1 << 16))) {
       site.createInput(4, "LogAppendTime");
-      Child starved = site.startNode("--cpus", 0.05);
+      ChildProcess starved = site.startNode("--cpus", 0.05);
       site.awaitWindows(windows -> !windows.isEmpty());
       site.awaitWindows(
           windows -> {
@@ -135,7 +135,7 @@ class OtherTopicsIT {
           });
       site.awaitWindowsPast(System.currentTimeMillis());
       starved.stop(Duration.ofSeconds(30));
-      Child ample = site.startNode();
+      ChildProcess ample = site.startNode();
 
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
       ample.stop(Duration.ofSeconds(30));

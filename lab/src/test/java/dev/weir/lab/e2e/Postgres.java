@@ -2,8 +2,8 @@ package dev.weir.lab.e2e;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Ports;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +17,9 @@ import java.util.Map;
  */
 final class Postgres implements AutoCloseable {
 
-  private final int port = Ports.free();
+  private final int port = FreePorts.free();
   private final Path folder;
-  private Child server;
+  private ChildProcess server;
   private int commands;
 
   /** Opens the folder to everyone, since the server refuses to run as root. */
@@ -50,19 +50,19 @@ final class Postgres implements AutoCloseable {
     return Site.succeed(psql(statements)).lines().toList();
   }
 
-  private Child psql(String statements) {
+  private ChildProcess psql(String statements) {
     return run(
         "psql", "-qAtX", "postgresql://weir@127.0.0.1:" + port + "/postgres", "-c", statements);
   }
 
-  private Child run(String... command) {
+  private ChildProcess run(String... command) {
     List<String> all = new ArrayList<>(List.of("env", "-C", folder.toString()));
     if (System.getProperty("user.name").equals("root")) {
       all.addAll(List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"));
     }
     all.addAll(List.of(command));
     Path log = folder.resolve("pg-" + commands++ + ".log");
-    return Child.start(all, Map.of("LC_ALL", "C", "HOME", folder.toString()), log);
+    return ChildProcess.start(all, Map.of("LC_ALL", "C", "HOME", folder.toString()), log);
   }
 
   @Override

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
-import dev.weir.cli.local.Ports;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.Result;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.net.URI;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the files in deploy/postgres for real. {@code scripts/test-integrations} runs this. */
 class PostgresCheck {
 
-  private static final Path RECIPE = Home.path().resolve("deploy/postgres");
+  private static final Path RECIPE = InstallDirectory.path().resolve("deploy/postgres");
 
   /** Notes each row that is delivered again, and each window row that overtakes its rows. */
   private static final String WITNESS =
@@ -56,7 +56,7 @@ class PostgresCheck {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path folder;
 
-  private final int connectPort = Ports.free();
+  private final int connectPort = FreePorts.free();
 
   @Test
   void theTableHoldsEveryRecordOnceThoughEveryPartCrashes() throws Exception {
@@ -64,9 +64,9 @@ class PostgresCheck {
         Postgres database = new Postgres(folder)) {
       database.sql(Files.readString(RECIPE.resolve("schema.sql")) + WITNESS);
       site.createInput(4, "LogAppendTime");
-      Child starved = site.startNode("--cpus", 0.05);
+      ChildProcess starved = site.startNode("--cpus", 0.05);
       long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
-      Child load =
+      ChildProcess load =
           site.start(
               "generate",
               "--topic=" + site.input(),
@@ -76,12 +76,12 @@ class PostgresCheck {
               "--duration=0",
               "--max-lag=60");
 
-      try (Child connect = crashEachPart(site, database)) {
+      try (ChildProcess connect = crashEachPart(site, database)) {
         load.stop(Duration.ofSeconds(30));
         long toMs = System.currentTimeMillis() / Site.WINDOW_MS * Site.WINDOW_MS + Site.WINDOW_MS;
         site.awaitWindowsPast(toMs);
         starved.kill();
-        Child node = site.startNode();
+        ChildProcess node = site.startNode();
         sendAwkwardNames(site);
         site.awaitWindowsPast(System.currentTimeMillis());
         site.verify("--wait-for-recounts", 110);
@@ -131,7 +131,7 @@ class PostgresCheck {
   private static List<String> panel(Postgres database, String campaign, long fromMs, long toMs)
       throws IOException {
     String query =
-        Json.read(Files.readAllBytes(RECIPE.resolve("grafana.json")), JsonNode.class)
+        JsonRecords.read(Files.readAllBytes(RECIPE.resolve("grafana.json")), JsonNode.class)
             .at("/panels/0/targets/0/rawSql")
             .asText()
             .replace("${campaign:sqlstring}", "'" + campaign + "'")
@@ -175,10 +175,10 @@ class PostgresCheck {
   }
 
   /** Each crash comes just after rows have arrived, and must be followed by more. */
-  private Child crashEachPart(Site site, Postgres database)
+  private ChildProcess crashEachPart(Site site, Postgres database)
       throws IOException, InterruptedException {
-    Child exporter = ExportIT.export(site, "--with-schema");
-    Child connect = connect(site, database);
+    ChildProcess exporter = ExportIT.export(site, "--with-schema");
+    ChildProcess connect = connect(site, database);
     for (int round = 0; round < 2; round++) {
       awaitMoreRows(database, connect);
       exporter.kill();
@@ -209,7 +209,7 @@ class PostgresCheck {
     assertThat(http.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(202);
   }
 
-  private static void awaitMoreRows(Postgres database, Child connect) {
+  private static void awaitMoreRows(Postgres database, ChildProcess connect) {
     long before = count(database);
     await()
         .atMost(Site.PATIENCE)
@@ -221,7 +221,7 @@ class PostgresCheck {
     return Long.parseLong(database.sql("SELECT count(*) FROM pacing_rows").get(0));
   }
 
-  private Child connect(Site site, Postgres database) throws IOException {
+  private ChildProcess connect(Site site, Postgres database) throws IOException {
     String worker =
         """
         bootstrap.servers=%s
@@ -242,11 +242,11 @@ class PostgresCheck {
             "-Xmx512m",
             "-XX:TieredStopAtLevel=1",
             "-cp",
-            Home.path().resolve(".weir/tools/connect") + "/*",
+            InstallDirectory.path().resolve(".weir/tools/connect") + "/*",
             "org.apache.kafka.connect.cli.ConnectStandalone",
             site.write("worker.properties", worker).toString(),
             site.write("sink.properties", sink).toString());
-    return Child.start(command, folder.resolve("connect.log"));
+    return ChildProcess.start(command, folder.resolve("connect.log"));
   }
 
   /** What the table should hold, taken from the results and recounts themselves. */

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.Result;
 import dev.weir.core.merge.LargestEvents;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,18 +35,18 @@ class RecountsIT {
   @Test
   void sampledWindowsAreRecountedOnceEvenIfTheirLedgerIsLost() throws Exception {
     String job =
-        Files.readString(Home.path().resolve("examples/pacing-breakdown.yaml"))
+        Files.readString(InstallDirectory.path().resolve("examples/pacing-breakdown.yaml"))
             + "\nshards: 2\nlabels_per_stratum: 2\nrows_per_stratum: 16\n";
     try (Site site = new Site(folder, "2s", job);
         Admin admin = site.kafka().admin()) {
       site.createInput(4, "LogAppendTime");
-      List<Child> nodes = List.of(site.startNode(), site.startNode());
+      List<ChildProcess> nodes = List.of(site.startNode(), site.startNode());
       site.awaitWindows(windows -> !windows.isEmpty());
       generate(site);
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
       awaitLargestEventsForTheMergers(site);
 
-      nodes.forEach(Child::kill);
+      nodes.forEach(ChildProcess::kill);
       admin.deleteTopics(List.of(site.topics().recountLedger())).all().get();
       site.startNode();
       generate(site);
@@ -66,7 +66,7 @@ class RecountsIT {
           .until(
               () ->
                   consumer.poll(Duration.ofMillis(200)).records(partials.get(0)).stream()
-                      .filter(record -> Arrays.equals(record.key(), Topics.largestEventsKey()))
+                      .filter(record -> Arrays.equals(record.key(), TopicNames.largestEventsKey()))
                       .anyMatch(record -> LargestEvents.parse(record.value()).isPresent()));
     }
   }
@@ -90,7 +90,7 @@ class RecountsIT {
         Admin admin = site.kafka().admin();
         var producer = Impressions.producer(Map.of("transactional.id", site.input()))) {
       site.createInput(2, "LogAppendTime");
-      Child node = site.startNode();
+      ChildProcess node = site.startNode();
       // A new node waits for its readers for ten seconds, however late that makes it.
       long fromMs = site.awaitWindows(windows -> windows.size() > 6).get(0).windowStart();
       Impressions events = new Impressions(site.input());

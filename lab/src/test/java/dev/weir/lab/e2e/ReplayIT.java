@@ -2,7 +2,7 @@ package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ class ReplayIT {
     try (Site site = new Site(folder, "2s")) {
       site.createInput(4, "LogAppendTime");
       // A twentieth of a core cannot decode this load on any machine.
-      Child node = site.startNode("--cpus", 0.05);
+      ChildProcess node = site.startNode("--cpus", 0.05);
       site.awaitWindows(windows -> !windows.isEmpty());
       // A cold node may open no block at all, so the load goes on until one has been sampled.
       List<WindowSummary> windows = List.of();

@@ -2,7 +2,7 @@ package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.lab.faults.rig.Wait;
@@ -30,9 +30,9 @@ class RescueIT {
       site.createInput(4, "LogAppendTime");
       Impressions sent = new Impressions(site.input());
       // Being alone at first, this node is the publisher as well as a reader.
-      Child doomed = site.startNode();
+      ChildProcess doomed = site.startNode();
       site.awaitWindows(windows -> !windows.isEmpty());
-      Child survivor = site.startNode();
+      ChildProcess survivor = site.startNode();
       site.awaitWindows(
           windows ->
               site.status().nodes().stream().filter(n -> !n.partitions().isEmpty()).count() == 2);

@@ -7,9 +7,9 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.gateway.Gateway;
-import dev.weir.lab.subscribers.MadeUpResults;
+import dev.weir.lab.subscribers.SyntheticResults;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ class SavedSumsIT {
 
   private final KafkaSettings kafka = SharedKafka.get().settings();
   private final Job job = JobFile.parse(JobFile.defaultText() + "\nnamespace: saved\n");
-  private final Topics topics = new Topics(job.namespace());
+  private final TopicNames topics = new TopicNames(job.namespace());
   private final TopicPartition manifests = new TopicPartition(topics.sums(), 0);
   private final TopicPartition parts = new TopicPartition(topics.sums(), 1);
   private final long firstMs = job.windowOf(System.currentTimeMillis()) - WINDOWS * WINDOW_MS;
@@ -41,8 +41,8 @@ class SavedSumsIT {
   @Test
   void aNewGatewayIsRightWhateverOthersHaveLeftInTheSumsTopic() throws Exception {
     createTopics();
-    try (var results = new MadeUpResults(kafka, topics.results(), SHARDS, 1);
-        var recounts = new MadeUpResults(kafka, topics.recounts(), SHARDS, 1)) {
+    try (var results = new SyntheticResults(kafka, topics.results(), SHARDS, 1);
+        var recounts = new SyntheticResults(kafka, topics.recounts(), SHARDS, 1)) {
       try (Gateway one = start();
           Gateway other = start()) {
         publish(results, 0, WINDOWS - 20);
@@ -108,14 +108,14 @@ class SavedSumsIT {
 
     long truth = 0;
     for (int nth = from; nth < WINDOWS; nth++) {
-      for (int region = 0; region < MadeUpResults.REGIONS; region++) {
-        truth += MadeUpResults.exactSpend(startMs(nth), 0, region);
+      for (int region = 0; region < SyntheticResults.REGIONS; region++) {
+        truth += SyntheticResults.exactSpend(startMs(nth), 0, region);
       }
     }
     assertThat(totals.at("/rows/0/measures/spend")).as("%s", totals).hasSize(3);
     assertThat(totals.at("/rows/0/measures/spend")).map(JsonNode::asLong).containsOnly(truth);
     JsonNode audit = GatewayIT.ask(gateway.port(), "audit?from=0");
-    assertThat(audit.at("/by_basis/sampled/held").asInt()).isEqualTo(60 * MadeUpResults.REGIONS);
+    assertThat(audit.at("/by_basis/sampled/held").asInt()).isEqualTo(60 * SyntheticResults.REGIONS);
   }
 
   private JsonNode awaitRecounted(Gateway gateway, int windows) {
@@ -128,7 +128,7 @@ class SavedSumsIT {
   }
 
   /** Every tenth window is sampled. */
-  private void publish(MadeUpResults results, int from, int to) {
+  private void publish(SyntheticResults results, int from, int to) {
     for (int nth = from; nth < to; nth++) {
       results.write(startMs(nth), nth % 10 > 0);
       if (nth % 7 == 0 || nth == to - 1) {
@@ -137,7 +137,7 @@ class SavedSumsIT {
     }
   }
 
-  private void recount(MadeUpResults recounts, int from, int to) {
+  private void recount(SyntheticResults recounts, int from, int to) {
     IntStream.range(from, to)
         .filter(n -> n % 10 == 0)
         .forEach(n -> recounts.write(startMs(n), true));

@@ -3,7 +3,7 @@ package dev.weir.lab.e2e;
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.Result;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.lab.formats.Events;
@@ -54,7 +54,7 @@ class SchemaRegistryIT {
       registry.register(1, "AVRO", FIRST);
       registry.register(2, "AVRO", SECOND);
       site.createInput(2, "LogAppendTime");
-      Child node = site.startNode();
+      ChildProcess node = site.startNode();
       // A new node waits for its readers for ten seconds, however late that makes it.
       long fromMs = site.awaitWindows(windows -> windows.size() > 6).get(0).windowStart();
       send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":2}")));

@@ -2,7 +2,7 @@ package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +20,7 @@ class SecureKafkaIT {
         var producer = Impressions.producer(Map.of())) {
       site.createInput(2, "LogAppendTime");
       connectSecurely(site, SharedKafka.clientProperties(SharedKafka.PASSWORD));
-      Child node = site.startNode("--exact");
+      ChildProcess node = site.startNode("--exact");
       site.awaitWindows(windows -> !windows.isEmpty());
 
       Impressions sent = new Impressions(site.input());
@@ -38,7 +38,7 @@ class SecureKafkaIT {
   void aWrongPasswordIsNamedAsTheProblemAndNotShown() {
     try (Site site = new Site(folder)) {
       connectSecurely(site, SharedKafka.clientProperties("wrong-horse"));
-      Child node = site.startNode();
+      ChildProcess node = site.startNode();
 
       MistakesIT.assertExplained(node, "Invalid username or password", "--kafka-config");
       assertThat(node.output()).doesNotContain("wrong-horse");

@@ -1,10 +1,10 @@
 package dev.weir.lab.e2e;
 
 import dev.weir.cli.local.Broker.Address;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.LastWill;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.Ports;
+import dev.weir.cli.local.OnExitCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,7 +25,7 @@ final class SharedKafka {
   private static final String STORE_PASSWORD = "store-secret";
   private static final Path FOLDER = temporaryFolder();
   private static final Path KEYSTORE = selfSignedKeystore();
-  private static final String SECURE = "127.0.0.1:" + Ports.free();
+  private static final String SECURE = "127.0.0.1:" + FreePorts.free();
   private static final LocalKafka KAFKA =
       LocalKafka.in(FOLDER).heap("512m").configure(SharedKafka::addSecureListener).start();
 
@@ -76,7 +76,7 @@ final class SharedKafka {
                 Stream.of("-keystore", keystore.toString()))
             .flatMap(words -> words)
             .toList();
-    Child child = Child.start(command, FOLDER.resolve("keytool.log"));
+    ChildProcess child = ChildProcess.start(command, FOLDER.resolve("keytool.log"));
     if (child.awaitExit(Site.PATIENCE) != 0) {
       throw new IllegalStateException(child.output());
     }
@@ -86,7 +86,7 @@ final class SharedKafka {
   private static Path temporaryFolder() {
     try {
       Path folder = Files.createTempDirectory("weir-kafka");
-      LastWill.toDelete(folder);
+      OnExitCommand.toDelete(folder);
       return folder;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

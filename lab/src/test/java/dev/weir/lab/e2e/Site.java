@@ -3,16 +3,16 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.ClusterStatus;
-import dev.weir.cli.watch.Feed;
 import dev.weir.cli.watch.Result;
-import dev.weir.cli.watch.Summaries;
+import dev.weir.cli.watch.TopicFeed;
+import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
-import dev.weir.engine.Charter;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,7 +45,7 @@ final class Site implements AutoCloseable {
 
   private final String name = "site" + SITES.incrementAndGet();
   private final KafkaSettings kafka = SharedKafka.get().settings();
-  private final List<Child> children = new ArrayList<>();
+  private final List<ChildProcess> children = new ArrayList<>();
   private final Path folder;
   private final String jobText;
   private final Path job;
@@ -80,8 +80,8 @@ final class Site implements AutoCloseable {
     return jobText;
   }
 
-  Topics topics() {
-    return new Topics(name);
+  TopicNames topics() {
+    return new TopicNames(name);
   }
 
   KafkaSettings kafka() {
@@ -117,15 +117,15 @@ final class Site implements AutoCloseable {
   }
 
   /** Starts {@code ./weir} with these arguments and no others. */
-  Child launch(Object... arguments) {
+  ChildProcess launch(Object... arguments) {
     Path log = folder.resolve(children.size() + "-" + arguments[0] + ".log");
-    Child child = Child.start(Home.weir(arguments), environment, log);
+    ChildProcess child = ChildProcess.start(InstallDirectory.weir(arguments), environment, log);
     children.add(child);
     return child;
   }
 
   /** Starts a command that talks to Kafka. */
-  Child start(String command, Object... options) {
+  ChildProcess start(String command, Object... options) {
     List<Object> arguments = new ArrayList<>(List.of(command));
     arguments.addAll(connection);
     Collections.addAll(arguments, options);
@@ -145,16 +145,16 @@ final class Site implements AutoCloseable {
     return succeed(start("verify", all.toArray()));
   }
 
-  static String succeed(Child command) {
+  static String succeed(ChildProcess command) {
     assertThat(command.awaitExit(PATIENCE)).as(command::output).isZero();
     return command.output();
   }
 
-  Child startNode(Object... options) {
+  ChildProcess startNode(Object... options) {
     return startNodeOn(0, options);
   }
 
-  Child startNodeOn(int httpPort, Object... options) {
+  ChildProcess startNodeOn(int httpPort, Object... options) {
     List<Object> all = new ArrayList<>(List.of("--job", job, "--http-port", httpPort));
     Collections.addAll(all, "--data-dir", folder.resolve("node-" + children.size()));
     Collections.addAll(all, options);
@@ -163,13 +163,13 @@ final class Site implements AutoCloseable {
 
   ClusterStatus status() {
     return ClusterStatus.read(
-        kafka, JobFile.parse(jobText), Charter.read(kafka, topics()).orElseThrow());
+        kafka, JobFile.parse(jobText), JobManifest.read(kafka, topics()).orElseThrow());
   }
 
   /** Every committed record of a topic of results. */
   List<Result> results(String topic) {
     List<Result> results = new ArrayList<>();
-    try (Feed<Result> feed = new Feed<>(kafka, topic, 0, Result::parse)) {
+    try (TopicFeed<Result> feed = new TopicFeed<>(kafka, topic, 0, Result::parse)) {
       while (!feed.isCaughtUp()) {
         results.addAll(feed.poll());
       }
@@ -203,7 +203,7 @@ final class Site implements AutoCloseable {
 
   @Override
   public void close() {
-    children.forEach(Child::kill);
+    children.forEach(ChildProcess::kill);
   }
 
   private List<WindowSummary> windows() throws ExecutionException, InterruptedException {
@@ -212,7 +212,7 @@ final class Site implements AutoCloseable {
         return List.of();
       }
     }
-    Summaries summaries = new Summaries();
+    WindowSummarizer summaries = new WindowSummarizer();
     return results(topics().results()).stream().flatMap(r -> summaries.add(r).stream()).toList();
   }
 }

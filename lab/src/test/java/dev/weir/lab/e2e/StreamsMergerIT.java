@@ -2,7 +2,7 @@ package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,8 +18,8 @@ class StreamsMergerIT {
     try (Site site = new Site(folder)) {
       site.createInput(4, "LogAppendTime");
       site.startNode("--roles=reader");
-      Child first = startMerger(site, "first");
-      Child load =
+      ChildProcess first = startMerger(site, "first");
+      ChildProcess load =
           site.start(
               "generate",
               "--topic=" + site.input(),
@@ -39,7 +39,7 @@ class StreamsMergerIT {
     }
   }
 
-  private Child startMerger(Site site, String name) {
+  private ChildProcess startMerger(Site site, String name) {
     return site.launch(
         "bench",
         "streams-merger",

@@ -2,11 +2,12 @@ package dev.weir.lab.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
-import dev.weir.engine.kafka.Json;
-import dev.weir.lab.faults.judge.Logbook;
-import dev.weir.lab.faults.judge.Strike;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.lab.faults.judge.InjectedFault;
+import dev.weir.lab.faults.judge.RunLog;
+import dev.weir.lab.faults.model.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,16 +27,18 @@ class FaultsIT {
   void everyPromiseHoldsWhileThePublisherAndTheControllerFail(@TempDir Path folder)
       throws IOException {
     List<String> command =
-        Home.weir("faults", "--profile", "short", "--duration", 0, "--dir", folder);
+        InstallDirectory.weir("faults", "--profile", "short", "--duration", 0, "--dir", folder);
     command.addAll(List.of("--scale", "0.0005", "--partitions", "6", "--cpus", "0.05"));
 
-    try (Child run = Child.start(command, QUICK_START, folder.resolve("faults.log"))) {
+    try (ChildProcess run =
+        ChildProcess.start(command, QUICK_START, folder.resolve("faults.log"))) {
       assertThat(run.awaitExit(Duration.ofMinutes(12))).as(run.output()).isZero();
     }
 
-    Logbook logbook = Json.read(Files.readAllBytes(folder.resolve("logbook.json")), Logbook.class);
+    RunLog logbook =
+        JsonRecords.read(Files.readAllBytes(folder.resolve("logbook.json")), RunLog.class);
     assertThat(logbook.strikes())
-        .extracting(Strike::fault)
+        .extracting(InjectedFault::fault)
         .containsExactlyInAnyOrder(
             Fault.KILL, Fault.KILL, Fault.FREEZE, Fault.REPEATED_PARTIALS, Fault.CORRUPT_PARTIALS);
     assertThat(logbook.windows()).anyMatch(w -> w.eventsDecoded() < w.events());

@@ -6,18 +6,18 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.Result;
-import dev.weir.engine.kafka.Replies;
+import dev.weir.engine.kafka.KafkaFutures;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.kafka.TopicSpec;
-import dev.weir.engine.kafka.Topics;
 import dev.weir.lab.faults.rig.FakeClock;
 import dev.weir.lab.faults.rig.Host;
-import dev.weir.lab.faults.rig.PowerSupply;
-import dev.weir.lab.faults.rig.Rig;
-import dev.weir.lab.faults.rig.Subscription;
+import dev.weir.lab.faults.rig.PowerCutEmulator;
+import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
+import dev.weir.lab.faults.rig.TopicSubscription;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -48,7 +48,7 @@ class LostInputIT {
   private static final long WINDOW_MS = 4000;
   private static final String INPUT = "impressions";
   private static final TopicPartition FIRST = new TopicPartition(INPUT, 0);
-  private static final Topics TOPICS = new Topics("weir");
+  private static final TopicNames TOPICS = new TopicNames("weir");
   private static final byte[] EVENT =
       "{\"type\":\"impression\",\"campaign_id\":\"c\",\"region\":\"eu\",\"cost_micros\":1}"
           .getBytes(UTF_8);
@@ -56,17 +56,17 @@ class LostInputIT {
   // The window records, by the start of their window.
   private final NavigableMap<Long, JsonNode> results = new ConcurrentSkipListMap<>();
   private final NavigableMap<Long, JsonNode> recounts = new ConcurrentSkipListMap<>();
-  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<TopicSubscription> subscriptions = new ArrayList<>();
 
   @TempDir private Path folder;
-  private Rig rig;
+  private TestCluster rig;
   private Host node;
   private long acknowledged;
   private int bills;
 
   @AfterEach
   void close() {
-    subscriptions.forEach(Subscription::close);
+    subscriptions.forEach(TopicSubscription::close);
     if (rig != null) {
       rig.close();
     }
@@ -120,8 +120,8 @@ class LostInputIT {
     assertRefused();
 
     try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
-      admin.set(Topics.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
-      assertThat(new PowerSupply(rig, admin).cut(0).get(TOPICS.decisions())).isPositive();
+      admin.set(TopicNames.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
+      assertThat(new PowerCutEmulator(rig, admin).cut(0).get(TOPICS.decisions())).isPositive();
     }
     send(0, 2000);
     assertRefused();
@@ -137,7 +137,7 @@ class LostInputIT {
 
     try (Admin admin = rig.kafka().admin()) {
       var onSlowBroker = NewPartitions.increaseTo(2, List.of(List.of(2, 0)));
-      Replies.await(admin.createPartitions(Map.of(INPUT, onSlowBroker)).all());
+      KafkaFutures.await(admin.createPartitions(Map.of(INPUT, onSlowBroker)).all());
     }
     long stampedMs = windowOf(send(1, 300));
     assertThat(isExact(results.get(stampedMs))).as("their window was already final").isTrue();
@@ -191,12 +191,13 @@ class LostInputIT {
         Files.writeString(
             folder.resolve("job.yaml"), JobFile.defaultText().replace("'10' SECOND", "'4' SECOND"));
     rig =
-        new Rig(
-            new Rig.Spec(folder, job, 1, 2, false, 0, false, false, false, fakeClocks, Map.of()));
+        new TestCluster(
+            new TestCluster.Spec(
+                folder, job, 1, 2, false, 0, false, false, false, fakeClocks, Map.of()));
     rig.startBrokers();
     try (Admin admin = rig.kafka().admin()) {
       NewTopic input = new NewTopic(INPUT, Map.of(0, replicas));
-      Replies.await(
+      KafkaFutures.await(
           admin
               .createTopics(
                   List.of(input.configs(Map.of("message.timestamp.type", "LogAppendTime"))))
@@ -220,7 +221,7 @@ class LostInputIT {
 
   private void follow(String topic, Map<Long, JsonNode> into) {
     subscriptions.add(
-        new Subscription(
+        new TopicSubscription(
             rig.kafka(),
             topic,
             1,
@@ -240,7 +241,10 @@ class LostInputIT {
         sent.add(producer.send(new ProducerRecord<>(INPUT, partition, null, EVENT)));
       }
       acknowledged += events;
-      return sent.stream().mapToLong(each -> Replies.await(each).timestamp()).max().orElseThrow();
+      return sent.stream()
+          .mapToLong(each -> KafkaFutures.await(each).timestamp())
+          .max()
+          .orElseThrow();
     }
   }
 
@@ -259,9 +263,9 @@ class LostInputIT {
     return timeMs - timeMs % WINDOW_MS;
   }
 
-  private Child bill() {
+  private ChildProcess bill() {
     List<String> command =
-        Home.weir(
+        InstallDirectory.weir(
             "recount",
             "--bootstrap",
             rig.kafka().bootstrap(),
@@ -269,11 +273,11 @@ class LostInputIT {
             results.firstKey(),
             "--to",
             System.currentTimeMillis());
-    return Child.start(command, folder.resolve("bill-" + ++bills + ".log"));
+    return ChildProcess.start(command, folder.resolve("bill-" + ++bills + ".log"));
   }
 
   private long billed() {
-    try (Child bill = bill()) {
+    try (ChildProcess bill = bill()) {
       assertThat(bill.awaitExit(PATIENCE)).as(bill::output).isZero();
       return bill.output()
           .lines()
@@ -284,7 +288,7 @@ class LostInputIT {
   }
 
   private void assertRefused() {
-    try (Child bill = bill()) {
+    try (ChildProcess bill = bill()) {
       assertThat(bill.awaitExit(PATIENCE)).as(bill::output).isEqualTo(1);
       assertThat(bill.output()).contains("cannot be recounted").doesNotContain("from,to");
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.Json;
-import dev.weir.lab.faults.judge.Served;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.lab.faults.judge.GatewayResponses;
 import dev.weir.lab.verify.truth.ParsedEvent;
 import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
@@ -40,7 +40,7 @@ class TotalsCheckTest {
 
   @Test
   void anOpenBoundCountsOnlyIfItMisses() {
-    Served.Sums sums = check(row("a", 1, null), row("b", 8, null));
+    GatewayResponses.Sums sums = check(row("a", 1, null), row("b", 8, null));
 
     assertThat(List.of(sums.bounded(), sums.missed())).containsExactly(1L, 1L);
   }
@@ -51,7 +51,7 @@ class TotalsCheckTest {
         .isNotEqualTo(hash(row("a", 7, 7)) + hash(row("b", 5, 5)));
   }
 
-  private static Served.Sums check(String... rows) {
+  private static GatewayResponses.Sums check(String... rows) {
     WindowTruth truth = new WindowTruth();
     truth.add(JOB, new ParsedEvent(List.of("a"), true), 5);
     truth.add(JOB, new ParsedEvent(List.of("b"), true), 7);
@@ -66,10 +66,10 @@ class TotalsCheckTest {
   }
 
   private static long hash(String row) {
-    return Client.hashOfRow(json(row));
+    return ResultsClient.hashOfRow(json(row));
   }
 
   private static JsonNode json(String text) {
-    return Json.read(text.replace('\'', '"').getBytes(UTF_8), JsonNode.class);
+    return JsonRecords.read(text.replace('\'', '"').getBytes(UTF_8), JsonNode.class);
   }
 }

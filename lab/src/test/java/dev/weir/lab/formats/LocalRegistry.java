@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,11 +45,12 @@ public final class LocalRegistry implements AutoCloseable {
         type.equals("AVRO")
             ? Map.of("schema", schema, "references", references)
             : Map.of("schema", schema, "references", references, "schemaType", type);
-    answers.put("/schemas/ids/" + id, Json.write(answer));
+    answers.put("/schemas/ids/" + id, JsonRecords.write(answer));
   }
 
   public void registerSubject(String subject, String schema) {
-    answers.put("/subjects/" + subject + "/versions/1", Json.write(Map.of("schema", schema)));
+    answers.put(
+        "/subjects/" + subject + "/versions/1", JsonRecords.write(Map.of("schema", schema)));
   }
 
   /** Makes it give this status to everything, as a proxy might. Zero ends that. */

@@ -70,8 +70,8 @@ class EventWriterTest {
     Event decoded = new Event(job.fields().size());
     Traffic traffic = traffic(HOSTILE, 1);
     EventWriter writer = new EventWriter(traffic);
-    Set<Defect> defects = EnumSet.noneOf(Defect.class);
-    Set<Disguise> disguises = EnumSet.noneOf(Disguise.class);
+    Set<EventDefect> defects = EnumSet.noneOf(EventDefect.class);
+    Set<MisleadingEncoding> disguises = EnumSet.noneOf(MisleadingEncoding.class);
 
     for (int number = 0; number < 400_000; number++) {
       traffic.describe(number, 0, event);
@@ -88,8 +88,8 @@ class EventWriterTest {
       defects.add(event.defect());
       disguises.add(event.disguise());
     }
-    assertThat(defects).containsOnly(Defect.values());
-    assertThat(disguises).containsOnly(Disguise.values());
+    assertThat(defects).containsOnly(EventDefect.values());
+    assertThat(disguises).containsOnly(MisleadingEncoding.values());
   }
 
   private ParsedEvent meaning() {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.weir.lab.Part;
+import dev.weir.lab.common.WorkShare;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -67,8 +67,8 @@ class TrafficTest {
     for (int count = 1; count < 9; count++) {
       long next = 100;
       for (int index = 0; index < count; index++) {
-        assertThat(new Part(index, count).start(100, 105)).isEqualTo(next);
-        next = new Part(index, count).end(100, 105);
+        assertThat(new WorkShare(index, count).start(100, 105)).isEqualTo(next);
+        next = new WorkShare(index, count).end(100, 105);
       }
       assertThat(next).isEqualTo(105);
     }

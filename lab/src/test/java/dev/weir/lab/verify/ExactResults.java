@@ -75,7 +75,7 @@ public final class ExactResults {
         .put("kind", kind)
         .put("query", query.name())
         .put("window_start", startMs)
-        .put("window_end", startMs + job.windowMs())
+        .put("window_end", startMs + job.windowLengthMs())
         .put("shard", shard)
         .put("confidence", query.confidence())
         .put("degraded", false)

@@ -7,9 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.lab.Lab;
-import dev.weir.lab.Part;
+import dev.weir.lab.common.WorkShare;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.generate.AckedRange;
 import dev.weir.lab.generate.InputTopic;
@@ -17,10 +17,10 @@ import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
 import dev.weir.lab.traffic.Traffic;
-import dev.weir.lab.verify.audit.Delivery;
+import dev.weir.lab.verify.audit.ResultDelivery;
 import dev.weir.lab.verify.truth.AckTally;
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
+import dev.weir.lab.verify.truth.WindowRange;
 import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -58,7 +58,7 @@ class GenerateAndVerifyIT {
   private record Outcome(int exitCode, String out, String err) {
     List<JsonNode> lines() {
       return out.lines()
-          .map(l -> Json.read(l.getBytes(StandardCharsets.UTF_8), JsonNode.class))
+          .map(l -> JsonRecords.read(l.getBytes(StandardCharsets.UTF_8), JsonNode.class))
           .toList();
     }
   }
@@ -190,7 +190,7 @@ class GenerateAndVerifyIT {
       producer.commitTransaction();
     }
 
-    List<Delivery> seen = new ArrayList<>();
+    List<ResultDelivery> seen = new ArrayList<>();
     try (ResultLog results = new ResultLog(kafka.settings(), job, "slow.results", record -> {})) {
       await()
           .atMost(Duration.ofSeconds(60))
@@ -219,7 +219,7 @@ class GenerateAndVerifyIT {
     kafka.awaitReady();
     assertThat(sending.get().exitCode()).as(sending.get().err()).isZero();
 
-    Census census = census(job, AckedRange.read(acks));
+    InputCensus census = census(job, AckedRange.read(acks));
     assertThat(census.acks()).isEqualTo(new AckTally(50_000, 0, 0));
     assertThat(census.windows().values().stream().mapToLong(WindowTruth::events).sum())
         .isEqualTo(50_000);
@@ -243,10 +243,10 @@ class GenerateAndVerifyIT {
     return Files.writeString(folder.resolve(name + ".yaml"), text);
   }
 
-  private static Census census(Path jobFile, List<AckedRange> acked) throws Exception {
+  private static InputCensus census(Path jobFile, List<AckedRange> acked) throws Exception {
     Job job = JobFile.parse(Files.readString(jobFile));
     return new Verifier(kafka.settings(), job, Verifier.Options.EVERYTHING)
-        .census(Part.WHOLE, acked, 2);
+        .census(WorkShare.WHOLE, acked, 2);
   }
 
   private static void publish(Path jobFile, Consumer<ObjectNode> edit) throws Exception {
@@ -258,19 +258,20 @@ class GenerateAndVerifyIT {
   private static void publish(Path jobFile, long noLaterThanMs, Consumer<ObjectNode> edit)
       throws Exception {
     Job job = JobFile.parse(Files.readString(jobFile));
-    Census census = census(jobFile, List.of());
+    InputCensus census = census(jobFile, List.of());
     String topic = job.namespace() + ".results";
     new InputTopic(topic, 1, 0, 0).ensure(kafka.settings());
     try (var producer = transactionalProducer(topic)) {
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(topic, new byte[0])).get();
       producer.abortTransaction();
-      Span span = new Span(Math.min(noLaterThanMs, census.span().fromMs()), census.span().toMs());
-      for (long start : span.windows(job.windowMs())) {
+      WindowRange span =
+          new WindowRange(Math.min(noLaterThanMs, census.span().fromMs()), census.span().toMs());
+      for (long start : span.windows(job.windowLengthMs())) {
         producer.beginTransaction();
         for (ObjectNode record : new ExactResults(job, 1).shard(start, 0, census.window(start))) {
           edit.accept(record.put("late", true));
-          producer.send(new ProducerRecord<>(topic, Json.write(record)));
+          producer.send(new ProducerRecord<>(topic, JsonRecords.write(record)));
         }
         producer.commitTransaction();
       }

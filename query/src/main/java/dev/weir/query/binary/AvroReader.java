@@ -29,13 +29,13 @@ final class AvroReader implements RecordReader {
   /** Nulls take no bytes, so an event may have this many values beyond a few for each byte. */
   private static final int SPARE_VALUES = 10_000;
 
-  private static final Member UNWANTED = new Member();
+  private static final FieldPathNode UNWANTED = new FieldPathNode();
   private static final Unusable RECORD = new Unusable("a record");
   private static final Unusable COLLECTION = new Unusable("an array or a map");
   private static final Unusable BYTES = new Unusable("bytes");
 
   private final Schema schema;
-  private final Member top;
+  private final FieldPathNode top;
 
   // The event in hand.
   private BinaryDecoder in;
@@ -44,7 +44,7 @@ final class AvroReader implements RecordReader {
   private long valuesLeft;
   private Object[] values;
 
-  AvroReader(Schema schema, Member top) {
+  AvroReader(Schema schema, FieldPathNode top) {
     this.schema = schema;
     this.top = top;
   }
@@ -83,7 +83,7 @@ final class AvroReader implements RecordReader {
     }
   }
 
-  private void visit(Schema type, Member member, int depth) throws IOException {
+  private void visit(Schema type, FieldPathNode member, int depth) throws IOException {
     if (depth > DEEPEST || --valuesLeft < 0) {
       throw new IOException("too many values");
     }
@@ -116,9 +116,9 @@ final class AvroReader implements RecordReader {
     }
   }
 
-  private void setBinary(Member member, Number value) {
+  private void setBinary(FieldPathNode member, Number value) {
     if (member != UNWANTED) {
-      member.set(Member.decimal(value), values);
+      member.set(FieldPathNode.decimal(value), values);
     }
   }
 

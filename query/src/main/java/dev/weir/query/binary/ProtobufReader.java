@@ -23,9 +23,9 @@ final class ProtobufReader implements RecordReader {
   private static final Unusable BYTES = new Unusable("bytes");
 
   private final Descriptor type;
-  private final Member top;
+  private final FieldPathNode top;
 
-  ProtobufReader(Descriptor type, Member top) {
+  ProtobufReader(Descriptor type, FieldPathNode top) {
     this.type = type;
     this.top = top;
   }
@@ -51,7 +51,7 @@ final class ProtobufReader implements RecordReader {
     }
   }
 
-  private static void visit(Message message, Member parent, Object[] into) {
+  private static void visit(Message message, FieldPathNode parent, Object[] into) {
     for (var wanted : parent.inner.entrySet()) {
       FieldDescriptor field = message.getDescriptorForType().findFieldByName(wanted.getKey());
       if (field == null || (field.hasPresence() && !message.hasField(field))) {
@@ -74,7 +74,7 @@ final class ProtobufReader implements RecordReader {
       case UINT32, FIXED32 -> Integer.toUnsignedLong((Integer) value);
       case UINT64, FIXED64 -> new BigDecimal(Long.toUnsignedString((Long) value));
       case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 -> ((Number) value).longValue();
-      case FLOAT, DOUBLE -> Member.decimal((Number) value);
+      case FLOAT, DOUBLE -> FieldPathNode.decimal((Number) value);
       case BOOL -> value;
       // Without presence, empty text is how a string is left out.
       case STRING -> !field.hasPresence() && value.equals("") ? null : value;

@@ -4,7 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
-import dev.weir.query.sql.Spelling;
+import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -21,9 +21,10 @@ public final class RecordReaders {
    * @throws RuntimeException if the job's own schema is ill-formed, or lacks one of its members
    */
   public static RecordReader of(Encoding encoding, List<Field> members) {
-    Member top = Member.treeOf(members);
+    FieldPathNode top = FieldPathNode.treeOf(members);
     if (encoding.registry().isPresent()) {
-      return new FramedReader(encoding.kind(), SchemaRegistry.at(encoding.registry().get()), top);
+      return new ConfluentFormatReader(
+          encoding.kind(), SchemaRegistry.at(encoding.registry().get()), top);
     }
     String text = encoding.schema().orElseThrow();
     if (encoding.kind() == Encoding.Kind.AVRO) {
@@ -31,7 +32,7 @@ public final class RecordReaders {
       requireAll(members, path -> AvroReader.has(schema, path));
       return new AvroReader(schema, top);
     }
-    Descriptor type = message(ProtoFiles.parse(Map.of(), text), encoding);
+    Descriptor type = message(ProtoSchemaParser.parse(Map.of(), text), encoding);
     requireAll(members, path -> ProtobufReader.has(type, path));
     return new ProtobufReader(type, top);
   }
@@ -49,7 +50,10 @@ public final class RecordReaders {
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "it has no message " + wanted + ". " + Spelling.hint(wanted, names)));
+                    "it has no message "
+                        + wanted
+                        + ". "
+                        + SpellingSuggestions.hint(wanted, names)));
   }
 
   private static void requireAll(List<Field> members, Predicate<List<String>> isInSchema) {

@@ -3,7 +3,7 @@ package dev.weir.query.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Field;
-import dev.weir.core.job.Formula;
+import dev.weir.core.job.FieldFormula;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
@@ -24,7 +24,7 @@ import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.janino.ClassBodyEvaluator;
 
 /** An expression as Java code, which Calcite writes and Janino compiles. Any thread may run it. */
-final class CompiledExpression implements Formula {
+final class CompiledExpression implements FieldFormula {
 
   /** The same for all spellings of an expression over the same fields. */
   private final String digest;
@@ -33,7 +33,7 @@ final class CompiledExpression implements Formula {
   private final int scale;
   private final Function1<Object, Object> code;
 
-  CompiledExpression(Translator translator, RexNode node, List<Field> fields, int scale)
+  CompiledExpression(CalciteTranslator translator, RexNode node, List<Field> fields, int scale)
       throws CompileException, ReflectiveOperationException {
     digest = node + ":" + node.getType().getFullTypeString();
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
@@ -41,7 +41,7 @@ final class CompiledExpression implements Formula {
     code = load(source(translator, node, fields));
   }
 
-  private static String source(Translator translator, RexNode node, List<Field> fields) {
+  private static String source(CalciteTranslator translator, RexNode node, List<Field> fields) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
     program.addProject(node, "value");
     ParameterExpression row = Expressions.parameter(Object.class, "row");
@@ -50,7 +50,7 @@ final class CompiledExpression implements Formula {
         RexToLixTranslator.translateProjects(
                 program.getProgram(false),
                 translator.types,
-                Translator.DIALECT,
+                CalciteTranslator.DIALECT,
                 body,
                 null,
                 null,
@@ -75,10 +75,11 @@ final class CompiledExpression implements Formula {
         Expressions.arrayIndex(
             Expressions.convert_(row, Object[].class), Expressions.constant(index));
     if (field.type() == Field.Type.DECIMAL) {
-      return Expressions.call(Units.class, "decimal", held, Expressions.constant(field.scale()));
+      return Expressions.call(
+          UnitConversions.class, "decimal", held, Expressions.constant(field.scale()));
     }
     if (field.type() == Field.Type.BOOLEAN) {
-      return unboxed(Expressions.call(Units.class, "truth", held), field);
+      return unboxed(Expressions.call(UnitConversions.class, "truth", held), field);
     }
     Type type = field.isText() ? String.class : Long.class;
     return unboxed(Expressions.convert_(held, type), field);

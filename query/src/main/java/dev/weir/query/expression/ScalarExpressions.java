@@ -1,8 +1,8 @@
 package dev.weir.query.expression;
 
-import dev.weir.core.job.Computation;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexNode;
@@ -29,7 +29,7 @@ public final class ScalarExpressions {
    * @throws ExpressionException if it is wrong or not supported
    */
   public static Field compile(String name, String sql, List<Field> fields, Condition needed) {
-    Translator translator = new Translator(fields);
+    CalciteTranslator translator = new CalciteTranslator(fields);
     try {
       RexNode node = translator.translate(sql);
       SqlTypeName type = node.getType().getSqlTypeName();
@@ -39,7 +39,7 @@ public final class ScalarExpressions {
       Field field = fieldFor(name, node, fields);
       var formula = new CompiledExpression(translator, node, fields, field.scale());
       return (node.getType().isNullable() ? field.asOptional() : field)
-          .computedBy(new Computation(formula, needed));
+          .computedBy(new FieldComputation(formula, needed));
     } catch (SqlParseException e) {
       throw new ExpressionException(
           "that is not Flink's syntax. "
@@ -81,9 +81,9 @@ public final class ScalarExpressions {
                   + " point. Say how many you want, as in CAST(... AS DECIMAL(18, 4)).")
               .formatted(type, MOST_SCALE));
     }
-    Range range = Range.of(node, fields);
-    long min = Range.units(range.low(), type.getScale());
-    long max = Range.units(range.high(), type.getScale());
+    ValueRange range = ValueRange.of(node, fields);
+    long min = ValueRange.units(range.low(), type.getScale());
+    long max = ValueRange.units(range.high(), type.getScale());
     return SqlTypeUtil.isIntType(type)
         ? Field.integer(name, min, Math.max(1, max))
         : Field.decimal(name, type.getScale(), min, Math.max(1, max));

@@ -3,7 +3,7 @@ package dev.weir.query.json;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
-import dev.weir.query.Reasons;
+import dev.weir.query.message.InvalidReasons;
 
 /**
  * Sets one field of an {@link Event} from raw bytes, if they hold a legal value for it. Nothing is
@@ -13,7 +13,7 @@ public final class FieldReader {
 
   private final int index;
   private final Field field;
-  private final Literal[] values;
+  private final ByteLiteral[] values;
 
   // Made in advance, so that a flood of invalid events allocates nothing either.
   private final String missing;
@@ -25,9 +25,9 @@ public final class FieldReader {
   public FieldReader(int index, Field field) {
     this.index = index;
     this.field = field;
-    this.values = field.values().stream().map(Literal::new).toArray(Literal[]::new);
-    missing = Reasons.missing(field);
-    rule = Reasons.rule(field);
+    this.values = field.values().stream().map(ByteLiteral::new).toArray(ByteLiteral[]::new);
+    missing = InvalidReasons.missing(field);
+    rule = InvalidReasons.rule(field);
   }
 
   /** Why an event without this field is invalid. */
@@ -52,8 +52,8 @@ public final class FieldReader {
   }
 
   private boolean readOther(byte[] buffer, int at, int end, Event into) {
-    int after = Tokens.scalar(buffer, at, end);
-    if (after == Tokens.BAD) {
+    int after = JsonTokens.scalar(buffer, at, end);
+    if (after == JsonTokens.BAD) {
       return false;
     }
     if (buffer[at] != '"') {
@@ -63,7 +63,7 @@ public final class FieldReader {
       return false;
     }
     int length = unescape(buffer, at + 1, after);
-    return setNumber(Timestamps.epochMs(unescaped, 0, length), into);
+    return setNumber(TimestampParser.epochMs(unescaped, 0, length), into);
   }
 
   /** Reads a well-formed JSON number, true, false or null. */
@@ -74,10 +74,12 @@ public final class FieldReader {
     }
     if (field.type() == Field.Type.DECIMAL) {
       long units =
-          first > '9' ? Decimals.ILLEGAL : Decimals.units(buffer, start, end, field.scale());
-      return units != Decimals.ILLEGAL && setNumber(units, into);
+          first > '9'
+              ? DecimalParser.ILLEGAL
+              : DecimalParser.units(buffer, start, end, field.scale());
+      return units != DecimalParser.ILLEGAL && setNumber(units, into);
     }
-    return Tokens.integer(buffer, start, end) == end && setInteger(buffer, start, end, into);
+    return JsonTokens.integer(buffer, start, end) == end && setInteger(buffer, start, end, into);
   }
 
   /** Reads a part of a key, which is valid UTF-8 with no quotes or escapes. */
@@ -85,11 +87,11 @@ public final class FieldReader {
     if (field.type() == Field.Type.TEXT) {
       return setText(buffer, start, end, into);
     }
-    if (buffer[start] != '"' && Tokens.scalar(buffer, start, end) == end) {
+    if (buffer[start] != '"' && JsonTokens.scalar(buffer, start, end) == end) {
       return setScalar(buffer, start, end, into);
     }
     return field.type() == Field.Type.TIMESTAMP
-        && setNumber(Timestamps.epochMs(buffer, start, end), into);
+        && setNumber(TimestampParser.epochMs(buffer, start, end), into);
   }
 
   private boolean readString(byte[] buffer, int quote, int end, Event into) {
@@ -97,12 +99,12 @@ public final class FieldReader {
       return false;
     }
     int start = quote + 1;
-    int stop = Tokens.plainText(buffer, start, end);
+    int stop = JsonTokens.plainText(buffer, start, end);
     if (stop < end && buffer[stop] == '"') {
       return setText(buffer, start, stop, into);
     }
-    int after = Tokens.string(buffer, quote, end);
-    if (after == Tokens.BAD) {
+    int after = JsonTokens.string(buffer, quote, end);
+    if (after == JsonTokens.BAD) {
       return false;
     }
     int length = unescape(buffer, start, after);
@@ -119,19 +121,19 @@ public final class FieldReader {
   }
 
   private boolean readNumber(byte[] buffer, int start, int end, Event into) {
-    long word = Words.load(buffer, start);
-    int digits = Words.leadingDigits(word);
+    long word = LongWords.load(buffer, start);
+    int digits = LongWords.leadingDigits(word);
     // The usual case needs no loop, whose length the processor would often guess wrong.
     boolean usual = digits > 0 && digits < Long.BYTES;
-    int after = usual ? start + digits : Tokens.integer(buffer, start, end);
-    if (after == Tokens.BAD
+    int after = usual ? start + digits : JsonTokens.integer(buffer, start, end);
+    if (after == JsonTokens.BAD
         || after >= end
         || buffer[after] == '.'
         || (buffer[after] | ' ') == 'e') {
       return false;
     }
     return usual
-        ? setNumber(Words.decimal(word, digits), into)
+        ? setNumber(LongWords.decimal(word, digits), into)
         : setInteger(buffer, start, after, into);
   }
 
@@ -144,7 +146,7 @@ public final class FieldReader {
   }
 
   private boolean isListed(byte[] buffer, int start, int end) {
-    for (Literal value : values) {
+    for (ByteLiteral value : values) {
       if (value.length() == end - start && value.isAt(buffer, start, end)) {
         return true;
       }

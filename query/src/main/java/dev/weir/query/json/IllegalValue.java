@@ -2,16 +2,16 @@ package dev.weir.query.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.query.Reasons;
+import dev.weir.query.message.InvalidReasons;
 
 /** Where the last illegal value lies, so that it is made into text only if somebody asks. */
 public final class IllegalValue {
 
   private byte[] buffer;
-  private int at = Validator.ABSENT;
+  private int at = JsonValidator.ABSENT;
   private int end;
 
-  /** Notes a well-formed JSON value, or with {@link Validator#ABSENT} that there is none. */
+  /** Notes a well-formed JSON value, or with {@link JsonValidator#ABSENT} that there is none. */
   public void set(byte[] buffer, int at, int end) {
     this.buffer = buffer;
     this.at = at;
@@ -20,14 +20,15 @@ public final class IllegalValue {
 
   /** As the event writes it, or null. */
   public String text() {
-    if (at == Validator.ABSENT) {
+    if (at == JsonValidator.ABSENT) {
       return null;
     }
     if (buffer[at] == '{' || buffer[at] == '[') {
       return buffer[at] == '{' ? "{...}" : "[...]";
     }
     // A character takes at most three bytes for each of its UTF-16 units.
-    int length = Math.min(Tokens.scalar(buffer, at, end) - at, 3 * (Reasons.LONGEST_VALUE + 2));
-    return Reasons.value(new String(buffer, at, length, UTF_8));
+    int length =
+        Math.min(JsonTokens.scalar(buffer, at, end) - at, 3 * (InvalidReasons.LONGEST_VALUE + 2));
+    return InvalidReasons.value(new String(buffer, at, length, UTF_8));
   }
 }

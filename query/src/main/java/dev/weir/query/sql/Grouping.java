@@ -16,13 +16,13 @@ import net.sf.jsqlparser.statement.select.SelectItem;
 /** The fields that one query groups by, and what its results call them. */
 final class Grouping {
 
-  private final Scope scope;
+  private final FieldResolver scope;
   private final Condition where;
   private final List<SelectItem<?>> items;
   private final List<Integer> fields = new ArrayList<>();
   private final Map<Integer, String> names = new HashMap<>();
 
-  Grouping(Scope scope, Condition where, List<SelectItem<?>> items) {
+  Grouping(FieldResolver scope, Condition where, List<SelectItem<?>> items) {
     this.scope = scope;
     this.where = where;
     this.items = items;
@@ -30,19 +30,21 @@ final class Grouping {
 
   /** A column's alias, or the name that Flink gives one that has none. */
   static String nameOf(SelectItem<?> item, int position) {
-    return item.getAlias() == null ? "EXPR$" + position : Syntax.unquote(item.getAlias().getName());
+    return item.getAlias() == null
+        ? "EXPR$" + position
+        : SqlParsing.unquote(item.getAlias().getName());
   }
 
   /** What a term of GROUP BY stands for: itself, or the column that it names or numbers. */
   Expression resolve(Expression term) {
-    Optional<BigDecimal> number = Syntax.number(term);
+    Optional<BigDecimal> number = SqlParsing.number(term);
     for (int i = 0; i < items.size(); i++) {
       boolean named =
           term instanceof Column
               && scope.find(term.toString()) < 0
-              && Syntax.unquote(term.toString()).equals(nameOf(items.get(i), i));
+              && SqlParsing.unquote(term.toString()).equals(nameOf(items.get(i), i));
       if (named || number.equals(Optional.of(BigDecimal.valueOf(i + 1L)))) {
-        return Syntax.unwrap(items.get(i).getExpression());
+        return SqlParsing.unwrap(items.get(i).getExpression());
       }
     }
     if (number.isPresent()) {

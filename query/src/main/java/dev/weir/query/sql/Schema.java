@@ -1,8 +1,9 @@
 package dev.weir.query.sql;
 
-import dev.weir.core.job.Computation;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
+import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,17 +46,21 @@ public final class Schema {
 
   /** What to tell someone who used a name that is not declared. */
   public String noSuchField(String name) {
-    return "no field '" + name + "' is declared under `fields`. " + Spelling.hint(name, names());
+    return "no field '"
+        + name
+        + "' is declared under `fields`. "
+        + SpellingSuggestions.hint(name, names());
   }
 
   /** Adds a computed field, unless one has the same formula, and gives its index. */
   int add(Field computed) {
-    Computation wanted = computed.computation().orElseThrow();
+    FieldComputation wanted = computed.computation().orElseThrow();
     for (int index = declared.size(); index < fields.size(); index++) {
-      Computation known = fields.get(index).computation().orElseThrow();
+      FieldComputation known = fields.get(index).computation().orElseThrow();
       if (known.formula().equals(wanted.formula())) {
         Condition either = new Condition.Any(List.of(known.needed(), wanted.needed()));
-        fields.set(index, fields.get(index).computedBy(new Computation(known.formula(), either)));
+        fields.set(
+            index, fields.get(index).computedBy(new FieldComputation(known.formula(), either)));
         return index;
       }
     }

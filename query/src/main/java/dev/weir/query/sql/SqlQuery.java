@@ -29,31 +29,32 @@ public record SqlQuery(
    * @throws SqlException if it is wrong, or asks for something that Weir does not support
    */
   public static SqlQuery parse(String sql, Schema schema) {
-    PlainSelect select = Syntax.parse(sql);
+    PlainSelect select = SqlParsing.parse(sql);
     refuseOtherClauses(select);
 
     List<Function> windows = new ArrayList<>(from(select, schema));
     int tables = windows.size();
     Alias alias = select.getFromItem().getAlias();
-    Scope scope =
-        new Scope(schema, alias == null ? schema.topic() : Syntax.unquote(alias.getName()));
-    Condition where = new Conditions(scope).of(select.getWhere(), Condition.ALWAYS);
+    FieldResolver scope =
+        new FieldResolver(
+            schema, alias == null ? schema.topic() : SqlParsing.unquote(alias.getName()));
+    Condition where = new ConditionTranslator(scope).of(select.getWhere(), Condition.ALWAYS);
     Grouping grouping = new Grouping(scope, where, select.getSelectItems());
     for (Expression term : groupTerms(select).stream().map(grouping::resolve).toList()) {
-      if (Tumble.isWindow(term)) {
+      if (TumblingWindow.isWindow(term)) {
         windows.add((Function) term);
-      } else if (Tumble.isEdge(term)) {
-        Tumble.checkEdge(term);
+      } else if (TumblingWindow.isEdge(term)) {
+        TumblingWindow.checkEdge(term);
       } else {
         grouping.groupBy(term);
       }
     }
     if (windows.size() != 1) {
       throw new SqlException(
-          "a query needs exactly one window", "Write GROUP BY " + Tumble.EXAMPLE + ", ...");
+          "a query needs exactly one window", "Write GROUP BY " + TumblingWindow.EXAMPLE + ", ...");
     }
-    long windowMs = Tumble.lengthMs(windows.get(0), tables);
-    List<Measure> measures = measures(select, grouping, new Measures(scope, where));
+    long windowMs = TumblingWindow.lengthMs(windows.get(0), tables);
+    List<Measure> measures = measures(select, grouping, new MeasureTranslator(scope, where));
     return new SqlQuery(windowMs, grouping.fields(), where, measures, grouping.aliases());
   }
 
@@ -108,7 +109,7 @@ public record SqlQuery(
       if (call.getName().equalsIgnoreCase("TABLE") && firstArgument(call) instanceof Function f) {
         call = f;
       }
-      if (Tumble.isWindow(call) && isTopic(firstArgument(call), schema)) {
+      if (TumblingWindow.isWindow(call) && isTopic(firstArgument(call), schema)) {
         return List.of(call);
       }
     }
@@ -129,7 +130,7 @@ public record SqlQuery(
   }
 
   private static boolean isTopic(Object source, Schema schema) {
-    return source != null && Syntax.unquote(source.toString()).equals(schema.topic());
+    return source != null && SqlParsing.unquote(source.toString()).equals(schema.topic());
   }
 
   private static List<Expression> groupTerms(PlainSelect select) {
@@ -137,20 +138,21 @@ public record SqlQuery(
       return List.of();
     }
     List<?> terms = select.getGroupBy().getGroupByExpressionList();
-    return terms.stream().map(term -> Syntax.unwrap((Expression) term)).toList();
+    return terms.stream().map(term -> SqlParsing.unwrap((Expression) term)).toList();
   }
 
-  private static List<Measure> measures(PlainSelect select, Grouping grouping, Measures reducer) {
+  private static List<Measure> measures(
+      PlainSelect select, Grouping grouping, MeasureTranslator reducer) {
     List<Measure> measures = new ArrayList<>();
     for (int position = 0; position < select.getSelectItems().size(); position++) {
       SelectItem<?> item = select.getSelectItem(position);
-      Expression expression = Syntax.unwrap(item.getExpression());
+      Expression expression = SqlParsing.unwrap(item.getExpression());
       String name = Grouping.nameOf(item, position);
-      if (Tumble.isEdge(expression)) {
-        Tumble.checkEdge(expression);
+      if (TumblingWindow.isEdge(expression)) {
+        TumblingWindow.checkEdge(expression);
       } else if (expression instanceof AllColumns) {
         throw new SqlException("results are groups, and not events", "Replace * with measures.");
-      } else if (!Scope.hasAggregate(expression)) {
+      } else if (!FieldResolver.hasAggregate(expression)) {
         grouping.select(position);
       } else if (name.isEmpty() || measures.stream().anyMatch(m -> m.name().equals(name))) {
         throw new SqlException(

@@ -3,10 +3,10 @@ package dev.weir.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.weir.core.control.Plans;
-import dev.weir.core.job.Layout;
-import dev.weir.core.sample.Block;
-import dev.weir.core.sample.Scanner;
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.query.scan.Sale.Form;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -21,23 +21,23 @@ class AllocationTest {
 
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-  private static final Layout LAYOUT = Sales.layoutWithoutBreakdown();
+  private static final CompiledJob LAYOUT = Sales.layoutWithoutBreakdown();
   private static final int EVENTS = 4000;
 
   private final Random random = new Random(1);
-  private final Scanner scanner = new Pipeline(LAYOUT, random).newScanner();
+  private final BatchScanner scanner = new Pipeline(LAYOUT, random).newScanner();
 
   @ParameterizedTest
   @EnumSource(Form.class)
   void noEventOfAKnownStratumAllocates(Form form) {
     scanner.begin(0, Pipeline.AMPLE, (reservoir, s, shard, c, keyed) -> reservoir.resize(5, 1e9f));
-    Consumer<Block> sampleRange =
+    Consumer<EventBatch> sampleRange =
         block -> {
           scanner.readInRange(0, block, false);
           scanner.endRange(0, 0, EVENTS, EVENTS);
         };
 
-    for (Consumer<Block> scan :
+    for (Consumer<EventBatch> scan :
         List.of(b -> scanner.read(0, b, true), b -> scanner.read(0, b, false), sampleRange)) {
       scan.accept(block(3, form));
       assertThat(bytesToScan(block(3, form), scan)).isLessThan(EVENTS);
@@ -47,19 +47,19 @@ class AllocationTest {
   @ParameterizedTest
   @EnumSource(names = {"KEYED", "UNKEYED"})
   void aFloodOfNewStrataAllocatesNothingOnceTheRoomIsFull(Form form) {
-    scanner.begin(0, 100, new Plans(LAYOUT, 1));
+    scanner.begin(0, 100, new SamplePlans(LAYOUT, 1));
     scanner.read(0, block(1_000_000, form), false);
 
     assertThat(bytesToScan(block(1_000_000, form), b -> scanner.read(0, b, false)))
         .isLessThan(EVENTS);
   }
 
-  private Block block(int shops, Form form) {
+  private EventBatch block(int shops, Form form) {
     return new SaleBlock(
         0, Stream.generate(() -> Sale.random(random, shops, form)).limit(EVENTS).toList());
   }
 
-  private long bytesToScan(Block block, Consumer<Block> scan) {
+  private long bytesToScan(EventBatch block, Consumer<EventBatch> scan) {
     long before = THREADS.getCurrentThreadAllocatedBytes();
     scan.accept(block);
     return THREADS.getCurrentThreadAllocatedBytes() - before;

@@ -3,12 +3,12 @@ package dev.weir.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Layout;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Trail;
+import dev.weir.core.sample.SamplingRecord;
 import dev.weir.query.scan.Sale.Form;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What holds with certainty, whatever the draw. How often bounds hold is studied in the lab. */
 class AnswersTest {
 
-  private static final Layout LAYOUT = Sales.layout(1000);
+  private static final CompiledJob LAYOUT = Sales.layout(1000);
 
   private final Random random = new Random(1);
   private final Pipeline pipeline = new Pipeline(LAYOUT, random);
@@ -217,7 +217,7 @@ class AnswersTest {
   }
 
   @Property(tries = 60)
-  void aNewScannerMakesEachPartialAgainFromItsTrailAlone(@ForAll long seed) {
+  void aNewScannerMakesEachPartialAgainFromItsSamplingRecordAlone(@ForAll long seed) {
     Random chaos = new Random(seed);
     Pipeline run = new Pipeline(Sales.layout(16), chaos);
     for (int window = 0; window < 3; window++) {
@@ -226,20 +226,23 @@ class AnswersTest {
     }
 
     for (Pipeline.Scanned original : run.scanned()) {
-      Trail trail = Trail.parse(original.output().trail().toBytes()).orElseThrow();
-      Trail.Log log =
+      SamplingRecord samplingRecord =
+          SamplingRecord.parse(original.output().samplingRecord().toBytes()).orElseThrow();
+      SamplingRecord.Log log =
           (partition, from, to, each) ->
               original.blocks().get(partition).stream()
                   .filter(block -> block.baseOffset() < to && block.nextOffset() > from)
                   .forEach(each);
 
-      assertThat(bytes(trail.replay(run.newScanner(), log))).isEqualTo(bytes(original.output()));
+      assertThat(bytes(samplingRecord.replay(run.newScanner(), log)))
+          .isEqualTo(bytes(original.output()));
     }
   }
 
-  private static List<ByteBuffer> bytes(Scanner.Output output) {
+  private static List<ByteBuffer> bytes(BatchScanner.Output output) {
     return Stream.concat(
-            Stream.of(output.trail().toBytes()), output.partials().stream().map(Partial::toBytes))
+            Stream.of(output.samplingRecord().toBytes()),
+            output.partials().stream().map(Partial::toBytes))
         .map(ByteBuffer::wrap)
         .toList();
   }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
 import dev.weir.core.merge.Result;
 import dev.weir.core.signed.SignedAnswer;
 import dev.weir.query.Decoders;
@@ -85,7 +85,7 @@ class DuckDbTest {
         Sql query = query(sql.any(sql.pick(List.of('i', 'd', 's', 'b', 't')), 2));
         Job job = Orders.job(query.weir());
         Map<String, List<Bound>> rows =
-            rows(job, new Pipeline(new Layout(job), random), orders, Budget.EXACT);
+            rows(job, new Pipeline(new CompiledJob(job), random), orders, Budget.EXACT);
         List<List<String>> expected = orders.ask(query.duck());
 
         assertThat(rows).as(query.weir()).hasSameSizeAs(expected);
@@ -121,7 +121,7 @@ class DuckDbTest {
       for (int round = 0; round < 40; round++) {
         Sql query = query(sql.fill(sql.pick(List.of("UPPER(site)", "(#i % 3)", "#b")), 1));
         Job job = Orders.job(query.weir());
-        Pipeline pipeline = new Pipeline(new Layout(job), random);
+        Pipeline pipeline = new Pipeline(new CompiledJob(job), random);
         List<List<String>> expected = orders.ask(query.duck());
         for (int window = 0; window < 4; window++) {
           var rows = rows(job, pipeline, orders, new Budget(rangeKeep, effort));

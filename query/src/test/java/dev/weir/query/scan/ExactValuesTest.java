@@ -3,7 +3,7 @@ package dev.weir.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Layout;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Result;
 import dev.weir.query.JobFile;
 import dev.weir.query.scan.Sale.Form;
@@ -105,7 +105,7 @@ class ExactValuesTest {
   }
 
   private static Result.Row row(String measure, List<Sale> sales, Budget budget) {
-    Layout layout = new Layout(JobFile.parse(JOB.formatted(measure)));
+    CompiledJob layout = new CompiledJob(JobFile.parse(JOB.formatted(measure)));
     List<Result.Row> rows =
         new Pipeline(layout, new Random(1))
             .window(sales, () -> budget).stream()

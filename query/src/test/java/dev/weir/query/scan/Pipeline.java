@@ -1,21 +1,21 @@
 package dev.weir.query.scan;
 
-import dev.weir.core.control.Plan;
-import dev.weir.core.control.Plans;
-import dev.weir.core.job.Layout;
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Cover;
 import dev.weir.core.merge.OutlierMemory;
-import dev.weir.core.merge.Planner;
+import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.SamplePlanner;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Reservoir;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Slice;
-import dev.weir.core.sample.Span;
+import dev.weir.core.sample.PpsReservoir;
 import dev.weir.query.Decoders;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,33 +38,34 @@ final class Pipeline {
   private static final int SHARDS = 3;
 
   /** A partial's input by partition, and what the scanner made of it. */
-  record Scanned(List<List<Block>> blocks, Scanner.Output output) {}
+  record Scanned(List<List<EventBatch>> blocks, BatchScanner.Output output) {}
 
-  private final Layout layout;
+  private final CompiledJob layout;
   private final Random random;
   private final long seed;
-  private final Scanner scanner;
-  private final List<Planner> planners;
+  private final BatchScanner scanner;
+  private final List<SamplePlanner> planners;
   private final List<Scanned> scanned = new ArrayList<>();
   private final long[] positions = new long[PARTITIONS];
-  private Plans plans;
+  private SamplePlans plans;
   private Budget budget;
   private long windowMs;
   private int readerRoom = AMPLE;
   private int mergerRoom = AMPLE;
 
-  Pipeline(Layout layout, Random random) {
+  Pipeline(CompiledJob layout, Random random) {
     this.layout = layout;
     this.random = random;
     seed = random.nextLong();
     scanner = newScanner();
-    planners = IntStream.range(0, SHARDS).mapToObj(shard -> new Planner(layout)).toList();
-    plans = new Plans(layout, SHARDS);
+    planners = IntStream.range(0, SHARDS).mapToObj(shard -> new SamplePlanner(layout)).toList();
+    plans = new SamplePlans(layout, SHARDS);
   }
 
-  Scanner newScanner() {
-    return new Scanner(
-        new Scanner.Setup(layout, Decoders.of(layout.job()), seed, SHARDS, (p, offset, why) -> {}));
+  BatchScanner newScanner() {
+    return new BatchScanner(
+        new BatchScanner.Setup(
+            layout, Decoders.of(layout.job()), seed, SHARDS, (p, offset, why) -> {}));
   }
 
   Pipeline withRoom(int inReader, int inMerger) {
@@ -79,81 +80,86 @@ final class Pipeline {
 
   /** The next window's result from each shard. */
   List<Result> window(List<? extends Written> sales, Supplier<Budget> budgets) {
-    windowMs += layout.job().windowMs();
+    windowMs += layout.job().windowLengthMs();
     int half = sales.size() / 2;
     List<Deque<Written>> left =
         List.of(
             new ArrayDeque<>(sales.subList(0, half)),
             new ArrayDeque<>(sales.subList(half, sales.size())));
-    List<Scanner.Output> outputs = new ArrayList<>();
+    List<BatchScanner.Output> outputs = new ArrayList<>();
     do {
       outputs.add(scan(left, outputs.isEmpty(), budgets));
     } while (!left.stream().allMatch(Deque::isEmpty));
     return IntStream.range(0, SHARDS).mapToObj(shard -> merge(shard, outputs)).toList();
   }
 
-  private Scanner.Output scan(List<Deque<Written>> left, boolean opens, Supplier<Budget> budgets) {
+  private BatchScanner.Output scan(
+      List<Deque<Written>> left, boolean opens, Supplier<Budget> budgets) {
     long[] from = positions.clone();
-    List<List<Block>> blocks = List.of(new ArrayList<>(), new ArrayList<>());
+    List<List<EventBatch>> blocks = List.of(new ArrayList<>(), new ArrayList<>());
     scanner.begin(windowMs, readerRoom, this::size);
     while (random.nextInt(24) > 0) {
       int partition = random.nextInt(PARTITIONS);
       Deque<Written> sales = left.get(partition);
       int length = Math.min(sales.size(), 1 + random.nextInt(40));
       if (length > 0) {
-        Block block =
+        EventBatch batch =
             new SaleBlock(
                 positions[partition], Stream.generate(sales::remove).limit(length).toList());
         budget = budgets.get();
-        read(partition, block);
-        blocks.get(partition).add(block);
-        positions[partition] = block.nextOffset();
+        read(partition, batch);
+        blocks.get(partition).add(batch);
+        positions[partition] = batch.nextOffset();
       }
     }
-    List<Span> spans =
+    List<OffsetSpan> spans =
         IntStream.range(0, PARTITIONS)
-            .mapToObj(p -> new Span(p, from[p], positions[p], opens, left.get(p).isEmpty(), false))
+            .mapToObj(
+                p -> new OffsetSpan(p, from[p], positions[p], opens, left.get(p).isEmpty(), false))
             .toList();
-    Scanner.Output output = scanner.finish(new Partial.Header(scanned.size(), 0, windowMs, spans));
+    BatchScanner.Output output =
+        scanner.finish(new Partial.Header(scanned.size(), 0, windowMs, spans));
     scanned.add(new Scanned(blocks, output));
     return output;
   }
 
-  private void read(int partition, Block block) {
+  private void read(int partition, EventBatch batch) {
     if (budget.keep() == 1) {
-      scanner.read(partition, block, budget.decodesAll());
+      scanner.read(partition, batch, budget.decodesAll());
       return;
     }
-    int read = (int) Math.ceil(budget.keep() * block.events());
-    long start = block.baseOffset() + random.nextInt(block.events());
-    long wrapped = start + read - block.events();
-    scanner.readInRange(partition, Slice.of(block, start, start + read), budget.decodesAll());
-    scanner.readInRange(partition, Slice.of(block, 0, wrapped), budget.decodesAll());
-    scanner.endRange(partition, block.baseOffset(), read, block.events() - read);
+    int read = (int) Math.ceil(budget.keep() * batch.events());
+    long start = batch.baseOffset() + random.nextInt(batch.events());
+    long wrapped = start + read - batch.events();
+    scanner.readInRange(partition, BatchSlice.of(batch, start, start + read), budget.decodesAll());
+    scanner.readInRange(partition, BatchSlice.of(batch, 0, wrapped), budget.decodesAll());
+    scanner.endRange(partition, batch.baseOffset(), read, batch.events() - read);
     if (random.nextBoolean()) {
       scanner.endBlock();
     }
   }
 
-  private void size(Reservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
+  private void size(
+      PpsReservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
     if (budget.effort() >= 1) {
       plans.size(reservoir, stratum, shard, channel, keyed);
     } else {
-      double capacity = budget.effort() * Plans.unplannedCapacity(layout);
+      double capacity = budget.effort() * SamplePlans.unplannedCapacity(layout);
       reservoir.resize((float) capacity, Float.POSITIVE_INFINITY);
     }
   }
 
-  private Result merge(int shard, List<Scanner.Output> outputs) {
+  private Result merge(int shard, List<BatchScanner.Output> outputs) {
     List<Partial> received =
         outputs.stream()
             .map(output -> Partial.parse(output.partials().get(shard).toBytes()).orElseThrow())
             .toList();
-    WindowSums sums = new WindowSums(layout, Cover.of(received), PARTITIONS, mergerRoom);
-    Planner planner = planners.get(shard);
+    WindowSums sums = new WindowSums(layout, PartialSelection.of(received), PARTITIONS, mergerRoom);
+    SamplePlanner planner = planners.get(shard);
     Result result =
-        Answering.result(layout, windowMs, shard, sums, planner.doubts(sums, OutlierMemory.EMPTY));
-    plans = plans.with(shard, Plan.parse(planner.learn(sums).toBytes()).orElseThrow());
+        ResultBuilder.result(
+            layout, windowMs, shard, sums, planner.priorEvidence(sums, OutlierMemory.EMPTY));
+    plans = plans.with(shard, SamplePlan.parse(planner.learn(sums).toBytes()).orElseThrow());
     return result;
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Layout;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Result;
 import dev.weir.query.JobFile;
 import dev.weir.query.scan.Sale.Form;
@@ -68,7 +68,8 @@ class PlainJobsTest {
 
     Bound total =
         total(
-            new Pipeline(new Layout(JobFile.parse(job)), random).window(dear, () -> Budget.EXACT));
+            new Pipeline(new CompiledJob(JobFile.parse(job)), random)
+                .window(dear, () -> Budget.EXACT));
 
     assertThat(price * events).isBetween((long) total.low(), (long) total.high());
     assertThat(total.isWithin(1e-6)).isTrue();
@@ -92,7 +93,7 @@ class PlainJobsTest {
   }
 
   private Pipeline pipeline(String setting, String measure) {
-    return new Pipeline(new Layout(JobFile.parse(JOB.formatted(setting, measure))), random);
+    return new Pipeline(new CompiledJob(JobFile.parse(JOB.formatted(setting, measure))), random);
   }
 
   private static Bound total(List<Result> results) {

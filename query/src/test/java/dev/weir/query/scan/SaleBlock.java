@@ -1,13 +1,13 @@
 package dev.weir.query.scan;
 
 import dev.weir.core.job.Decoder;
-import dev.weir.core.sample.Block;
+import dev.weir.core.sample.EventBatch;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 
 /** Some sales in one buffer, one hard against the next. Reading it allocates nothing. */
-final class SaleBlock implements Block, Block.Events {
+final class SaleBlock implements EventBatch, EventBatch.Events {
 
   private final long baseOffset;
   private final byte[] buffer;

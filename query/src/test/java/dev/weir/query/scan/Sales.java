@@ -1,6 +1,6 @@
 package dev.weir.query.scan;
 
-import dev.weir.core.job.Layout;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.query.JobFile;
 import java.util.Arrays;
 import java.util.List;
@@ -56,12 +56,12 @@ final class Sales {
 
   private Sales() {}
 
-  static Layout layout(int rowsPerStratum) {
-    return new Layout(JobFile.parse((JOB + BREAKDOWN).formatted(rowsPerStratum)));
+  static CompiledJob layout(int rowsPerStratum) {
+    return new CompiledJob(JobFile.parse((JOB + BREAKDOWN).formatted(rowsPerStratum)));
   }
 
-  static Layout layoutWithoutBreakdown() {
-    return new Layout(JobFile.parse(JOB.formatted(16)));
+  static CompiledJob layoutWithoutBreakdown() {
+    return new CompiledJob(JobFile.parse(JOB.formatted(16)));
   }
 
   /** For each group, its measures in the order of the SELECT; NaN where undefined. */

@@ -9,7 +9,7 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
-import dev.weir.core.job.Scale;
+import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,11 @@ class SqlQueryTest {
     Aggregate sum = new Aggregate(N, Condition.ALWAYS);
     assertThat(measure(expression))
         .isEqualTo(
-            new Measure("m", sum, Optional.of(Aggregate.count(Condition.ALWAYS)), Scale.of(scale)));
+            new Measure(
+                "m",
+                sum,
+                Optional.of(Aggregate.count(Condition.ALWAYS)),
+                RationalFactor.of(scale)));
   }
 
   /** The events are (a, 4), (b, 5), (it's, 6) and (null, null); each has a T or an F. */

@@ -1,10 +1,10 @@
 package dev.weir.lab.alternatives.merger;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
-import dev.weir.cli.local.LastWill;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.lab.bench.Spread;
+import dev.weir.cli.local.OnExitCommand;
+import dev.weir.lab.common.Quantiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -51,7 +51,7 @@ public final class MergersCommand implements Callable<Integer> {
       paramLabel = "DESIGN",
       defaultValue = "fencing,streams",
       description = "Fencing is Weir's. Classic, hasty and streams are settings of Kafka Streams.")
-  private List<Design> designs;
+  private List<MergerDesign> designs;
 
   @Option(names = "--stock", description = "Leave Kafka's settings as they come.")
   private boolean stock;
@@ -102,21 +102,23 @@ public final class MergersCommand implements Callable<Integer> {
   }
 
   private List<Outcome> compare(Path folder) throws InterruptedException, ExecutionException {
-    LastWill.toDelete(folder.resolve("kafka"));
+    OnExitCommand.toDelete(folder.resolve("kafka"));
     var cluster = LocalKafka.in(folder.resolve("kafka")).brokers(brokers).firstPort(port);
     if (!stock) {
-      Design.tune(cluster);
+      MergerDesign.tune(cluster);
     }
     ExecutorService threads = Executors.newCachedThreadPool();
     try (LocalKafka kafka = cluster.stock(stock).start()) {
-      Child generator = generate(kafka, folder);
-      Heat.Venue venue = new Heat.Venue(kafka.settings(), stock, readerCpus, folder);
+      ChildProcess generator = generate(kafka, folder);
+      FailoverTrial.Venue venue =
+          new FailoverTrial.Venue(kafka.settings(), stock, readerCpus, folder);
       // Starting and verifying are heavy, so nobody measures while another heat does either.
-      CyclicBarrier together = new CyclicBarrier(designs.size() * Heat.Fault.values().length);
+      CyclicBarrier together =
+          new CyclicBarrier(designs.size() * FailoverTrial.Fault.values().length);
       List<Future<Outcome>> heats = new ArrayList<>();
-      for (Design design : designs) {
-        for (Heat.Fault fault : Heat.Fault.values()) {
-          heats.add(threads.submit(() -> run(new Heat(design, fault, venue), together)));
+      for (MergerDesign design : designs) {
+        for (FailoverTrial.Fault fault : FailoverTrial.Fault.values()) {
+          heats.add(threads.submit(() -> run(new FailoverTrial(design, fault, venue), together)));
         }
       }
       List<Outcome> outcomes = new ArrayList<>();
@@ -130,9 +132,9 @@ public final class MergersCommand implements Callable<Integer> {
     }
   }
 
-  private Child generate(LocalKafka kafka, Path folder) {
-    return Child.start(
-        Home.weir(
+  private ChildProcess generate(LocalKafka kafka, Path folder) {
+    return ChildProcess.start(
+        InstallDirectory.weir(
             "generate",
             "--bootstrap=" + kafka.bootstrap(),
             "--scenario=steady",
@@ -144,12 +146,12 @@ public final class MergersCommand implements Callable<Integer> {
         folder.resolve("generate.log"));
   }
 
-  private Outcome run(Heat heat, CyclicBarrier together) throws Exception {
+  private Outcome run(FailoverTrial heat, CyclicBarrier together) throws Exception {
     try (heat) {
       together.await(5, TimeUnit.MINUTES);
       heat.rest(WARM_UP_WINDOWS);
       long startMs = System.currentTimeMillis();
-      Heat.Calm calm = heat.rest(calmWindows);
+      FailoverTrial.Calm calm = heat.rest(calmWindows);
       List<Long> worstMs = new ArrayList<>();
       for (int i = 0; i < faults; i++) {
         long phaseMs = phasesMs.get(i % phasesMs.size());
@@ -180,11 +182,11 @@ public final class MergersCommand implements Callable<Integer> {
   }
 
   private static long late(Collection<Long> delaysMs) {
-    return delaysMs.stream().filter(delayMs -> delayMs > Heat.DEADLINE_MS).count();
+    return delaysMs.stream().filter(delayMs -> delayMs > FailoverTrial.DEADLINE_MS).count();
   }
 
   private static String spread(List<Long> delaysMs) {
-    Spread spread = Spread.of(delaysMs, Long::doubleValue);
+    Quantiles spread = Quantiles.of(delaysMs, Long::doubleValue);
     return delaysMs.isEmpty() ? "-" : "%.0f / %.0f".formatted(spread.median(), spread.max());
   }
 }

@@ -2,13 +2,13 @@ package dev.weir.lab.alternatives.merger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.merge.ResultJson;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -54,10 +54,10 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
   record Output(int shard, Bytes value) {}
 
   private final String node;
-  private final Layout layout;
-  private final Charter charter;
-  private final Topics topics;
-  private final Ticker ticker;
+  private final CompiledJob layout;
+  private final JobManifest manifest;
+  private final TopicNames topics;
+  private final TickWriter ticker;
 
   private ProcessorContext<byte[], Output> context;
   private KeyValueStore<Long, byte[]> store;
@@ -66,23 +66,24 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
   private long nextTickMs;
   private boolean announced;
 
-  private ShardProcessor(String node, Layout layout, Charter charter, Ticker ticker) {
+  private ShardProcessor(String node, CompiledJob layout, JobManifest manifest, TickWriter ticker) {
     this.node = node;
     this.layout = layout;
-    this.charter = charter;
+    this.manifest = manifest;
     this.ticker = ticker;
-    topics = new Topics(layout.job().namespace());
+    topics = new TopicNames(layout.job().namespace());
   }
 
   @SuppressWarnings("removal") // A partitioner's only abstract method is the deprecated one.
-  static Topology topology(String node, Layout layout, Charter charter, Ticker ticker) {
-    Topics topics = new Topics(layout.job().namespace());
+  static Topology topology(
+      String node, CompiledJob layout, JobManifest manifest, TickWriter ticker) {
+    TopicNames topics = new TopicNames(layout.job().namespace());
     var bytes = Serdes.ByteArray();
     Topology topology =
         new Topology()
             .addSource("partials", bytes.deserializer(), bytes.deserializer(), topics.partials())
             .addProcessor(
-                MERGE, () -> new ShardProcessor(node, layout, charter, ticker), "partials")
+                MERGE, () -> new ShardProcessor(node, layout, manifest, ticker), "partials")
             .addStateStore(
                 Stores.keyValueStoreBuilder(
                     Stores.inMemoryKeyValueStore(STORE), Serdes.Long(), bytes),
@@ -112,8 +113,8 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
             layout,
             new Merger.Settings(shard, false, ROOM, MAX_BYTES),
             saved == null
-                ? Ledger.startingAt(charter.firstWindowMs())
-                : Ledger.parse(saved).orElseThrow(),
+                ? PublicationLedger.startingAt(manifest.firstWindowMs())
+                : PublicationLedger.parse(saved).orElseThrow(),
             ticker.inputPartitions(),
             ManagementFactory.getRuntimeMXBean().getStartTime()); // An heir is owed no grace.
     long nowMs = System.currentTimeMillis();
@@ -136,7 +137,7 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
   @Override
   public void process(Record<byte[], byte[]> record) {
     long nowMs = System.currentTimeMillis();
-    boolean isTick = Ticker.isTick(record.key());
+    boolean isTick = TickWriter.isTick(record.key());
     if (!isTick) {
       Partial.parse(record.value()).ifPresent(partial -> keep(partial, record.value(), nowMs));
     }
@@ -153,32 +154,32 @@ final class ShardProcessor implements Processor<byte[], byte[], byte[], ShardPro
   private void publish(long windowMs) {
     Merger.Draft draft = merger.draft(windowMs);
     // Streams allows no last look at the clock before it commits, so look after the slow part.
-    Decision decision = merger.decide(draft, System.currentTimeMillis());
+    MergeDecision decision = merger.decide(draft, System.currentTimeMillis());
     List<byte[]> results = render(draft, decision);
-    Decision latest = merger.decide(draft, System.currentTimeMillis());
+    MergeDecision latest = merger.decide(draft, System.currentTimeMillis());
     if (!latest.equals(decision)) {
       decision = latest;
       results = render(draft, decision);
     }
     results.forEach(result -> send(topics.results(), null, result));
-    send(topics.decisions(), Topics.resultKey(), decision.toBytes());
+    send(topics.decisions(), TopicNames.resultKey(), decision.toBytes());
     if (!announced) {
       announced = true;
       send(topics.ledger(), PUBLISHER_KEY.getBytes(UTF_8), node.getBytes(UTF_8));
     }
     // If the commit fails, Streams drops this task and starts it again from the store.
-    Ledger ledger = merger.ledgerWith(windowMs);
+    PublicationLedger ledger = merger.ledgerWith(windowMs);
     merger.settle(ledger, System.currentTimeMillis());
     save(ledger);
     send(topics.plan(), new byte[1], merger.plan().toBytes());
     context.commit();
   }
 
-  private List<byte[]> render(Merger.Draft draft, Decision decision) {
-    return ResultJson.records(layout.job(), charter.shards(), draft.result(), decision.late());
+  private List<byte[]> render(Merger.Draft draft, MergeDecision decision) {
+    return ResultJson.records(layout.job(), manifest.shards(), draft.result(), decision.late());
   }
 
-  private void save(Ledger ledger) {
+  private void save(PublicationLedger ledger) {
     store.put(LEDGER, ledger.toBytes());
     List<Long> spent = new ArrayList<>();
     try (var partials = store.range(0L, Math.max(0, ledger.resumeOffset() - 1))) {

@@ -1,12 +1,12 @@
 package dev.weir.lab.alternatives.merger;
 
 import dev.weir.cli.KafkaOptions;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
-import dev.weir.engine.Charter;
-import dev.weir.engine.Node;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.Topics;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.node.Node;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -75,11 +75,11 @@ public final class StreamsMergerCommand implements Callable<Integer> {
     Job job = JobFile.parse(jobText);
     KafkaSettings kafka = kafkaOptions.settings();
     String name = dataDir.toAbsolutePath().getFileName().toString();
-    Charter charter = found(kafka, jobText, name);
-    try (Ticker ticker = new Ticker(kafka, job);
+    JobManifest manifest = found(kafka, jobText, name);
+    try (TickWriter ticker = new TickWriter(kafka, job);
         KafkaStreams streams =
             new KafkaStreams(
-                ShardProcessor.topology(name, new Layout(job), charter, ticker),
+                ShardProcessor.topology(name, new CompiledJob(job), manifest, ticker),
                 settings(kafka, job))) {
       CountDownLatch failed = new CountDownLatch(1);
       streams.setUncaughtExceptionHandler(e -> StreamThreadExceptionResponse.REPLACE_THREAD);
@@ -97,13 +97,13 @@ public final class StreamsMergerCommand implements Callable<Integer> {
     }
   }
 
-  /** A node with no role makes the topics and agrees the charter. */
-  private static Charter found(KafkaSettings kafka, String jobText, String name) {
+  /** A node with no role makes the topics and agrees the manifest. */
+  private static JobManifest found(KafkaSettings kafka, String jobText, String name) {
     long seed = new SecureRandom().nextLong() >>> 11;
     var options =
         new Node.Options(kafka, jobText, name, Set.of(), 1, false, OptionalLong.empty(), seed);
     try (Node node = Node.start(options, new SimpleMeterRegistry(), excuse -> {})) {
-      return node.charter();
+      return node.manifest();
     }
   }
 
@@ -121,8 +121,8 @@ public final class StreamsMergerCommand implements Callable<Integer> {
     all.put("producer.linger.ms", 5);
     all.put("producer.compression.type", "lz4");
     all.put("producer.batch.size", 256 << 10);
-    all.put("producer.max.request.size", Topics.LARGEST_RECORD_BYTES);
-    all.put("topic.max.message.bytes", Topics.LARGEST_RECORD_BYTES);
+    all.put("producer.max.request.size", TopicNames.LARGEST_RECORD_BYTES);
+    all.put("topic.max.message.bytes", TopicNames.LARGEST_RECORD_BYTES);
     if (protocol.equals("classic")) {
       all.put("num.standby.replicas", 1);
       // The default assignor hands a shard back to a merger that returns: a second pause.

@@ -6,7 +6,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.lab.generate.InputTopic;
 import dev.weir.query.JobFile;
@@ -139,7 +139,7 @@ final class UniformShedder {
     boolean late = System.currentTimeMillis() > startMs + LENGTH_MS + LATE_AFTER_MS;
     producer.beginTransaction();
     for (var result : window.results(late)) {
-      producer.send(new ProducerRecord<>(results, Json.write(result)));
+      producer.send(new ProducerRecord<>(results, JsonRecords.write(result)));
     }
     producer.commitTransaction();
   }

@@ -23,12 +23,12 @@ public enum Goal {
   /** Memory is flat if the last third of a run has no more than this times the middle third. */
   private static final double FLAT = 1.1;
 
-  List<Finding> check(List<Logbook> runs) {
+  List<Finding> check(List<RunLog> runs) {
     return switch (this) {
       case SHEDS_HALF -> List.of(shedsHalf(runs));
       case NODE_FAULTS_ON_TIME -> List.of(onTime(runs), littleIsMissing(runs));
-      case NODE_FAULTS_COST_NO_ANSWER -> new StruckCloses(runs).costNoAnswer(onTime(runs));
-      case ON_TIME_AND_FINITE -> new StruckCloses(runs).onTimeAndFinite();
+      case NODE_FAULTS_COST_NO_ANSWER -> new FaultsAtCloseJudge(runs).costNoAnswer(onTime(runs));
+      case ON_TIME_AND_FINITE -> new FaultsAtCloseJudge(runs).onTimeAndFinite();
       case NO_WINDOW_SPOILED -> List.of(noWindowSpoiled(runs));
       case BROKER_FAULTS_COST_ONE_WINDOW -> List.of(costsOneWindow(runs));
       case STEADY -> runs.stream().flatMap(run -> steady(run).stream()).toList();
@@ -36,14 +36,15 @@ public enum Goal {
   }
 
   /** Windows that miss input are left out: what was lost was not shed. */
-  private static Finding shedsHalf(List<Logbook> runs) {
+  private static Finding shedsHalf(List<RunLog> runs) {
     List<String> slack = new ArrayList<>();
     List<String> shares = new ArrayList<>();
-    for (Logbook run : runs) {
-      List<Window> whole = run.burstWindows().stream().filter(w -> !w.missesInput()).toList();
+    for (RunLog run : runs) {
+      List<WindowOutcome> whole =
+          run.burstWindows().stream().filter(w -> !w.missesInput()).toList();
       double decoded =
-          (double) whole.stream().mapToLong(Window::eventsDecoded).sum()
-              / whole.stream().mapToLong(Window::events).sum();
+          (double) whole.stream().mapToLong(WindowOutcome::eventsDecoded).sum()
+              / whole.stream().mapToLong(WindowOutcome::events).sum();
       shares.add(
           "%.0f%% in %d windows, where a node used %.2f CPUs and was %s %.2f"
               .formatted(
@@ -60,15 +61,15 @@ public enum Goal {
         slack, "At least half of a burst's events are shed", String.join("; ", shares));
   }
 
-  private static Finding onTime(List<Logbook> runs) {
+  private static Finding onTime(List<RunLog> runs) {
     List<String> late = new ArrayList<>();
     int touched = 0;
-    for (Logbook run : runs) {
-      for (Strike strike : run.strikes()) {
-        List<Window> windows = run.chargedTo(strike);
+    for (RunLog run : runs) {
+      for (InjectedFault strike : run.strikes()) {
+        List<WindowOutcome> windows = run.chargedTo(strike);
         touched += windows.size();
         windows.stream()
-            .filter(Window::wasLate)
+            .filter(WindowOutcome::wasLate)
             .forEach(w -> late.add(blame(run, strike, List.of(w))));
       }
     }
@@ -79,12 +80,13 @@ public enum Goal {
         late);
   }
 
-  private static Finding littleIsMissing(List<Logbook> runs) {
+  private static Finding littleIsMissing(List<RunLog> runs) {
     List<String> breaches = new ArrayList<>();
     int flagged = 0;
-    for (Logbook run : runs) {
-      for (Strike strike : run.strikes()) {
-        List<Window> missing = run.chargedTo(strike).stream().filter(Window::missesInput).toList();
+    for (RunLog run : runs) {
+      for (InjectedFault strike : run.strikes()) {
+        List<WindowOutcome> missing =
+            run.chargedTo(strike).stream().filter(WindowOutcome::missesInput).toList();
         flagged += missing.size();
         if (missing.size() > 1
             || missing.stream().anyMatch(w -> w.endMs() - strike.startMs() >= EARLY_MS)) {
@@ -99,13 +101,16 @@ public enum Goal {
             .formatted(faults(runs) - breaches.size(), faults(runs), flagged));
   }
 
-  private static Finding noWindowSpoiled(List<Logbook> runs) {
-    List<Window> touched =
+  private static Finding noWindowSpoiled(List<RunLog> runs) {
+    List<WindowOutcome> touched =
         runs.stream()
             .flatMap(run -> run.strikes().stream().flatMap(s -> run.chargedTo(s).stream()))
             .toList();
     List<String> spoiled =
-        touched.stream().filter(w -> w.wasLate() || w.missesInput()).map(Window::toText).toList();
+        touched.stream()
+            .filter(w -> w.wasLate() || w.missesInput())
+            .map(WindowOutcome::toText)
+            .toList();
     return new Finding(
         "No window that a fault touches is late or misses input",
         !touched.isEmpty() && spoiled.isEmpty(),
@@ -113,15 +118,15 @@ public enum Goal {
             .formatted(
                 touched.size() - spoiled.size(),
                 touched.size(),
-                100 * StruckCloses.medianArm(touched.stream())),
+                100 * FaultsAtCloseJudge.medianArm(touched.stream())),
         spoiled);
   }
 
-  private static Finding costsOneWindow(List<Logbook> runs) {
+  private static Finding costsOneWindow(List<RunLog> runs) {
     List<String> breaches = new ArrayList<>();
-    for (Logbook run : runs) {
-      for (Strike strike : run.strikes()) {
-        List<Window> hurt =
+    for (RunLog run : runs) {
+      for (InjectedFault strike : run.strikes()) {
+        List<WindowOutcome> hurt =
             run.chargedTo(strike).stream().filter(w -> w.wasLate() || w.wasDegraded()).toList();
         if (hurt.size() > 1) {
           breaches.add(blame(run, strike, hurt));
@@ -134,20 +139,20 @@ public enum Goal {
         "%d of %d faults".formatted(faults(runs) - breaches.size(), faults(runs)));
   }
 
-  private static List<Finding> steady(Logbook run) {
+  private static List<Finding> steady(RunLog run) {
     List<String> rebalanced = new ArrayList<>();
     List<String> grown = new ArrayList<>();
     List<String> memory = new ArrayList<>();
     run.vitals().stream()
-        .collect(groupingBy(Logbook.Vitals::node, TreeMap::new, toList()))
+        .collect(groupingBy(RunLog.Vitals::node, TreeMap::new, toList()))
         .forEach(
             (node, vitals) -> {
               long more = vitals.get(vitals.size() - 1).assignments() - vitals.get(0).assignments();
               if (more != 0) {
                 rebalanced.add(node + " was given " + more + " new assignments");
               }
-              double[] heap = thirdsMb(vitals, Logbook.Vitals::liveHeapBytes);
-              double[] resident = thirdsMb(vitals, Logbook.Vitals::residentBytes);
+              double[] heap = thirdsMb(vitals, RunLog.Vitals::liveHeapBytes);
+              double[] resident = thirdsMb(vitals, RunLog.Vitals::residentBytes);
               String text =
                   "heap %.0f to %.0f MB, resident %.0f to %.0f MB"
                       .formatted(heap[0], heap[1], resident[0], resident[1]);
@@ -156,18 +161,21 @@ public enum Goal {
                 grown.add(node + ": " + text);
               }
             });
-    List<Window> warm = run.warmWindows();
+    List<WindowOutcome> warm = run.warmWindows();
     return List.of(
         Finding.unless(rebalanced, "With no fault there is no rebalance", warm.size() + " windows"),
         Finding.unless(
-            warm.stream().filter(w -> w.wasLate() || w.missesInput()).map(Window::toText).toList(),
+            warm.stream()
+                .filter(w -> w.wasLate() || w.missesInput())
+                .map(WindowOutcome::toText)
+                .toList(),
             "With no fault no window is late or misses input",
-            "slowest " + warm.stream().mapToLong(Window::delayMs).max().orElse(0) + " ms"),
+            "slowest " + warm.stream().mapToLong(WindowOutcome::delayMs).max().orElse(0) + " ms"),
         Finding.unless(grown, "With no fault memory is flat", String.join("; ", memory)));
   }
 
   /** The means over the middle third and over the last. The first is for warming up. */
-  private static double[] thirdsMb(List<Logbook.Vitals> all, ToLongFunction<Logbook.Vitals> bytes) {
+  private static double[] thirdsMb(List<RunLog.Vitals> all, ToLongFunction<RunLog.Vitals> bytes) {
     int third = all.size() / 3;
     double[] means = new double[2];
     for (int i = 0; i < 2; i++) {
@@ -179,12 +187,13 @@ public enum Goal {
     return means;
   }
 
-  private static int faults(List<Logbook> runs) {
+  private static int faults(List<RunLog> runs) {
     return runs.stream().mapToInt(run -> run.strikes().size()).sum();
   }
 
-  static String blame(Logbook run, Strike strike, List<Window> windows) {
+  static String blame(RunLog run, InjectedFault strike, List<WindowOutcome> windows) {
     return "%s: %s after %s"
-        .formatted(run.name(), windows.stream().map(Window::toText).toList(), strike.toText());
+        .formatted(
+            run.name(), windows.stream().map(WindowOutcome::toText).toList(), strike.toText());
   }
 }

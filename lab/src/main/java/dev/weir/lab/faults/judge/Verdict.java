@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.judge;
 
-import dev.weir.lab.verify.audit.Breach;
+import dev.weir.lab.verify.audit.ContractBreach;
 import dev.weir.lab.verify.audit.Report;
 import dev.weir.lab.verify.truth.AckTally;
 import java.io.PrintWriter;
@@ -19,19 +19,19 @@ public final class Verdict {
   /** The promise about recounts comes after the four about results. */
   private static final int RECOUNTS = 5;
 
-  private final List<Logbook> runs;
+  private final List<RunLog> runs;
   private final List<Finding> findings = new ArrayList<>();
 
-  public Verdict(List<Logbook> runs) {
+  public Verdict(List<RunLog> runs) {
     this.runs = runs;
     findings.addAll(List.of(fired(), bounds()));
-    if (!runs.stream().allMatch(Logbook::hadOperator)) {
+    if (!runs.stream().allMatch(RunLog::hadOperator)) {
       findings.add(saved());
     }
     findings.addAll(List.of(replayed(), once(), flagged(), recounted(), caughtUp(), survived()));
     findings.addAll(List.of(streamed(), fresh(), totalled()));
     for (Goal goal : Goal.values()) {
-      List<Logbook> aiming =
+      List<RunLog> aiming =
           runs.stream().filter(run -> run.setup().goals().contains(goal)).toList();
       if (!aiming.isEmpty()) {
         findings.addAll(goal.check(aiming));
@@ -48,16 +48,16 @@ public final class Verdict {
   }
 
   private Finding fired() {
-    long faults = all(Logbook::strikes).count();
+    long faults = all(RunLog::strikes).count();
     return Finding.unless(
-        cases(run -> run.strikes().stream().filter(s -> !s.fired()).map(Strike::toText)),
+        cases(run -> run.strikes().stream().filter(s -> !s.fired()).map(InjectedFault::toText)),
         "Every fault fired",
         "%d faults over %d windows in %d runs".formatted(faults, windows(w -> true), runs.size()));
   }
 
   private Finding bounds() {
     List<Report.Slice> slices =
-        all(Logbook::coverage)
+        all(RunLog::coverage)
             .filter(s -> s.measure().equals("all") && s.answers().equals("all"))
             .toList();
     long count = slices.stream().mapToLong(Report.Slice::count).sum();
@@ -69,7 +69,7 @@ public final class Verdict {
   }
 
   private Finding saved() {
-    AckTally acks = runs.stream().map(Logbook::acks).reduce(AckTally.NONE, AckTally::plus);
+    AckTally acks = runs.stream().map(RunLog::acks).reduce(AckTally.NONE, AckTally::plus);
     List<String> breaches = new ArrayList<>(breaches(2));
     if (acks.saved() == 0 || acks.expired() > 0) {
       breaches.add("Some acknowledgements went unchecked: " + acks);
@@ -82,12 +82,13 @@ public final class Verdict {
 
   private Finding replayed() {
     return Finding.unless(
-        windowCases(w -> w.replayed() == Replayed.DIFFERENT || w.replayed() == Replayed.ABSENT),
+        windowCases(
+            w -> w.replayed() == ReplayOutcome.DIFFERENT || w.replayed() == ReplayOutcome.ABSENT),
         "2. Replay gives the same bytes",
         "%d windows; %d more had their input deleted"
             .formatted(
-                windows(w -> w.replayed() == Replayed.SAME),
-                windows(w -> w.replayed() == Replayed.INPUT_DELETED)));
+                windows(w -> w.replayed() == ReplayOutcome.SAME),
+                windows(w -> w.replayed() == ReplayOutcome.INPUT_DELETED)));
   }
 
   private Finding once() {
@@ -99,23 +100,23 @@ public final class Verdict {
             run ->
                 run.windows().stream()
                     .filter(w -> run.skewedABroker() && w.wasLateUnmarked())
-                    .map(Window::toText)));
+                    .map(WindowOutcome::toText)));
     return Finding.unless(
         breaches,
         "3. One final result for each window, by the deadline or marked late",
         "%d late, of which %d were delayed unmarked inside the commit and %d on the way to the client"
             .formatted(
-                windows(Window::wasLate),
+                windows(WindowOutcome::wasLate),
                 windows(
                     w ->
                         w.wasLateUnmarked()
                             && w.committedMs() != null
-                            && w.committedMs() > Logbook.DEADLINE_MS),
+                            && w.committedMs() > RunLog.DEADLINE_MS),
                 windows(
                     w ->
                         w.wasLateUnmarked()
                             && w.committedMs() != null
-                            && w.committedMs() <= Logbook.DEADLINE_MS)));
+                            && w.committedMs() <= RunLog.DEADLINE_MS)));
   }
 
   private Finding flagged() {
@@ -123,7 +124,7 @@ public final class Verdict {
         breaches(4),
         "4. Lost input or a missed target widens the bound and flags it",
         "%d windows flagged, %d of them for missing input"
-            .formatted(windows(Window::wasDegraded), windows(Window::missesInput)));
+            .formatted(windows(WindowOutcome::wasDegraded), windows(WindowOutcome::missesInput)));
   }
 
   private Finding recounted() {
@@ -142,7 +143,7 @@ public final class Verdict {
                     .filter(a -> a.answeredEndMs() < a.knownEndMs())
                     .map(Object::toString)),
         "A node that returns catches up before it answers",
-        all(Logbook::firstAnswers).count() + " first answers");
+        all(RunLog::firstAnswers).count() + " first answers");
   }
 
   private Finding streamed() {
@@ -150,7 +151,7 @@ public final class Verdict {
         cases(run -> run.served().streamBreaches(run.windows())),
         "A stream gives each window once, as on the topic, and late if it was committed late",
         "%d windows over %d connections"
-            .formatted(served(s -> s.stream().size()), served(Served::connections)));
+            .formatted(served(s -> s.stream().size()), served(GatewayResponses::connections)));
   }
 
   private Finding fresh() {
@@ -171,8 +172,8 @@ public final class Verdict {
                 served(s -> s.totals().bounded())));
   }
 
-  private long served(ToLongFunction<Served> count) {
-    return runs.stream().map(Logbook::served).mapToLong(count).sum();
+  private long served(ToLongFunction<GatewayResponses> count) {
+    return runs.stream().map(RunLog::served).mapToLong(count).sum();
   }
 
   private Finding survived() {
@@ -181,8 +182,8 @@ public final class Verdict {
         cases(
             run ->
                 run.strikes().stream()
-                    .filter(s -> s.backMs() == Strike.NEVER)
-                    .map(Strike::toText)));
+                    .filter(s -> s.backMs() == InjectedFault.NEVER)
+                    .map(InjectedFault::toText)));
     return Finding.unless(
         breaches,
         "No process ends by itself, and every victim comes back",
@@ -194,11 +195,11 @@ public final class Verdict {
         run ->
             run.violations().stream()
                 .filter(violation -> promiseOf(violation.breach()) == promise)
-                .filter(v -> v.breach() != Breach.UNMARKED_LATE || !run.skewedABroker())
+                .filter(v -> v.breach() != ContractBreach.UNMARKED_LATE || !run.skewedABroker())
                 .map(v -> "%s %d times: %s".formatted(v.breach(), v.count(), v.examples())));
   }
 
-  private static int promiseOf(Breach breach) {
+  private static int promiseOf(ContractBreach breach) {
     return switch (breach) {
       case WRONG_RECOUNT, REPEATED_RECOUNT, LOST_RECOUNT -> RECOUNTS;
       case LOST_EVENT -> 2;
@@ -223,19 +224,19 @@ public final class Verdict {
     };
   }
 
-  private <T> Stream<T> all(Function<Logbook, List<T>> part) {
+  private <T> Stream<T> all(Function<RunLog, List<T>> part) {
     return runs.stream().flatMap(run -> part.apply(run).stream());
   }
 
-  private long windows(Predicate<Window> test) {
-    return all(Logbook::windows).filter(test).count();
+  private long windows(Predicate<WindowOutcome> test) {
+    return all(RunLog::windows).filter(test).count();
   }
 
-  private List<String> windowCases(Predicate<Window> test) {
-    return cases(run -> run.windows().stream().filter(test).map(Window::toText));
+  private List<String> windowCases(Predicate<WindowOutcome> test) {
+    return cases(run -> run.windows().stream().filter(test).map(WindowOutcome::toText));
   }
 
-  private List<String> cases(Function<Logbook, Stream<String>> ofRun) {
+  private List<String> cases(Function<RunLog, Stream<String>> ofRun) {
     return runs.stream()
         .flatMap(run -> ofRun.apply(run).map(text -> run.name() + ": " + text))
         .toList();
@@ -243,9 +244,9 @@ public final class Verdict {
 
   public void print(PrintWriter out) {
     out.println();
-    EffectTable.print(runs, out);
+    FaultEffectTable.print(runs, out);
     out.println();
-    for (Logbook run : runs) {
+    for (RunLog run : runs) {
       out.printf(
           "%s: a node used %.2f CPUs on average; %.0f%% of the machine's CPU time was stolen%n",
           run.name(), run.cpusUsedIn(run.warmWindows()), 100 * run.stolenShare());

@@ -1,7 +1,7 @@
 package dev.weir.lab.faults.rig;
 
 import dev.weir.lab.bench.CpuQuota;
-import dev.weir.lab.faults.judge.Logbook.CpuUse;
+import dev.weir.lab.faults.judge.RunLog.CpuUse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +30,7 @@ public final class CpuMeter {
   }
 
   private final List<Host> nodes;
-  private final Rig.Spec spec;
+  private final TestCluster.Spec spec;
   private final Map<Host, Reading> readings = new HashMap<>();
   private final List<CpuUse> uses = new ArrayList<>();
   private final Ticks ticksAtStart = Ticks.read();
@@ -39,7 +39,7 @@ public final class CpuMeter {
   private long peakMs = Long.MAX_VALUE / 2;
   private boolean heldAll;
 
-  public CpuMeter(List<Host> nodes, Rig.Spec spec) {
+  public CpuMeter(List<Host> nodes, TestCluster.Spec spec) {
     this.nodes = nodes;
     this.spec = spec;
     heldAll = spec.quota();

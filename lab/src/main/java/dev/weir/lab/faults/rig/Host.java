@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.rig;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,10 +20,11 @@ public final class Host {
   private static final Duration STOP_GRACE = Duration.ofSeconds(30);
 
   /** What sets a host apart from the rest of the machine. */
-  public record Fittings(Optional<Link> link, Optional<FakeClock> clock) {
+  public record Fittings(Optional<NetworkLink> link, Optional<FakeClock> clock) {
 
     List<String> prefix() {
-      return Stream.concat(link.map(Link::prefix).stream(), clock.map(FakeClock::prefix).stream())
+      return Stream.concat(
+              link.map(NetworkLink::prefix).stream(), clock.map(FakeClock::prefix).stream())
           .flatMap(List::stream)
           .toList();
     }
@@ -33,9 +34,9 @@ public final class Host {
   private final boolean isBroker;
   private final Path dataDir;
   private final Fittings fittings;
-  private final Supplier<Child> launcher;
+  private final Supplier<ChildProcess> launcher;
   private final Consumer<String> crashes;
-  private volatile Child process;
+  private volatile ChildProcess process;
   private volatile int loggedBeforeStart;
   private volatile boolean mayEnd;
 
@@ -44,7 +45,7 @@ public final class Host {
       boolean isBroker,
       Path dataDir,
       Fittings fittings,
-      Supplier<Child> launcher,
+      Supplier<ChildProcess> launcher,
       Consumer<String> crashes) {
     this.name = name;
     this.isBroker = isBroker;
@@ -62,7 +63,7 @@ public final class Host {
     return isBroker;
   }
 
-  public Link link() {
+  public NetworkLink link() {
     return fittings.link().orElseThrow();
   }
 
@@ -136,7 +137,7 @@ public final class Host {
 
   /** Has a broker that is not running lose its copy of a partition from an offset on. */
   public void cutLog(TopicPartition partition, long offset) {
-    LogFiles.cutAt(dataDir.resolve(partition.toString()), offset);
+    LogFileCorrupter.cutAt(dataDir.resolve(partition.toString()), offset);
   }
 
   /**

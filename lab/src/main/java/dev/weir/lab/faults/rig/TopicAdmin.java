@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.rig;
 
-import static dev.weir.engine.kafka.Replies.await;
+import static dev.weir.engine.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.engine.kafka.KafkaSettings;

@@ -1,15 +1,15 @@
 package dev.weir.lab.faults.slowness;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
-import dev.weir.cli.local.LastWill;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.cli.local.OnExitCommand;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.Charter;
-import dev.weir.engine.kafka.Topics;
-import dev.weir.lab.bench.Cores;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.lab.bench.CoreSet;
+import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.Host;
-import dev.weir.lab.faults.rig.Rig;
-import dev.weir.lab.faults.rig.Roles;
+import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.lab.firehose.Judge;
@@ -52,14 +52,14 @@ final class Cluster implements AutoCloseable {
   private final Path folder;
   private final Path kafkaFolder;
   private final Consumer<String> say;
-  private final Rig rig;
-  private final Topics topics = new Topics(NAMESPACE);
-  private final List<Child> pumps = new ArrayList<>();
+  private final TestCluster rig;
+  private final TopicNames topics = new TopicNames(NAMESPACE);
+  private final List<ChildProcess> pumps = new ArrayList<>();
   private final List<WindowReport> reports = new CopyOnWriteArrayList<>();
   private final List<String> problems = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor();
 
-  private Roles roles;
+  private CurrentRoles roles;
   private Judge judge;
   private Future<?> watching;
   private volatile List<String> strays = List.of();
@@ -73,11 +73,11 @@ final class Cluster implements AutoCloseable {
     seating = options.seating();
     checkRoom();
     kafkaFolder = Files.createTempDirectory(options.logDir, "weir-slowness");
-    LastWill.toDelete(kafkaFolder);
+    OnExitCommand.toDelete(kafkaFolder);
     String shards = options.shards == null ? "" : "shards: " + options.shards + "\n";
     String job = JobFile.defaultText() + "\nrecounts: off\n" + shards;
-    Rig.Spec spec =
-        new Rig.Spec(
+    TestCluster.Spec spec =
+        new TestCluster.Spec(
             folder,
             Files.writeString(folder.resolve("job.yaml"), job),
             seating.readers().count() + seating.mergers().count(),
@@ -90,7 +90,9 @@ final class Cluster implements AutoCloseable {
             /* fakeClocks= */ false,
             Map.of("log.retention.check.interval.ms", "1000"));
     List<String> brokerFlags = List.of("-Xms1g", "-Xmx1g", "-Xmn512m", "-XX:+UseParallelGC");
-    rig = new Rig(spec, new Rig.Placement(options.brokers, kafkaFolder, brokerFlags, this::seat));
+    rig =
+        new TestCluster(
+            spec, new TestCluster.Placement(options.brokers, kafkaFolder, brokerFlags, this::seat));
   }
 
   /** Kafka deletes whole segments, each a quarter of the retention, and a few seconds late. */
@@ -121,15 +123,16 @@ final class Cluster implements AutoCloseable {
             .formatted(seating.readers(), seating.mergers(), options.brokers, seating.kafka()));
     seating.kafka().confine(ProcessHandle.current().pid()); // Brokers and pumps inherit this.
     rig.startBrokers();
-    Child maker = Child.start(firehose("topic"), folder.resolve("topic.log"));
+    ChildProcess maker = ChildProcess.start(firehose("topic"), folder.resolve("topic.log"));
     if (maker.awaitExit(PATIENCE) != 0) {
       throw new SetupException("Cannot make the input topic:\n" + maker.lastLines(10));
     }
     nodes().forEach(Host::start);
-    if (!Wait.until(PATIENCE, () -> Charter.read(rig.kafka(), topics).isPresent())) {
+    if (!Wait.until(PATIENCE, () -> JobManifest.read(rig.kafka(), topics).isPresent())) {
       throw new SetupException("No node began the job. Their logs are in " + folder);
     }
-    roles = new Roles(rig, topics, Charter.read(rig.kafka(), topics).orElseThrow().shards());
+    roles =
+        new CurrentRoles(rig, topics, JobManifest.read(rig.kafka(), topics).orElseThrow().shards());
     if (!awaitBack(nodes(), 0)) {
       throw new SetupException("Not every node was given work. Their logs are in " + folder);
     }
@@ -147,14 +150,14 @@ final class Cluster implements AutoCloseable {
       List<String> command = new ArrayList<>(brokers().get(id).link().prefix());
       command.addAll(firehose("pump"));
       command.addAll(List.of("--broker=" + id, "--start=" + startSeconds));
-      pumps.add(Child.start(command, folder.resolve("pump-" + id + ".log")));
+      pumps.add(ChildProcess.start(command, folder.resolve("pump-" + id + ".log")));
     }
     judge = new Judge(rig.kafka(), INPUT, List.of(NAMESPACE), options.brokers);
     watching = watcher.scheduleWithFixedDelay(this::watch, 0, 200, TimeUnit.MILLISECONDS);
   }
 
   private List<String> firehose(String command) {
-    return Home.weir(
+    return InstallDirectory.weir(
         "firehose",
         command,
         "--bootstrap=" + rig.kafka().bootstrap(),
@@ -192,7 +195,7 @@ final class Cluster implements AutoCloseable {
     return rig.brokers();
   }
 
-  Cores coreOf(Host node) {
+  CoreSet coreOf(Host node) {
     return seating.ofNode(nodes().indexOf(node));
   }
 
@@ -263,7 +266,7 @@ final class Cluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     watcher.shutdownNow();
-    pumps.forEach(Child::kill);
+    pumps.forEach(ChildProcess::kill);
     if (judge != null) {
       judge.close();
     }

@@ -1,8 +1,8 @@
 package dev.weir.lab.faults.slowness;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.lab.bench.Cores;
-import dev.weir.lab.firehose.Keying;
+import dev.weir.lab.bench.CoreSet;
+import dev.weir.lab.firehose.KeyDistribution;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -22,10 +22,10 @@ final class ClusterOptions {
   private static final int FEWEST_KAFKA_CORES = 4;
 
   /** Where each process may run. There is a reader or a merger for each of their cores. */
-  record Seating(Cores readers, Cores mergers, Cores kafka) {
+  record Seating(CoreSet readers, CoreSet mergers, CoreSet kafka) {
 
     /** The core of the node with a number. Readers come first. */
-    Cores ofNode(int number) {
+    CoreSet ofNode(int number) {
       return number < readers.count()
           ? readers.skip(number).first(1)
           : mergers.skip(number - readers.count()).first(1);
@@ -36,7 +36,7 @@ final class ClusterOptions {
   long seed = 1;
 
   @Option(names = "--keys", description = "One of: ${COMPLETION-CANDIDATES}. Default: spread.")
-  Keying keys = Keying.SPREAD;
+  KeyDistribution keys = KeyDistribution.SPREAD;
 
   @Option(
       names = "--peak",
@@ -97,16 +97,16 @@ final class ClusterOptions {
   Path logDir = Path.of("/dev/shm");
 
   Seating seating() {
-    Cores free = Cores.allowed();
-    Cores readers = readerCores != null ? Cores.parse(readerCores) : take(READERS, free);
+    CoreSet free = CoreSet.allowed();
+    CoreSet readers = readerCores != null ? CoreSet.parse(readerCores) : take(READERS, free);
     free = without(free, readers);
-    Cores mergers = mergerCores != null ? Cores.parse(mergerCores) : take(MERGERS, free);
+    CoreSet mergers = mergerCores != null ? CoreSet.parse(mergerCores) : take(MERGERS, free);
     free = without(free, mergers);
     if (free.count() < FEWEST_KAFKA_CORES) {
-      free = new Cores(Stream.concat(mergers.ids().stream(), free.ids().stream()).toList());
+      free = new CoreSet(Stream.concat(mergers.ids().stream(), free.ids().stream()).toList());
     }
-    Cores kafka = kafkaCores != null ? Cores.parse(kafkaCores) : free;
-    for (Cores others : List.of(mergers, kafka)) {
+    CoreSet kafka = kafkaCores != null ? CoreSet.parse(kafkaCores) : free;
+    for (CoreSet others : List.of(mergers, kafka)) {
       if (!Collections.disjoint(readers.ids(), others.ids())) {
         throw new SetupException("Readers need whole cores. Give no other process any of theirs.");
       }
@@ -114,14 +114,14 @@ final class ClusterOptions {
     return new Seating(readers, mergers, kafka);
   }
 
-  private static Cores take(int count, Cores free) {
+  private static CoreSet take(int count, CoreSet free) {
     if (free.count() < count) {
       throw new SetupException("This needs eight cores, or --reader-cores and --merger-cores.");
     }
     return free.first(count);
   }
 
-  private static Cores without(Cores all, Cores taken) {
-    return new Cores(all.ids().stream().filter(id -> !taken.ids().contains(id)).toList());
+  private static CoreSet without(CoreSet all, CoreSet taken) {
+    return new CoreSet(all.ids().stream().filter(id -> !taken.ids().contains(id)).toList());
   }
 }

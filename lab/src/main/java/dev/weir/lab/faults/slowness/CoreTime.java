@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.slowness;
 
-import dev.weir.lab.bench.Cores;
+import dev.weir.lab.bench.CoreSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +17,7 @@ record CoreTime(long all, long idle, long stolen) {
   private static final int WAITING_FOR_DISK = 4;
   private static final int STOLEN = 7;
 
-  static CoreTime of(Cores cores) throws IOException {
+  static CoreTime of(CoreSet cores) throws IOException {
     long[] ticks = new long[STOLEN + 1];
     for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
       if (cores.ids().stream().anyMatch(id -> line.startsWith("cpu" + id + " "))) {

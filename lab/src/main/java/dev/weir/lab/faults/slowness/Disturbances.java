@@ -2,11 +2,11 @@ package dev.weir.lab.faults.slowness;
 
 import static dev.weir.lab.firehose.WindowReport.WINDOW_MS;
 
-import dev.weir.cli.local.Child;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.lab.faults.rig.Host;
-import dev.weir.lab.faults.rig.Link;
+import dev.weir.lab.faults.rig.NetworkLink;
 import dev.weir.lab.faults.rig.Wait;
-import dev.weir.lab.faults.slowness.Episode.Kind;
+import dev.weir.lab.faults.slowness.DisturbanceEpisode.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +46,7 @@ final class Disturbances {
   }
 
   /** Disturbs a random node. Kinds are dealt from a shuffled deck, so each is as frequent. */
-  Episode oneNode() {
+  DisturbanceEpisode oneNode() {
     if (deck.isEmpty()) {
       Stream.of(Kind.values()).filter(k -> k.experiment == Experiment.NODES).forEach(deck::add);
       Collections.shuffle(deck, dice);
@@ -54,7 +54,7 @@ final class Disturbances {
     Kind kind = deck.remove(0);
     Host victim = cluster.nodes().get(dice.nextInt(cluster.nodes().size()));
     long startMs = nearClose();
-    Link.Bytes perWindow = bytesInWindowBefore(startMs, victim);
+    NetworkLink.Bytes perWindow = bytesInWindowBefore(startMs, victim);
     String who = cluster.describe(victim);
     startMs = System.currentTimeMillis();
     Evidence evidence =
@@ -69,7 +69,7 @@ final class Disturbances {
     return ended(kind, startMs, List.of(victim), who, evidence);
   }
 
-  Episode tenthOfNodes() {
+  DisturbanceEpisode tenthOfNodes() {
     List<Host> nodes = new ArrayList<>(cluster.nodes());
     Collections.shuffle(nodes, dice);
     List<Host> victims = nodes.subList(0, Math.max(2, (nodes.size() + 9) / 10));
@@ -78,7 +78,7 @@ final class Disturbances {
     return ended(Kind.TENTH_KILLED, System.currentTimeMillis(), victims, who, kill(victims));
   }
 
-  Episode rollingRestart() {
+  DisturbanceEpisode rollingRestart() {
     Wait.untilTime(afterQuietWindow());
     long startMs = System.currentTimeMillis();
     int restarted = 0;
@@ -95,7 +95,7 @@ final class Disturbances {
   }
 
   /** Caps what a broker sends at half of what it sent in the last ten seconds. */
-  Episode slowBroker() {
+  DisturbanceEpisode slowBroker() {
     Host broker = cluster.brokers().get(dice.nextInt(cluster.brokers().size()));
     long dueMs = afterQuietWindow() + dice.nextLong(WINDOW_MS - 2000);
     double asked = megabits(bytesInWindowBefore(dueMs, broker).sent(), WINDOW_MS);
@@ -124,13 +124,13 @@ final class Disturbances {
   private Evidence crowd(Host victim) {
     long holdMs = dice.nextLong(3000, 8001);
     List<String> spin = cluster.coreOf(victim).pin(List.of("sh", "-c", "while :; do :; done"));
-    List<Child> neighbours =
-        Stream.generate(() -> Child.start(spin, cluster.folder().resolve("neighbours.log")))
+    List<ChildProcess> neighbours =
+        Stream.generate(() -> ChildProcess.start(spin, cluster.folder().resolve("neighbours.log")))
             .limit(dice.nextInt(1, 4))
             .toList();
     Wait.millis(holdMs);
     long takenMs = neighbours.stream().mapToLong(Disturbances::cpuMs).sum();
-    neighbours.forEach(Child::kill);
+    neighbours.forEach(ChildProcess::kill);
     return new Evidence(
         takenMs > holdMs / 5,
         "%d neighbours took %d of %d ms on its core",
@@ -139,7 +139,7 @@ final class Disturbances {
         holdMs);
   }
 
-  private static long cpuMs(Child child) {
+  private static long cpuMs(ChildProcess child) {
     return ProcessHandle.of(child.pid())
         .flatMap(process -> process.info().totalCpuDuration())
         .orElse(Duration.ZERO)
@@ -179,11 +179,13 @@ final class Disturbances {
         holdMs);
   }
 
-  private Episode ended(Kind kind, long startMs, List<Host> victims, String who, Evidence seen) {
+  private DisturbanceEpisode ended(
+      Kind kind, long startMs, List<Host> victims, String who, Evidence seen) {
     cluster.awaitBack(victims, System.currentTimeMillis());
     long endMs = System.currentTimeMillis();
     String evidence = who + ", " + seen.text();
-    return new Episode(kind, startMs, endMs, seen.fired(), evidence, cluster.readers().size());
+    return new DisturbanceEpisode(
+        kind, startMs, endMs, seen.fired(), evidence, cluster.readers().size());
   }
 
   /** The deadline of the first window that starts from now on. */
@@ -198,12 +200,13 @@ final class Disturbances {
   }
 
   /** Waits until a time, and says what crossed a host's link in the ten seconds before it. */
-  private static Link.Bytes bytesInWindowBefore(long timeMs, Host host) {
+  private static NetworkLink.Bytes bytesInWindowBefore(long timeMs, Host host) {
     Wait.untilTime(timeMs - WINDOW_MS);
-    Link.Bytes before = host.link().bytes();
+    NetworkLink.Bytes before = host.link().bytes();
     Wait.untilTime(timeMs);
-    Link.Bytes after = host.link().bytes();
-    return new Link.Bytes(after.sent() - before.sent(), after.received() - before.received());
+    NetworkLink.Bytes after = host.link().bytes();
+    return new NetworkLink.Bytes(
+        after.sent() - before.sent(), after.received() - before.received());
   }
 
   private static double megabits(long bytes, long inMs) {

@@ -1,9 +1,9 @@
 package dev.weir.lab.faults.slowness;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.Json;
-import dev.weir.lab.faults.rig.Link;
-import dev.weir.lab.faults.rig.Namespace;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.lab.faults.rig.NetworkLink;
+import dev.weir.lab.faults.rig.NetworkNamespace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,23 +77,23 @@ public final class SlownessCommand implements Callable<Integer> {
           "Disturbances that must have fired. Default: 200 with --judge, else nine tenths of those asked for.")
   private Integer atLeast;
 
-  @Option(names = Namespace.FLAG, hidden = true)
+  @Option(names = NetworkNamespace.FLAG, hidden = true)
   private boolean inNamespace;
 
-  private final List<Episode> episodes = new ArrayList<>();
+  private final List<DisturbanceEpisode> episodes = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<Run> runs = new ArrayList<>();
+    List<RunRecord> runs = new ArrayList<>();
     for (Path file : runFiles) {
-      runs.add(Json.read(Files.readAllBytes(file), Run.class));
+      runs.add(JsonRecords.read(Files.readAllBytes(file), RunRecord.class));
     }
     int fewest = runs.isEmpty() ? (int) Math.ceil(0.9 * disturbances) : POOLED_DISTURBANCES;
     if (runs.isEmpty() && !inNamespace) {
-      if (!Link.canShape()) {
+      if (!NetworkLink.canShape()) {
         throw new SetupException("This needs Linux, root, and iproute2's ip and tc on the PATH.");
       }
-      return Namespace.runAgain(spec.root().commandLine().getParseResult().originalArgs());
+      return NetworkNamespace.runAgain(spec.root().commandLine().getParseResult().originalArgs());
     } else if (runs.isEmpty()) {
       runs.add(run());
     }
@@ -102,7 +102,7 @@ public final class SlownessCommand implements Callable<Integer> {
     return verdict.passed() ? 0 : 1;
   }
 
-  private Run run() throws IOException, InterruptedException {
+  private RunRecord run() throws IOException, InterruptedException {
     Path folder = (dir == null ? Files.createTempDirectory("weir-slowness") : dir).toAbsolutePath();
     if (Files.exists(folder.resolve("job.yaml"))) {
       throw new SetupException(folder + " holds an earlier run. Give --dir a new folder.");
@@ -120,13 +120,14 @@ public final class SlownessCommand implements Callable<Integer> {
       repeat(Experiment.TENTH, repeats, disturb::tenthOfNodes);
       if (experiments.contains(Experiment.LADDER)) {
         cluster.awaitReports(Disturbances.afterQuietWindow());
-        Ladder ladder = new Ladder(cluster, 1000 * options.warmUpSeconds);
+        ShrinkingClusterExperiment ladder =
+            new ShrinkingClusterExperiment(cluster, 1000 * options.warmUpSeconds);
         exactCores = exactCores > 0 ? exactCores : ladder.measureExactCores();
         ladder.descend(exactCores, this::log);
       }
       cluster.awaitReports(Disturbances.afterQuietWindow());
-      Run run =
-          new Run(
+      RunRecord run =
+          new RunRecord(
               options.seed,
               options.keys,
               options.peakRate,
@@ -136,18 +137,18 @@ public final class SlownessCommand implements Callable<Integer> {
               episodes,
               cluster.reports(),
               cluster.problems());
-      Files.write(folder.resolve("run.json"), Json.write(run));
+      Files.write(folder.resolve("run.json"), JsonRecords.write(run));
       return run;
     }
   }
 
-  private void repeat(Experiment experiment, int times, Supplier<Episode> doing) {
+  private void repeat(Experiment experiment, int times, Supplier<DisturbanceEpisode> doing) {
     for (int time = 0; time < times && experiments.contains(experiment); time++) {
       log(doing.get());
     }
   }
 
-  private void log(Episode episode) {
+  private void log(DisturbanceEpisode episode) {
     episodes.add(episode);
     say("  " + episode.toText());
   }

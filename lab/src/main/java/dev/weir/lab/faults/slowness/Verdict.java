@@ -6,8 +6,8 @@ import static dev.weir.lab.firehose.WindowReport.quantile;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.weir.lab.bench.Spread;
-import dev.weir.lab.firehose.Keying;
+import dev.weir.lab.common.Quantiles;
+import dev.weir.lab.firehose.KeyDistribution;
 import dev.weir.lab.firehose.Summary;
 import dev.weir.lab.firehose.WindowReport;
 import java.util.ArrayList;
@@ -36,9 +36,9 @@ final class Verdict {
    *
    * @param fewestDisturbances how many disturbances of one node it takes, if there are any
    */
-  Verdict(List<Run> runs, int fewestDisturbances) {
-    Map<Keying, List<Run>> byKeys =
-        runs.stream().collect(groupingBy(Run::keys, TreeMap::new, toList()));
+  Verdict(List<RunRecord> runs, int fewestDisturbances) {
+    Map<KeyDistribution, List<RunRecord>> byKeys =
+        runs.stream().collect(groupingBy(RunRecord::keys, TreeMap::new, toList()));
     byKeys.forEach(
         (keys, some) -> {
           lines.add("Keys: %s. Runs: %d.".formatted(keys, some.size()));
@@ -60,7 +60,7 @@ final class Verdict {
   }
 
   /** The promises, and whether the runs were the test that they were meant to be. */
-  private void judgeRig(List<Run> runs) {
+  private void judgeRig(List<RunRecord> runs) {
     Summary all =
         Summary.of(
             runs.stream().flatMap(run -> run.windows().stream()).toList(),
@@ -69,45 +69,46 @@ final class Verdict {
     all.breaches().stream().limit(10).forEach(this::note);
 
     List<Boolean> atPeak = new ArrayList<>();
-    for (Run run : runs) {
+    for (RunRecord run : runs) {
       double fewest = AT_PEAK * run.peakRate() * WINDOW_MS / 1000;
       run.windows(w -> run.episodes().stream().anyMatch(episode -> episode.touches(w)))
           .forEach(window -> atPeak.add(!window.unsure() && window.events() >= fewest));
     }
     share(0.95, atPeak, held -> held, "windows of the experiments had the full load");
-    noteUse("The readers'", runs.stream().map(Run::readerCores).toList());
-    noteUse("Kafka's", runs.stream().map(Run::kafkaCores).toList());
+    noteUse("The readers'", runs.stream().map(RunRecord::readerCores).toList());
+    noteUse("Kafka's", runs.stream().map(RunRecord::kafkaCores).toList());
 
-    List<Episode> episodes = runs.stream().flatMap(run -> run.episodes().stream()).toList();
-    List<Episode> duds = episodes.stream().filter(episode -> !episode.fired()).toList();
+    List<DisturbanceEpisode> episodes =
+        runs.stream().flatMap(run -> run.episodes().stream()).toList();
+    List<DisturbanceEpisode> duds = episodes.stream().filter(episode -> !episode.fired()).toList();
     check(
         duds.stream().allMatch(dud -> dud.kind().experiment == Experiment.NODES),
         "%d of %d episodes fired, and only those count"
             .formatted(episodes.size() - duds.size(), episodes.size()));
     duds.forEach(dud -> note(dud.toText()));
     if (episodes.stream()
-        .anyMatch(e -> e.kind() != Episode.Kind.RUNG && e.readers() < FEWEST_READERS)) {
+        .anyMatch(e -> e.kind() != DisturbanceEpisode.Kind.RUNG && e.readers() < FEWEST_READERS)) {
       check(false, "The targets are for at least " + FEWEST_READERS + " readers");
     }
   }
 
-  private void judgeNodes(List<Run> runs, int fewest) {
+  private void judgeNodes(List<RunRecord> runs, int fewest) {
     if (runs.stream()
         .flatMap(run -> run.episodes().stream())
         .noneMatch(episode -> episode.kind().experiment == Experiment.NODES)) {
       return;
     }
-    List<Blow> blows = blows(runs, Experiment.NODES);
+    List<EpisodeCost> blows = blows(runs, Experiment.NODES);
     List<WindowReport> windows = runs.stream().flatMap(run -> spanOfNodes(run).stream()).toList();
     check(
         blows.size() >= fewest,
         "%d disturbances of one node (%d needed)".formatted(blows.size(), fewest));
-    share(0.99, blows, Blow::onTime, "disturbances left every window on time");
-    share(0.95, blows, Blow::hasAllInput, "disturbances left no input missing");
+    share(0.99, blows, EpisodeCost::onTime, "disturbances left every window on time");
+    share(0.95, blows, EpisodeCost::hasAllInput, "disturbances left no input missing");
     share(
         0.9,
         blows,
-        Blow::isNearUsual,
+        EpisodeCost::isNearUsual,
         "disturbances left the median spend bound within ±2% or 1.5 times the usual");
     share(0.99, windows, WindowReport::onTime, "windows, disturbed or not, were on time");
     share(0.95, windows, window -> !window.missesInput(), "windows had no missing input");
@@ -130,7 +131,7 @@ final class Verdict {
   }
 
   /** Every window from the first disturbance of a node to the last. */
-  private static List<WindowReport> spanOfNodes(Run run) {
+  private static List<WindowReport> spanOfNodes(RunRecord run) {
     List<WindowReport> touched =
         run.windows(w -> run.fired(Experiment.NODES).anyMatch(episode -> episode.touches(w)));
     var ends = touched.stream().mapToLong(WindowReport::endMs).summaryStatistics();
@@ -138,22 +139,22 @@ final class Verdict {
         window -> window.endMs() >= ends.getMin() && window.endMs() <= ends.getMax());
   }
 
-  private static String row(Episode.Kind kind, List<Blow> blows) {
-    List<Double> bounds = blows.stream().map(Blow::bound).toList();
+  private static String row(DisturbanceEpisode.Kind kind, List<EpisodeCost> blows) {
+    List<Double> bounds = blows.stream().map(EpisodeCost::bound).toList();
     return "%-15s %5d %5d %8d %5d %5d %9s %9s %12s"
         .formatted(
             kind,
             blows.size(),
-            blows.size() - count(blows, Blow::onTime),
-            blows.size() - count(blows, Blow::hasAllInput),
-            blows.size() - count(blows, Blow::isFinite),
-            blows.size() - count(blows, Blow::isNearUsual),
-            percent(quantile(blows.stream().map(Blow::usualBound).toList(), 0.5)),
+            blows.size() - count(blows, EpisodeCost::onTime),
+            blows.size() - count(blows, EpisodeCost::hasAllInput),
+            blows.size() - count(blows, EpisodeCost::isFinite),
+            blows.size() - count(blows, EpisodeCost::isNearUsual),
+            percent(quantile(blows.stream().map(EpisodeCost::usualBound).toList(), 0.5)),
             percent(quantile(bounds, 0.5)),
             percent(quantile(bounds, 1)));
   }
 
-  private void judgeBroker(List<Blow> blows) {
+  private void judgeBroker(List<EpisodeCost> blows) {
     if (!blows.isEmpty()) {
       List<WindowReport> later = blows.stream().flatMap(b -> b.windows().stream().skip(1)).toList();
       share(
@@ -165,7 +166,7 @@ final class Verdict {
     }
   }
 
-  private void judgeRestarts(List<Blow> rolls, List<Blow> tenths) {
+  private void judgeRestarts(List<EpisodeCost> rolls, List<EpisodeCost> tenths) {
     if (!rolls.isEmpty()) {
       List<WindowReport> windows = rolls.stream().flatMap(b -> b.windows().stream()).toList();
       share(
@@ -173,13 +174,13 @@ final class Verdict {
       rolls.forEach(this::noteBounds);
     }
     if (!tenths.isEmpty()) {
-      share(1, tenths, Blow::isFinite, "deaths of a tenth of the nodes left finite bounds");
+      share(1, tenths, EpisodeCost::isFinite, "deaths of a tenth of the nodes left finite bounds");
       tenths.forEach(this::noteBounds);
     }
   }
 
   /** A small machine has room for only a part of the ladder, so parts that overlap are joined. */
-  private void judgeSpan(List<Run> runs) {
+  private void judgeSpan(List<RunRecord> runs) {
     List<DoubleSummaryStatistics> parts =
         runs.stream()
             .map(
@@ -199,7 +200,8 @@ final class Verdict {
       highest = part.getMin() <= highest ? Math.max(highest, part.getMax()) : highest;
     }
     check(
-        lowest <= Ladder.LOWEST && highest >= Ladder.HIGHEST,
+        lowest <= ShrinkingClusterExperiment.LOWEST
+            && highest >= ShrinkingClusterExperiment.HIGHEST,
         String.format(
             Locale.ROOT,
             "The ladder spans %.2f to %.2f of what exact answers need (0.25 to 2 needed)",
@@ -208,8 +210,8 @@ final class Verdict {
   }
 
   /** Machines differ, so each run's ladder is judged by itself. */
-  private void judgeLadder(Run run) {
-    List<Episode> rungs = run.fired(Experiment.LADDER).toList(); // From the top.
+  private void judgeLadder(RunRecord run) {
+    List<DisturbanceEpisode> rungs = run.fired(Experiment.LADDER).toList(); // From the top.
     if (rungs.isEmpty()) {
       return;
     }
@@ -239,8 +241,10 @@ final class Verdict {
     return window.onTime() && !window.missesInput();
   }
 
-  private static List<Blow> blows(List<Run> runs, Experiment experiment) {
-    return runs.stream().flatMap(run -> run.fired(experiment).map(e -> Blow.of(e, run))).toList();
+  private static List<EpisodeCost> blows(List<RunRecord> runs, Experiment experiment) {
+    return runs.stream()
+        .flatMap(run -> run.fired(experiment).map(e -> EpisodeCost.of(e, run)))
+        .toList();
   }
 
   private <T> void share(double target, List<T> all, Predicate<T> test, String what) {
@@ -260,17 +264,17 @@ final class Verdict {
   }
 
   private void noteUse(String whose, List<CoreTime.Use> uses) {
-    Spread busy = Spread.of(uses, CoreTime.Use::busy);
+    Quantiles busy = Quantiles.of(uses, CoreTime.Use::busy);
     note(
         "%s cores were %s busy in the median run and %s at most; the host took up to %s"
             .formatted(
                 whose,
                 percent(busy.median()),
                 percent(busy.max()),
-                percent(Spread.of(uses, CoreTime.Use::stolen).max())));
+                percent(Quantiles.of(uses, CoreTime.Use::stolen).max())));
   }
 
-  private void noteBounds(Blow blow) {
+  private void noteBounds(EpisodeCost blow) {
     note(
         "%s: median spend bound at worst ±%s, usually ±%s"
             .formatted(

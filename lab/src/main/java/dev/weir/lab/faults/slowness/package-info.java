@@ -3,8 +3,9 @@
  *
  * <p>A {@link dev.weir.lab.faults.slowness.Cluster} runs readers and mergers on whole cores, under
  * the firehose's load. Each {@link dev.weir.lab.faults.slowness.Experiment} does something to it
- * and notes {@link dev.weir.lab.faults.slowness.Episode}s. These and the judge's reports make a
- * {@link dev.weir.lab.faults.slowness.Run}, and a {@link dev.weir.lab.faults.slowness.Verdict} is
- * drawn from any number of runs. docs/slowness.md has the method and the targets.
+ * and notes {@link dev.weir.lab.faults.slowness.DisturbanceEpisode}s. These and the judge's reports
+ * make a {@link dev.weir.lab.faults.slowness.RunRecord}, and a {@link
+ * dev.weir.lab.faults.slowness.Verdict} is drawn from any number of runs. docs/slowness.md has the
+ * method and the targets.
  */
 package dev.weir.lab.faults.slowness;

@@ -1,16 +1,16 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.control.Plan;
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.network.Network;
 import dev.weir.lab.traffic.Traffic;
 import java.util.ArrayList;
@@ -34,8 +34,8 @@ public final class Cluster {
 
   private static final double RATE_WORTH_MORE_THREADS = 2e6;
 
-  private final Blueprint blueprint;
-  private final Layout layout;
+  private final SimulationConfig blueprint;
+  private final CompiledJob layout;
   private final SplittableRandom random;
   private final Network network;
   private final List<Broker> brokers;
@@ -43,11 +43,11 @@ public final class Cluster {
   private final List<Shard> shards;
   private final List<Node> nodes = new ArrayList<>();
   private final RescueTopic rescueTopic;
-  private final Group group = new Group(this);
+  private final SimulatedConsumerGroup group = new SimulatedConsumerGroup(this);
   private final Invariants invariants = new Invariants(this);
-  private final Witness witness;
+  private final RunRecorder witness;
   private final NavigableMap<Long, List<Runnable>> agenda = new TreeMap<>();
-  private long nowMs = Jobs.START_MS;
+  private long nowMs = SimulatedJobs.START_MS;
   private int nodesStarted;
 
   // How many of the next records faults will spoil.
@@ -55,11 +55,11 @@ public final class Cluster {
   int partialsToRepeat;
   int partialsToCorrupt;
 
-  public Cluster(Blueprint blueprint) {
+  public Cluster(SimulationConfig blueprint) {
     this.blueprint = blueprint;
-    layout = new Layout(blueprint.job());
+    layout = new CompiledJob(blueprint.job());
     random = new SplittableRandom(blueprint.seed());
-    witness = new Witness(blueprint.job(), blueprint.shards());
+    witness = new RunRecorder(blueprint.job(), blueprint.shards());
     network = new Network(blueprint.hardware(), nowMs, STEP_MS, blueprint.seed());
     brokers =
         IntStream.range(0, blueprint.hardware().brokers())
@@ -114,26 +114,31 @@ public final class Cluster {
       if (batchesToRepeat > 0 && batches[p].length > 0) {
         batchesToRepeat--;
         partitions.get(p).produce(batches[p], aborted);
-        mark(Mark.BATCH_REPEATED);
+        mark(NotableEvent.BATCH_REPEATED);
       }
     }
   }
 
   public long elapsedMs() {
-    return nowMs - Jobs.START_MS;
+    return nowMs - SimulatedJobs.START_MS;
   }
 
   /** Each reader that has partitions. */
   public List<Reading> readers() {
     return nodes.stream()
-        .map(Node::lane)
-        .filter(lane -> !lane.reader().partitions().isEmpty())
-        .map(lane -> new Reading(lane.reader().stats(), lane.lagMs(nowMs) / 1e3, lane.cpuNs()))
+        .map(Node::readerThread)
+        .filter(readerThread -> !readerThread.reader().partitions().isEmpty())
+        .map(
+            readerThread ->
+                new Reading(
+                    readerThread.reader().stats(),
+                    readerThread.lagMs(nowMs) / 1e3,
+                    readerThread.cpuNs()))
         .toList();
   }
 
   /** What a client and the log have seen. */
-  public Witness witness() {
+  public RunRecorder witness() {
     return witness;
   }
 
@@ -141,7 +146,7 @@ public final class Cluster {
     agenda.computeIfAbsent(nowMs + delayMs, ms -> new ArrayList<>()).add(action);
   }
 
-  Node start(Machine machine) {
+  Node start(MachineSpec machine) {
     String name = "node-" + (10_000 + nodesStarted++);
     Node node = new Node(this, name, machine, network.addNode(), random.split());
     nodes.add(node);
@@ -154,9 +159,9 @@ public final class Cluster {
     return nodes.remove(node);
   }
 
-  void saveTrail(Scanner.Output output) {
-    invariants.saved(output.trail());
-    witness.sampled(output.trail());
+  void saveSamplingRecord(BatchScanner.Output output) {
+    invariants.saved(output.samplingRecord());
+    witness.sampled(output.samplingRecord());
   }
 
   void savePartial(int shard, Partial partial, byte[] bytes) {
@@ -167,7 +172,7 @@ public final class Cluster {
       partialsToCorrupt--;
       stored = bytes.clone();
       stored[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-      mark(Mark.PARTIAL_CORRUPT);
+      mark(NotableEvent.PARTIAL_CORRUPT);
     }
     shards.get(shard).append(stored);
     if (partialsToRepeat > 0) {
@@ -179,7 +184,7 @@ public final class Cluster {
   /** What producers are sending now, in all. */
   double inputBytesPerSecond() {
     Traffic traffic = blueprint.producers().traffic();
-    return EventBlock.BYTES_PER_OFFSET
+    return PackedBatch.BYTES_PER_OFFSET
         * traffic.load().eventsPerSecond()
         * Math.max(1, traffic.bursts().factorAt(elapsedMs()));
   }
@@ -191,7 +196,7 @@ public final class Cluster {
         / Math.max(1, all);
   }
 
-  void commit(int partition, Group.Commit commit) {
+  void commit(int partition, SimulatedConsumerGroup.Commit commit) {
     group.commit(partition, commit);
     Checkpoint checkpoint = commit.checkpoint();
     if (!blueprint.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
@@ -202,23 +207,24 @@ public final class Cluster {
     }
   }
 
-  void published(Result result, Decision decision, long appendedMs, long visibleMs) {
+  void published(Result result, MergeDecision decision, long appendedMs, long visibleMs) {
     invariants.published(result, decision);
     witness.received(result, decision, appendedMs, visibleMs);
   }
 
-  void announce(int shard, Plan plan) {
+  void announce(int shard, SamplePlan plan) {
     byte[] bytes = plan.toBytes();
     witness.planned(bytes.length);
     shard(shard)
-        .announce(Plan.parse(bytes).orElseThrow(), nowMs + STEP_MS + blueprint.planDelayMs());
+        .announce(SamplePlan.parse(bytes).orElseThrow(), nowMs + STEP_MS + blueprint.planDelayMs());
   }
 
-  Scanner.Setup scanning(Decoder decoder) {
-    return new Scanner.Setup(layout, decoder, blueprint.seed(), shards.size(), (p, o, why) -> {});
+  BatchScanner.Setup scanning(Decoder decoder) {
+    return new BatchScanner.Setup(
+        layout, decoder, blueprint.seed(), shards.size(), (p, o, why) -> {});
   }
 
-  void mark(Mark mark) {
+  void mark(NotableEvent mark) {
     witness.mark(mark);
   }
 
@@ -226,15 +232,15 @@ public final class Cluster {
     return nowMs;
   }
 
-  Blueprint blueprint() {
+  SimulationConfig blueprint() {
     return blueprint;
   }
 
-  Layout layout() {
+  CompiledJob layout() {
     return layout;
   }
 
-  Group group() {
+  SimulatedConsumerGroup group() {
     return group;
   }
 

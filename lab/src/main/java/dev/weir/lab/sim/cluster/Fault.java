@@ -161,7 +161,7 @@ public enum Fault {
   }
 
   /** Adds a node for a while. */
-  private static Node visit(Cluster cluster, Machine machine, long forMs) {
+  private static Node visit(Cluster cluster, MachineSpec machine, long forMs) {
     Node visitor = cluster.start(machine);
     cluster.after(
         forMs,

@@ -1,16 +1,16 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Extent;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Span;
-import dev.weir.core.sample.Trail;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.core.sample.SamplingRecord;
 import dev.weir.lab.sim.model.PackedDecoder;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ final class Invariants {
 
   private final Cluster cluster;
   private final Map<Long, Partial.Header> headers = new HashMap<>();
-  private final Map<Long, byte[]> trails = new HashMap<>();
+  private final Map<Long, byte[]> samplingRecords = new HashMap<>();
   private final Map<List<Long>, Long> reportedTo = new HashMap<>();
   private final Set<List<Long>> partials = new HashSet<>();
   private final Set<List<Long>> published = new HashSet<>();
@@ -34,18 +34,18 @@ final class Invariants {
     this.cluster = cluster;
   }
 
-  void saved(Trail trail) {
-    Partial.Header header = trail.header();
+  void saved(SamplingRecord samplingRecord) {
+    Partial.Header header = samplingRecord.header();
     if (headers.put(header.id(), header) != null) {
       return;
     }
     if (cluster.blueprint().keepsLog()) {
-      trails.put(header.id(), trail.toBytes());
+      samplingRecords.put(header.id(), samplingRecord.toBytes());
     }
-    for (Span span : header.spans()) {
+    for (OffsetSpan span : header.spans()) {
       List<Long> where = List.of(header.windowMs(), (long) span.partition());
       if (span.from() < reportedTo.getOrDefault(where, 0L)) {
-        cluster.mark(Mark.PARTIALS_OVERLAPPED);
+        cluster.mark(NotableEvent.PARTIALS_OVERLAPPED);
       }
       reportedTo.merge(where, span.to(), Math::max);
     }
@@ -53,30 +53,30 @@ final class Invariants {
 
   void saved(int shard, Partial partial) {
     if (!partials.add(List.of(partial.header().id(), (long) shard))) {
-      cluster.mark(Mark.PARTIAL_REPEATED);
+      cluster.mark(NotableEvent.PARTIAL_REPEATED);
     }
   }
 
-  void published(Result result, Decision decision) {
+  void published(Result result, MergeDecision decision) {
     require(
         published.add(List.of(result.windowMs(), (long) result.shard())),
         "a shard of a window has one result");
     int width = cluster.blueprint().producers().traffic().load().partitions();
     require(
         decision.used().stream()
-            .map(Decision.Used::partition)
+            .map(MergeDecision.Used::partition)
             .sorted()
             .toList()
             .equals(IntStream.range(0, width).boxed().toList()),
         "a result accounts for each partition once");
-    Map<Integer, List<Span>> spans =
+    Map<Integer, List<OffsetSpan>> spans =
         decision.partials().stream()
             .flatMap(id -> headers.get(id).spans().stream())
-            .sorted(Comparator.comparingLong(Span::from).thenComparingLong(Span::to))
-            .collect(Collectors.groupingBy(Span::partition));
+            .sorted(Comparator.comparingLong(OffsetSpan::from).thenComparingLong(OffsetSpan::to))
+            .collect(Collectors.groupingBy(OffsetSpan::partition));
     long unreported = 0;
     long safe = 0;
-    for (Decision.Used used : decision.used()) {
+    for (MergeDecision.Used used : decision.used()) {
       long its =
           checkSpans(result.windowMs(), used, spans.getOrDefault(used.partition(), List.of()));
       unreported += its;
@@ -92,7 +92,7 @@ final class Invariants {
         leavesNoTightBound(result), "over missing input, only a worst case is within the target");
     if (cluster.blueprint().keepsLog()) {
       require(replay(decision).equals(result), "the recorded decisions reproduce the result");
-      cluster.mark(Mark.RESULT_REPLAYED);
+      cluster.mark(NotableEvent.RESULT_REPLAYED);
     }
   }
 
@@ -133,15 +133,15 @@ final class Invariants {
   }
 
   /** Gives the window's offsets that are in none of a partition's spans, which are in order. */
-  private long checkSpans(long windowMs, Decision.Used used, List<Span> spans) {
+  private long checkSpans(long windowMs, MergeDecision.Used used, List<OffsetSpan> spans) {
     Partition log = cluster.partition(used.partition());
-    long endMs = windowMs + Jobs.WINDOW_MS;
+    long endMs = windowMs + SimulatedJobs.WINDOW_MS;
     long first = log.firstOffsetOf(windowMs);
     long end = log.firstOffsetOf(endMs);
     boolean hasEnded = end < log.end() || log.leader().clockMs() >= endMs;
     long reached = 0;
     long unreported = end - first;
-    for (Span span : spans) {
+    for (OffsetSpan span : spans) {
       require(span.from() >= reached || span.length() == 0, "no offset is counted twice");
       reached = Math.max(reached, span.to());
       unreported -= span.length();
@@ -152,28 +152,32 @@ final class Invariants {
         require(!span.closes() || (span.to() == end && hasEnded), "a window closes on proof");
       }
     }
-    Extent extent = used.extent();
+    WindowExtent extent = used.extent();
     if (!used.lossy()) {
       require(!extent.closed() || (extent.to() == end && hasEnded), "a window is counted on proof");
     }
     return unreported;
   }
 
-  private Result replay(Decision recorded) {
-    Decision decision = Decision.parse(recorded.toBytes()).orElseThrow();
+  private Result replay(MergeDecision recorded) {
+    MergeDecision decision = MergeDecision.parse(recorded.toBytes()).orElseThrow();
     List<Partial> again =
         decision.partials().stream().map(id -> rescan(id).get(decision.shard())).toList();
     WindowSums sums =
         new WindowSums(cluster.layout(), again, decision.used(), decision.past(), decision.room());
-    return Answering.result(
-        cluster.layout(), decision.windowMs(), decision.shard(), sums, decision.doubts());
+    return ResultBuilder.result(
+        cluster.layout(), decision.windowMs(), decision.shard(), sums, decision.priorEvidence());
   }
 
   private List<Partial> rescan(long id) {
-    Scanner scanner = new Scanner(cluster.scanning(new PackedDecoder(cluster.blueprint().job())));
-    Trail.Log log =
+    BatchScanner scanner =
+        new BatchScanner(cluster.scanning(new PackedDecoder(cluster.blueprint().job())));
+    SamplingRecord.Log log =
         (partition, from, to, each) -> cluster.partition(partition).between(from, to).forEach(each);
-    return Trail.parse(trails.get(id)).orElseThrow().replay(scanner, log).partials();
+    return SamplingRecord.parse(samplingRecords.get(id))
+        .orElseThrow()
+        .replay(scanner, log)
+        .partials();
   }
 
   private static void require(boolean holds, String invariant) {

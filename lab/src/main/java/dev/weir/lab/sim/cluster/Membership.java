@@ -2,7 +2,7 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
-import dev.weir.engine.group.Placement;
+import dev.weir.engine.group.WorkPlacement;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +25,7 @@ final class Membership {
   private final RescueSchedule times;
   private final Set<Integer> toHandOver = new HashSet<>();
   private final Map<Integer, Awaited> awaited = new HashMap<>();
-  private final Map<Integer, Group.Commit> uncommitted = new TreeMap<>();
+  private final Map<Integer, SimulatedConsumerGroup.Commit> uncommitted = new TreeMap<>();
   private List<Integer> partitions = List.of();
   private boolean applied = true;
   private int generation;
@@ -43,7 +43,7 @@ final class Membership {
     return partitions;
   }
 
-  void given(Placement.Share share, int newGeneration, long nowMs) {
+  void given(WorkPlacement.Share share, int newGeneration, long nowMs) {
     generation = newGeneration;
     partitions = share.partitions();
     applied = false;
@@ -60,19 +60,19 @@ final class Membership {
         .filter(p -> !partitions.contains(p) && !toHandOver.contains(p))
         .forEach(stale::add);
     stale.retainAll(reading());
-    node.lane().release(stale, next -> {});
+    node.readerThread().release(stale, next -> {});
     uncommitted.keySet().removeAll(stale);
     takeAtMs = reading().isEmpty() ? 0 : times.takeoverMs(nowMs);
   }
 
   private List<Integer> reading() {
-    return node.lane().partitions();
+    return node.readerThread().partitions();
   }
 
   /** Writes to nothing that is shared. */
   void work(long nowMs) {
     if (nowMs >= releaseAtMs && !toHandOver.isEmpty()) {
-      node.lane().release(Set.copyOf(toHandOver), this::handedOver);
+      node.readerThread().release(Set.copyOf(toHandOver), this::handedOver);
       toHandOver.clear();
     }
     if (!applied && node.hears()) {
@@ -83,7 +83,7 @@ final class Membership {
   }
 
   private void takeIfFree(int partition, long nowMs) {
-    Group.Commit saved = cluster.group().committed(partition);
+    SimulatedConsumerGroup.Commit saved = cluster.group().committed(partition);
     Awaited handover = awaited.get(partition);
     boolean waits =
         handover == null
@@ -93,7 +93,7 @@ final class Membership {
       applied = false;
     } else {
       awaited.remove(partition);
-      node.lane().assign(partition, saved.checkpoint());
+      node.readerThread().assign(partition, saved.checkpoint());
       reached(partition, saved.checkpoint());
     }
   }
@@ -102,13 +102,13 @@ final class Membership {
     next.forEach(
         (partition, at) -> {
           if (!reading().contains(partition)) {
-            uncommitted.put(partition, new Group.Commit(at, generation));
+            uncommitted.put(partition, new SimulatedConsumerGroup.Commit(at, generation));
           }
         });
   }
 
   void reached(int partition, Checkpoint checkpoint) {
-    uncommitted.put(partition, new Group.Commit(checkpoint, 0));
+    uncommitted.put(partition, new SimulatedConsumerGroup.Commit(checkpoint, 0));
   }
 
   /** Call only while the group would accept a commit from this node. */

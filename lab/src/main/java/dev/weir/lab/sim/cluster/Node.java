@@ -1,8 +1,8 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.control.Plan;
-import dev.weir.core.control.Plans;
-import dev.weir.engine.group.Placement;
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.control.SamplePlans;
+import dev.weir.engine.group.WorkPlacement;
 import dev.weir.lab.sim.network.Link;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -23,19 +23,19 @@ final class Node {
 
   private final Cluster cluster;
   private final String name;
-  private final Machine machine;
+  private final MachineSpec machine;
   private final long startedMs;
   private final Link link;
   private final Producer producer = new Producer(this);
   private final Producer controlProducer = new Producer(this);
-  private final EdgeLookups edgeLookups;
-  private final Lane lane;
+  private final WindowOffsetLookups edgeLookups;
+  private final SimulatedReaderThread readerThread;
   private final Membership membership;
   private final Rescuer rescuer;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Moment, Runnable> traps = new EnumMap<>(Moment.class);
-  private final Plan[] planOfShard;
-  private Plans plans;
+  private final SamplePlan[] planOfShard;
+  private SamplePlans plans;
   private int generation;
 
   long pausedUntilMs;
@@ -50,18 +50,18 @@ final class Node {
   /** The share of its CPU that a neighbour leaves it. */
   double cpuShare = 1;
 
-  Node(Cluster cluster, String name, Machine machine, Link link, SplittableRandom random) {
+  Node(Cluster cluster, String name, MachineSpec machine, Link link, SplittableRandom random) {
     this.cluster = cluster;
     this.name = name;
     this.machine = machine;
     this.link = link;
     startedMs = cluster.nowMs();
-    planOfShard = new Plan[cluster.blueprint().shards()];
-    plans = new Plans(cluster.layout(), planOfShard.length);
-    lane = new Lane(cluster, this, random);
+    planOfShard = new SamplePlan[cluster.blueprint().shards()];
+    plans = new SamplePlans(cluster.layout(), planOfShard.length);
+    readerThread = new SimulatedReaderThread(cluster, this, random);
     membership = new Membership(cluster, this);
     rescuer = new Rescuer(cluster, this);
-    edgeLookups = new EdgeLookups(cluster, this);
+    edgeLookups = new WindowOffsetLookups(cluster, this);
   }
 
   /** The part of a step that is safe to run beside other nodes. */
@@ -77,7 +77,7 @@ final class Node {
     edgeLookups.work(nowMs);
     if (machine.reads()) {
       boolean merging = replicas.values().stream().anyMatch(replica -> replica.isBusy(nowMs));
-      lane.work(nowMs, merging ? cores() / 2 : cores());
+      readerThread.work(nowMs, merging ? cores() / 2 : cores());
     }
   }
 
@@ -94,12 +94,12 @@ final class Node {
     }
     producer.deliver(nowMs);
     controlProducer.deliver(nowMs);
-    lane.send(nowMs);
+    readerThread.send(nowMs);
     rescuer.step(nowMs, replicas.containsKey(0));
     replicas.values().forEach(replica -> replica.send(nowMs));
   }
 
-  private void take(Placement.Share share) {
+  private void take(WorkPlacement.Share share) {
     generation = cluster.group().generation();
     membership.given(share, generation, cluster.nowMs());
     replicas.keySet().retainAll(share.seats().keySet());
@@ -114,8 +114,8 @@ final class Node {
     reached(Moment.ASSIGNED);
   }
 
-  Placement.Member asMember() {
-    return new Placement.Member(
+  WorkPlacement.Member asMember() {
+    return new WorkPlacement.Member(
         name,
         machine.cores(),
         1,
@@ -128,9 +128,9 @@ final class Node {
   }
 
   /** The latest plans that have reached it. */
-  Plans plans() {
+  SamplePlans plans() {
     for (int shard = 0; shard < planOfShard.length && hears(); shard++) {
-      Plan latest = cluster.shard(shard).planAt(cluster.nowMs()).orElse(null);
+      SamplePlan latest = cluster.shard(shard).planAt(cluster.nowMs()).orElse(null);
       if (latest != null && !latest.equals(planOfShard[shard])) {
         planOfShard[shard] = latest;
         plans = plans.with(shard, latest);
@@ -167,9 +167,9 @@ final class Node {
     return machine.cores() * cpuShare;
   }
 
-  /** A replica is one thread, and shares the CPU with the others and with the lane. */
+  /** A replica is one thread, and shares the CPU with the others and with the reader thread. */
   double coresForAReplica() {
-    int threads = replicas.size() + (lane.reader().partitions().isEmpty() ? 0 : 1);
+    int threads = replicas.size() + (readerThread.reader().partitions().isEmpty() ? 0 : 1);
     return Math.min(1, cores() / threads);
   }
 
@@ -190,7 +190,7 @@ final class Node {
     return controlProducer;
   }
 
-  EdgeLookups edgeLookups() {
+  WindowOffsetLookups edgeLookups() {
     return edgeLookups;
   }
 
@@ -206,12 +206,12 @@ final class Node {
     return name;
   }
 
-  Machine machine() {
+  MachineSpec machine() {
     return machine;
   }
 
-  Lane lane() {
-    return lane;
+  SimulatedReaderThread readerThread() {
+    return readerThread;
   }
 
   Collection<Replica> replicas() {

@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -26,7 +26,7 @@ final class Partition {
 
   private final List<Broker> replicas;
   private final Queue<Batch> waiting = new ArrayDeque<>();
-  private final NavigableMap<Long, EventBlock> blocks = new TreeMap<>();
+  private final NavigableMap<Long, PackedBatch> blocks = new TreeMap<>();
   private final NavigableMap<Long, Long> firstOffsetOfWindow = new TreeMap<>();
   private Broker leader;
   private int epoch;
@@ -86,17 +86,17 @@ final class Partition {
   }
 
   /** Replicates what the last step appended, and appends what is waiting. */
-  void step(long nowMs, ObjLongConsumer<EventBlock> appended) {
+  void step(long nowMs, ObjLongConsumer<PackedBatch> appended) {
     elect(nowMs);
     if (!leader.isUp(nowMs)) {
       return;
     }
     visibleEnd = nowMs >= leader.stalledUntilMs ? end : visibleEnd;
     for (Batch batch = waiting.poll(); batch != null; batch = waiting.poll()) {
-      EventBlock block = new EventBlock(end, leader.clockMs(), batch.events(), batch.aborted());
+      PackedBatch block = new PackedBatch(end, leader.clockMs(), batch.events(), batch.aborted());
       blocks.put(end, block);
       // A new leader's clock may be behind the last one's, but a window is a range of offsets.
-      latestWindowMs = Math.max(latestWindowMs, Jobs.windowOf(block.timestampMs()));
+      latestWindowMs = Math.max(latestWindowMs, SimulatedJobs.windowOf(block.timestampMs()));
       firstOffsetOfWindow.putIfAbsent(latestWindowMs, end);
       end = block.nextOffset();
       appended.accept(block, latestWindowMs);
@@ -110,12 +110,12 @@ final class Partition {
   }
 
   /** The block that holds an offset. */
-  EventBlock blockAt(long offset) {
+  PackedBatch blockAt(long offset) {
     return blocks.floorEntry(offset).getValue();
   }
 
   /** For the checks, which see even what retention has taken. */
-  Collection<EventBlock> between(long from, long to) {
+  Collection<PackedBatch> between(long from, long to) {
     return blocks.subMap(Objects.requireNonNullElse(blocks.floorKey(from), from), to).values();
   }
 

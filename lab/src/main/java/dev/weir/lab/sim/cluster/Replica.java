@@ -2,10 +2,10 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.failover.ReplicaState;
-import dev.weir.core.merge.Decision;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.List;
 
 /** Runs the engine's own {@link MergerReplica} on a simulated log. It decides nothing itself. */
@@ -26,7 +26,7 @@ final class Replica implements MergerReplica.Observer {
             node.name(),
             cluster.layout(),
             new Merger.Settings(shard, false, node.machine().room(), MOST_BYTES),
-            Jobs.START_MS,
+            SimulatedJobs.START_MS,
             node.startedMs(),
             cluster.blueprint().seed() * 31 + node.name().hashCode());
     replica = new MergerReplica(setup, replicas, log, this);
@@ -62,13 +62,13 @@ final class Replica implements MergerReplica.Observer {
   @Override
   public void changed(ReplicaState from, ReplicaState to) {
     if (to == ReplicaState.ABORTING && replica.isMarkingLate()) {
-      cluster.mark(Mark.ABORTED_TO_MARK_LATE);
+      cluster.mark(NotableEvent.ABORTED_TO_MARK_LATE);
     }
   }
 
   // The witness hears of a result from the log, since a replica may never learn of its commit.
   @Override
-  public void published(Result result, Decision decision) {}
+  public void published(Result result, MergeDecision decision) {}
 
   @Override
   public void corruptPartial(long offset) {}

@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.rescue.Progress;
+import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +8,7 @@ import java.util.List;
 /** What Kafka holds of readers' progress and of rescue plans. Both go through their wire form. */
 final class RescueTopic {
 
-  record Report(Progress progress, long loggedMs) {}
+  record Report(ReadProgress progress, long loggedMs) {}
 
   private final Broker leader;
   private final List<Report> reports = new ArrayList<>();
@@ -26,8 +26,8 @@ final class RescueTopic {
     return leader.isUp(nowMs);
   }
 
-  void append(Progress progress) {
-    reports.add(new Report(Progress.parse(progress.toBytes()).orElseThrow(), leader.clockMs()));
+  void append(ReadProgress progress) {
+    reports.add(new Report(ReadProgress.parse(progress.toBytes()).orElseThrow(), leader.clockMs()));
   }
 
   void append(RescuePlan newPlan) {

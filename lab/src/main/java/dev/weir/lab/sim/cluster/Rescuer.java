@@ -1,8 +1,8 @@
 package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.job.RescueSchedule;
-import dev.weir.core.rescue.Progress;
-import dev.weir.core.rescue.ProgressReporter;
+import dev.weir.core.rescue.ProgressReportTimer;
+import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
 import dev.weir.core.rescue.RescuePlanner;
 import java.util.List;
@@ -14,7 +14,7 @@ final class Rescuer {
   private final Node node;
   private final RescueTopic topic;
   private final RescueSchedule times;
-  private final ProgressReporter reporter;
+  private final ProgressReportTimer reporter;
   private RescuePlanner planner;
   private int reportsRead;
   private RescuePlan followed = RescuePlan.NONE;
@@ -24,7 +24,7 @@ final class Rescuer {
     this.node = node;
     topic = cluster.rescueTopic();
     times = new RescueSchedule(cluster.blueprint().job());
-    reporter = new ProgressReporter(times);
+    reporter = new ProgressReportTimer(times);
   }
 
   /** Does a step's reading and writing. */
@@ -46,7 +46,8 @@ final class Rescuer {
   private void report(long nowMs) {
     if (nowMs >= reporter.nextMs(nowMs, node.plans().settledBeforeMs())) {
       reporter.reported(nowMs);
-      var progress = new Progress(node.name(), node.machine().cores(), node.lane().saved());
+      var progress =
+          new ReadProgress(node.name(), node.machine().cores(), node.readerThread().saved());
       write(progress.toBytes(), () -> topic.append(progress));
     }
   }
@@ -60,7 +61,7 @@ final class Rescuer {
     RescuePlan plan = topic.plan();
     if (node.hears() && !plan.equals(followed)) {
       followed = plan;
-      node.lane().rescue(plan.tasksOf(node.name()), plan.tasks().keySet(), nowMs);
+      node.readerThread().rescue(plan.tasksOf(node.name()), plan.tasks().keySet(), nowMs);
     }
   }
 
@@ -69,7 +70,7 @@ final class Rescuer {
     if (planner == null) {
       planner = new RescuePlanner(times);
       planner.inputHas(cluster.blueprint().partitions());
-      long sinceMs = nowMs - times.schedule().windowMs();
+      long sinceMs = nowMs - times.schedule().windowLengthMs();
       reportsRead = reports.size();
       while (reportsRead > 0 && reports.get(reportsRead - 1).loggedMs() >= sinceMs) {
         reportsRead--;

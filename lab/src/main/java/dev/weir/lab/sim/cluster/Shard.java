@@ -1,9 +1,9 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.control.Plan;
+import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ final class Shard {
 
   private final Broker leader;
   private final Map<Long, Partial> partials = new HashMap<>();
-  private final NavigableMap<Long, Plan> plansByArrival = new TreeMap<>();
+  private final NavigableMap<Long, SamplePlan> plansByArrival = new TreeMap<>();
   private final NavigableMap<Long, Heartbeat> heartbeats = new TreeMap<>();
   private final NavigableMap<Long, Integer> sizes = new TreeMap<>();
   private long end;
@@ -86,18 +86,18 @@ final class Shard {
     ledger.get((int) offset).accept(listener);
   }
 
-  void commit(Ledger next) {
+  void commit(PublicationLedger next) {
     ledger.add(listener -> listener.published(next));
     partials.keySet().removeIf(offset -> offset < next.resumeOffset());
     sizes.headMap(next.resumeOffset()).clear();
     heartbeats.headMap(next.resumeOffset()).clear();
   }
 
-  void announce(Plan plan, long arrivalMs) {
+  void announce(SamplePlan plan, long arrivalMs) {
     plansByArrival.put(arrivalMs, plan);
   }
 
-  Optional<Plan> planAt(long nowMs) {
+  Optional<SamplePlan> planAt(long nowMs) {
     return Optional.ofNullable(plansByArrival.floorEntry(nowMs)).map(Map.Entry::getValue);
   }
 }

@@ -1,9 +1,9 @@
 package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.fetch.InputLog;
-import dev.weir.core.sample.Block;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,16 +26,20 @@ final class SimulatedInputLog implements InputLog {
 
   private final Cluster cluster;
   private final Node node;
-  private final LaneClock clock;
-  private final Prices prices;
+  private final ThreadClock clock;
+  private final CpuCosts prices;
   private final long offsetsPerResponse;
   private final LongConsumer chargeNs;
   private final Map<Integer, Leader> leaders = new HashMap<>();
-  private final Map<Connection, Requests> connections = new LinkedHashMap<>();
+  private final Map<Connection, RequestQueue> connections = new LinkedHashMap<>();
   private final Map<Integer, Long> passedMs = new HashMap<>();
 
   SimulatedInputLog(
-      Cluster cluster, Node node, LaneClock clock, long offsetsPerResponse, LongConsumer chargeNs) {
+      Cluster cluster,
+      Node node,
+      ThreadClock clock,
+      long offsetsPerResponse,
+      LongConsumer chargeNs) {
     this.cluster = cluster;
     this.node = node;
     this.clock = clock;
@@ -46,13 +50,13 @@ final class SimulatedInputLog implements InputLog {
 
   /** Lets brokers answer what reaches them in this step, whether or not the client is busy. */
   void serve() {
-    connections.values().forEach(Requests::serve);
+    connections.values().forEach(RequestQueue::serve);
   }
 
   /** Calls the handlers of the requests that have ended by now, and says whether there were any. */
   boolean exchange() {
     boolean any = false;
-    for (Requests requests : List.copyOf(connections.values())) {
+    for (RequestQueue requests : List.copyOf(connections.values())) {
       any |= requests.hear(clock.nowMs());
     }
     return any;
@@ -61,7 +65,7 @@ final class SimulatedInputLog implements InputLog {
   /** When the next response will have arrived, as far as is known in this step. */
   double nextArrivalMs() {
     double nextMs = Double.POSITIVE_INFINITY;
-    for (Requests requests : connections.values()) {
+    for (RequestQueue requests : connections.values()) {
       nextMs = Math.min(nextMs, requests.nextArrivalMs());
     }
     return nextMs;
@@ -109,7 +113,7 @@ final class SimulatedInputLog implements InputLog {
   public void doubt(int broker) {
     if (node.hears()) {
       if (cluster.broker(broker).isDeposed(cluster.nowMs())) {
-        cluster.mark(Mark.DEPOSED_LEADER_LEFT);
+        cluster.mark(NotableEvent.DEPOSED_LEADER_LEFT);
       }
       leaders.clear();
     }
@@ -146,7 +150,7 @@ final class SimulatedInputLog implements InputLog {
   }
 
   @Override
-  public void fetchSettled(int broker, Want want, Consumer<List<? extends Block>> handler) {
+  public void fetchSettled(int broker, Want want, Consumer<List<? extends EventBatch>> handler) {
     fetchUncommitted(
         broker,
         List.of(want),
@@ -163,19 +167,20 @@ final class SimulatedInputLog implements InputLog {
     send(
         connection,
         () -> {
-          Map<Integer, Fetched<Block>> answers = new HashMap<>();
+          Map<Integer, Fetched<EventBatch>> answers = new HashMap<>();
           long room = Math.min(mostOffsets, offsetsPerResponse);
           long offsets = 0;
           for (Want want : wants) {
-            Fetched<Block> fetched = read(connection.broker(), want, room - offsets, offsets == 0);
+            Fetched<EventBatch> fetched =
+                read(connection.broker(), want, room - offsets, offsets == 0);
             answers.put(want.partition(), fetched);
-            for (Block block : fetched.batches()) {
+            for (EventBatch block : fetched.batches()) {
               offsets += block.nextOffset() - block.baseOffset();
             }
           }
           long fetchNs = offsets * prices.fetchNs();
-          return new Requests.Response(
-              offsets * EventBlock.BYTES_PER_OFFSET,
+          return new RequestQueue.Response(
+              offsets * PackedBatch.BYTES_PER_OFFSET,
               () -> {
                 chargeNs.accept(fetchNs);
                 handler.accept(answers);
@@ -185,7 +190,7 @@ final class SimulatedInputLog implements InputLog {
   }
 
   /** As Kafka does, it sends the first batch of a response whatever its size. */
-  private Fetched<Block> read(int broker, Want want, long room, boolean isFirst) {
+  private Fetched<EventBatch> read(int broker, Want want, long room, boolean isFirst) {
     Partition log = cluster.partition(want.partition());
     Optional<Partition.Ends> ends = endsAt(broker, want.partition(), want.leaderEpoch());
     if (ends.isEmpty()) {
@@ -193,10 +198,10 @@ final class SimulatedInputLog implements InputLog {
     } else if (want.offset() < log.start() || want.offset() > ends.get().end()) {
       return Fetched.failed(Outcome.OUT_OF_RANGE);
     }
-    long until = want.offset() + Math.min(room, want.mostBytes() / EventBlock.BYTES_PER_OFFSET);
-    List<Block> blocks = new ArrayList<>();
+    long until = want.offset() + Math.min(room, want.mostBytes() / PackedBatch.BYTES_PER_OFFSET);
+    List<EventBatch> blocks = new ArrayList<>();
     for (long offset = want.offset(); offset < ends.get().visible(); ) {
-      EventBlock block = log.blockAt(offset);
+      PackedBatch block = log.blockAt(offset);
       if (block.nextOffset() > until && !(isFirst && blocks.isEmpty())) {
         break;
       }
@@ -256,8 +261,8 @@ final class SimulatedInputLog implements InputLog {
     if (broker != log.leader().id() && question.leaderEpoch() == log.epoch()) {
       return Optional.of(FOLLOWER);
     }
-    if (log.firstOffsetOf(Jobs.windowOf(cluster.nowMs())) > log.visibleEnd()) {
-      cluster.mark(Mark.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
+    if (log.firstOffsetOf(SimulatedJobs.windowOf(cluster.nowMs())) > log.visibleEnd()) {
+      cluster.mark(NotableEvent.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
     }
     return endsAt(broker, question.partition(), question.leaderEpoch()).map(Partition.Ends::end);
   }
@@ -276,22 +281,24 @@ final class SimulatedInputLog implements InputLog {
                 .apply(connection.broker(), question)
                 .ifPresent(answer -> answers.put(question.partition(), answer));
           }
-          return new Requests.Response(0, () -> handler.accept(answers));
+          return new RequestQueue.Response(0, () -> handler.accept(answers));
         },
         () -> handler.accept(Map.of()));
   }
 
-  private void send(Connection connection, Supplier<Requests.Response> answer, Runnable failure) {
+  private void send(
+      Connection connection, Supplier<RequestQueue.Response> answer, Runnable failure) {
     connections
-        .computeIfAbsent(connection, c -> new Requests(cluster, node, cluster.broker(c.broker())))
+        .computeIfAbsent(
+            connection, c -> new RequestQueue(cluster, node, cluster.broker(c.broker())))
         .send(Math.max((double) cluster.nowMs(), clock.nowMs()), answer, failure);
   }
 
   /** Charges for the scan when, and as often as, it is opened. */
-  private final class Charged implements Block {
-    private final Block block;
+  private final class Charged implements EventBatch {
+    private final EventBatch block;
 
-    Charged(Block block) {
+    Charged(EventBatch block) {
       this.block = block;
     }
 

@@ -1,11 +1,11 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.control.Plan;
+import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Edges;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.network.Flow;
@@ -40,7 +40,8 @@ final class SimulatedShardLog implements ShardLog {
   /** A record of the partials topic on its way to this replica. */
   private record Fetch(Flow.Message message, long bytes) {}
 
-  private record Transaction(Result result, Decision decision, Ledger ledger, long beganMs) {}
+  private record Transaction(
+      Result result, MergeDecision decision, PublicationLedger ledger, long beganMs) {}
 
   private final Cluster cluster;
   private final Node node;
@@ -60,7 +61,7 @@ final class SimulatedShardLog implements ShardLog {
   private Result rendered;
   private Transaction open;
   private Request request;
-  private Plan plan;
+  private SamplePlan plan;
 
   SimulatedShardLog(Cluster cluster, Node node, int number) {
     this.cluster = cluster;
@@ -91,7 +92,7 @@ final class SimulatedShardLog implements ShardLog {
   }
 
   @Override
-  public Map<Integer, Edges> edges(Edges.Request wanted) {
+  public Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request wanted) {
     return node.edgeLookups().find(wanted);
   }
 
@@ -162,7 +163,7 @@ final class SimulatedShardLog implements ShardLog {
         CLAIM_MS + 4 * node.delayMs(),
         () -> {
           if (!shard.claimant().equals(claimant) && cluster.group().has(shard.claimant())) {
-            cluster.mark(Mark.STANDBY_TOOK_OVER);
+            cluster.mark(NotableEvent.STANDBY_TOOK_OVER);
           }
           epoch = shard.claim(claimant);
           return shard.ledgerEnd() - 1;
@@ -176,10 +177,10 @@ final class SimulatedShardLog implements ShardLog {
 
   /** Charges for adding up the window's partials and writing its rows. */
   @Override
-  public void render(Result result, Decision decision) {
+  public void render(Result result, MergeDecision decision) {
     if (!result.equals(rendered)) {
       rendered = result;
-      Prices prices = cluster.blueprint().prices();
+      CpuCosts prices = cluster.blueprint().prices();
       long cpuNs =
           mergeNsOfWindow.getOrDefault(result.windowMs(), 0L) + rows(result) * prices.rowNs();
       busyUntilMs = nowMs() + (long) (cpuNs / node.coresForAReplica() / 1e6);
@@ -191,7 +192,7 @@ final class SimulatedShardLog implements ShardLog {
   }
 
   @Override
-  public Reply write(Result result, Decision decision, Ledger ledger) {
+  public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
     return request(
         FLUSH_MS + node.delayMs() + (long) node.link().sendingMs(rows(result) * BYTES_PER_ROW),
         () -> {
@@ -218,7 +219,7 @@ final class SimulatedShardLog implements ShardLog {
           open = null;
           node.reached(Node.Moment.COMMITTED);
           if (!node.hears()) {
-            cluster.mark(Mark.COMMIT_UNACKNOWLEDGED);
+            cluster.mark(NotableEvent.COMMIT_UNACKNOWLEDGED);
             throw new RequestFailed();
           }
           return 0;
@@ -238,7 +239,7 @@ final class SimulatedShardLog implements ShardLog {
 
   private void requireClaim() {
     if (epoch != shard.epoch()) {
-      cluster.mark(Mark.PUBLISHER_FENCED);
+      cluster.mark(NotableEvent.PUBLISHER_FENCED);
       throw new RequestFailed();
     }
   }
@@ -251,7 +252,7 @@ final class SimulatedShardLog implements ShardLog {
   }
 
   @Override
-  public void announce(Plan latest) {
+  public void announce(SamplePlan latest) {
     plan = latest;
   }
 

@@ -9,13 +9,13 @@ import dev.weir.lab.traffic.AdEvent;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Reads {@link Packed} events for one of the {@link Jobs}. It counts its decodes. */
+/** Reads {@link PackedEvent} events for one of the {@link SimulatedJobs}. It counts its decodes. */
 public final class PackedDecoder implements Decoder {
 
   private static final byte[][] CAMPAIGNS =
       spell(IntStream.range(0, 1 << 14).mapToObj(AdEvent::campaignId).toList());
   private static final byte[][] REGIONS = spell(AdEvent.REGIONS);
-  private static final byte[][] TYPES = spell(Jobs.TYPES);
+  private static final byte[][] TYPES = spell(SimulatedJobs.TYPES);
   private static final byte[][] DEVICES = spell(AdEvent.DEVICES);
 
   private final boolean peeksSizes;
@@ -38,8 +38,8 @@ public final class PackedDecoder implements Decoder {
   @Override
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
     long event = word(buffer, start);
-    boolean known = peeksSizes && !Packed.is(event, Packed.VAGUE);
-    into.setNumber(Jobs.COST, known ? Packed.cost(event) : AdEvent.COST_CAP_MICROS);
+    boolean known = peeksSizes && !PackedEvent.is(event, PackedEvent.VAGUE);
+    into.setNumber(SimulatedJobs.COST, known ? PackedEvent.cost(event) : AdEvent.COST_CAP_MICROS);
   }
 
   @Override
@@ -47,7 +47,7 @@ public final class PackedDecoder implements Decoder {
     long event = word(buffer, start);
     peekSizes(buffer, start, length, into);
     setStratum(event, into);
-    return !Packed.is(event, Packed.OPAQUE);
+    return !PackedEvent.is(event, PackedEvent.OPAQUE);
   }
 
   @Override
@@ -55,21 +55,21 @@ public final class PackedDecoder implements Decoder {
     decodes++;
     long event = word(buffer, start);
     setStratum(event, into);
-    into.setNumber(Jobs.COST, Packed.cost(event));
-    setText(into, Jobs.DEVICE, DEVICES[Packed.device(event)]);
-    return Packed.is(event, Packed.INVALID) ? "invalid" : null;
+    into.setNumber(SimulatedJobs.COST, PackedEvent.cost(event));
+    setText(into, SimulatedJobs.DEVICE, DEVICES[PackedEvent.device(event)]);
+    return PackedEvent.is(event, PackedEvent.INVALID) ? "invalid" : null;
   }
 
   private static void setStratum(long event, Event into) {
-    int campaign = Packed.campaign(event);
+    int campaign = PackedEvent.campaign(event);
     setText(
         into,
-        Jobs.CAMPAIGN,
+        SimulatedJobs.CAMPAIGN,
         campaign < CAMPAIGNS.length
             ? CAMPAIGNS[campaign]
             : AdEvent.campaignId(campaign).getBytes(UTF_8));
-    setText(into, Jobs.REGION, REGIONS[Packed.region(event)]);
-    setText(into, Jobs.TYPE, TYPES[Packed.type(event)]);
+    setText(into, SimulatedJobs.REGION, REGIONS[PackedEvent.region(event)]);
+    setText(into, SimulatedJobs.TYPE, TYPES[PackedEvent.type(event)]);
   }
 
   private static void setText(Event into, int field, byte[] text) {
@@ -77,7 +77,7 @@ public final class PackedDecoder implements Decoder {
   }
 
   private static long word(byte[] buffer, int start) {
-    return (long) EventBlock.WORD.get(buffer, start);
+    return (long) PackedBatch.WORD.get(buffer, start);
   }
 
   private static byte[][] spell(List<String> names) {

@@ -4,14 +4,14 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.lab.traffic.AdEvent;
-import dev.weir.lab.traffic.Disguise;
 import dev.weir.lab.traffic.EventWriter;
+import dev.weir.lab.traffic.MisleadingEncoding;
 import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JsonDecoder;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
-/** Turns the generator's traffic into batches of {@link Packed} events. */
+/** Turns the generator's traffic into batches of {@link PackedEvent} events. */
 public final class Producers {
 
   /** A change to the traffic that a study needs and no scenario makes. It must be pure. */
@@ -25,7 +25,7 @@ public final class Producers {
 
   private final Traffic traffic;
   private final Tweak tweak;
-  private final Job job = Jobs.pacing(95);
+  private final Job job = SimulatedJobs.pacing(95);
   private final Decoder json = new JsonDecoder(job);
   private final Event peeked = new Event(job.fields().size());
   private EventWriter writer;
@@ -78,8 +78,8 @@ public final class Producers {
   }
 
   private long pack(AdEvent event) {
-    boolean plain = event.valid() && event.disguise() == Disguise.NONE;
-    return plain ? Packed.of(event) : packAsPeeked(event);
+    boolean plain = event.valid() && event.disguise() == MisleadingEncoding.NONE;
+    return plain ? PackedEvent.of(event) : packAsPeeked(event);
   }
 
   /** What a peek makes of an odd event is not modelled: the real decoder is shown its JSON. */
@@ -88,15 +88,16 @@ public final class Producers {
     byte[] value = writer.value(event);
     int length = value == null ? 0 : value.length;
     byte[] padded = Arrays.copyOf(length == 0 ? new byte[0] : value, length + Decoder.PADDING);
-    long packed = Packed.of(event) | (json.peek(padded, 0, length, peeked) ? 0 : Packed.OPAQUE);
+    long packed =
+        PackedEvent.of(event) | (json.peek(padded, 0, length, peeked) ? 0 : PackedEvent.OPAQUE);
     json.peekSizes(padded, 0, length, peeked);
-    long size = peeked.number(Jobs.COST);
+    long size = peeked.number(SimulatedJobs.COST);
     if (!event.valid()) {
-      return Packed.withCost(packed, size);
+      return PackedEvent.withCost(packed, size);
     }
     if (size < event.costMicros()) {
       throw new IllegalStateException("A peek found less than the cost: " + event.disguise());
     }
-    return size > event.costMicros() ? packed | Packed.VAGUE : packed;
+    return size > event.costMicros() ? packed | PackedEvent.VAGUE : packed;
   }
 }

@@ -22,13 +22,13 @@ public final class Truth {
   private final Map<Long, Alike> kinds = new HashMap<>();
   private long abortedOffsets;
 
-  public void add(EventBlock block) {
+  public void add(PackedBatch block) {
     abortedOffsets += block.nextOffset() - block.baseOffset() - block.events();
     for (int i = 0; i < block.events(); i++) {
       long event = block.event(i);
-      Alike alike = kinds.computeIfAbsent(Packed.withCost(event, 0), kind -> new Alike());
+      Alike alike = kinds.computeIfAbsent(PackedEvent.withCost(event, 0), kind -> new Alike());
       alike.events++;
-      alike.cost += Packed.cost(event);
+      alike.cost += PackedEvent.cost(event);
     }
   }
 
@@ -45,17 +45,17 @@ public final class Truth {
   }
 
   private static ParsedEvent parsed(long kind, long cost) {
-    boolean valid = !Packed.is(kind, Packed.INVALID);
-    if (!valid && Packed.is(kind, Packed.UNKEYED)) {
+    boolean valid = !PackedEvent.is(kind, PackedEvent.INVALID);
+    if (!valid && PackedEvent.is(kind, PackedEvent.UNKEYED)) {
       return ParsedEvent.NOTHING;
     }
     return new ParsedEvent(
         Arrays.asList(
-            AdEvent.campaignId(Packed.campaign(kind)),
-            AdEvent.REGIONS.get(Packed.region(kind)),
-            Jobs.TYPES.get(Packed.type(kind)),
+            AdEvent.campaignId(PackedEvent.campaign(kind)),
+            AdEvent.REGIONS.get(PackedEvent.region(kind)),
+            SimulatedJobs.TYPES.get(PackedEvent.type(kind)),
             valid ? cost : null,
-            valid ? AdEvent.DEVICES.get(Packed.device(kind)) : null),
+            valid ? AdEvent.DEVICES.get(PackedEvent.device(kind)) : null),
         valid);
   }
 }

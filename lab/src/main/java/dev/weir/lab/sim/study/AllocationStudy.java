@@ -2,16 +2,16 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Allocation;
+import dev.weir.core.sample.SampleAllocation;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
 import dev.weir.lab.plot.Series;
 import dev.weir.lab.plot.Series.Point;
-import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.Producers;
-import dev.weir.lab.sim.rival.Split;
+import dev.weir.lab.sim.model.SimulatedJobs;
+import dev.weir.lab.sim.rival.TextbookAllocation;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
@@ -36,7 +36,9 @@ public final class AllocationStudy extends Study {
   /** One campaign in five has a broken producer, so that strata differ in what they need. */
   private static final Producers.Tweak SOME_BROKEN =
       (event, number, timeMs, partition) ->
-          Packed.campaign(event) % 5 == 2 && number % 20 == 0 ? event | Packed.INVALID : event;
+          PackedEvent.campaign(event) % 5 == 2 && number % 20 == 0
+              ? event | PackedEvent.INVALID
+              : event;
 
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
   private double scale = 0.05;
@@ -52,25 +54,27 @@ public final class AllocationStudy extends Study {
 
   private Chart compare(String title, Producers.Tweak tweak) {
     Load load = Load.reference(scale);
-    Job job = Jobs.pacing(95);
-    Bursts burst = Bursts.step(Jobs.WINDOW_MS, Jobs.WINDOW_MS, 5);
+    Job job = SimulatedJobs.pacing(95);
+    Bursts burst = Bursts.step(SimulatedJobs.WINDOW_MS, SimulatedJobs.WINDOW_MS, 5);
     Producers producers = new Producers(new Traffic(load, burst, Set.of(), seed()), tweak);
-    Pipeline teacher = new Pipeline(job, load.partitions(), seed());
-    WindowSums earlier = teacher.run(Population.of(producers, 0, job), Budget.EXACT).sums();
+    SamplingPipeline teacher = new SamplingPipeline(job, load.partitions(), seed());
+    WindowSums earlier = teacher.run(Population.of(producers, 0, job), ReadBudget.EXACT).sums();
     Population window = Population.of(producers, 1, job);
 
-    Map<String, List<Score>> scores = new LinkedHashMap<>();
+    Map<String, List<AccuracyScore>> scores = new LinkedHashMap<>();
     scores.put(PRODUCT, inParallel(EFFORTS, effort -> score(job, window, effort, teacher.plans())));
-    for (Split split : Split.values()) {
-      Function<Double, Score> trial = mean -> score(job, window, 1, split.of(earlier, mean));
+    for (TextbookAllocation split : TextbookAllocation.values()) {
+      Function<Double, AccuracyScore> trial =
+          mean -> score(job, window, 1, split.of(earlier, mean));
       scores.put(split.toString(), inParallel(MEAN_CAPACITIES, trial));
     }
 
-    Table table = new Table(title, "decoded", "good", "by spend", "median arm", "widest arm");
+    MarkdownTable table =
+        new MarkdownTable(title, "decoded", "good", "by spend", "median arm", "widest arm");
     List<Series> series = new ArrayList<>();
     scores.forEach(
         (name, sweep) -> {
-          for (Score score : sweep) {
+          for (AccuracyScore score : sweep) {
             table.add(
                 name,
                 percent(score.decodedShare(), 1),
@@ -95,9 +99,11 @@ public final class AllocationStudy extends Study {
         series);
   }
 
-  private Score score(Job job, Population window, double effort, Allocation allocation) {
-    Pipeline pipeline = new Pipeline(job, window.partitions().size(), seed());
-    Budget budget = new Budget(1, effort);
-    return Score.of(pipeline.run(window, (partition, ms) -> budget, allocation).result(), window);
+  private AccuracyScore score(
+      Job job, Population window, double effort, SampleAllocation allocation) {
+    SamplingPipeline pipeline = new SamplingPipeline(job, window.partitions().size(), seed());
+    ReadBudget budget = new ReadBudget(1, effort);
+    return AccuracyScore.of(
+        pipeline.run(window, (partition, ms) -> budget, allocation).result(), window);
   }
 }

@@ -4,8 +4,8 @@ import static dev.weir.lab.sim.study.SkippedTraffic.addBoth;
 import static dev.weir.lab.sim.study.SkippedTraffic.chance;
 import static dev.weir.lab.sim.study.SkippedTraffic.times;
 
-import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.PackedEvent;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.UnreadStudy.Gap;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +35,8 @@ final class ChangingTraffic {
   private ChangingTraffic() {}
 
   /** Kinds of the generator's traffic, and changes that come slowly or in the last moments. */
-  static List<Subject> all() {
-    List<Subject> all = new ArrayList<>();
+  static List<CoverageTraffic> all() {
+    List<CoverageTraffic> all = new ArrayList<>();
     SkippedTraffic.tuning().stream()
         .filter(each -> each.name().matches("(reference|spread|no|heavy|rare|clumped|churn).*"))
         .forEach(all::add);
@@ -49,7 +49,7 @@ final class ChangingTraffic {
 
   /** Each campaign's price triples over a window, or falls to a third. */
   private static long drift(long event, long number, long timeMs, int partition) {
-    double elapsed = (double) (timeMs % Jobs.WINDOW_MS) / Jobs.WINDOW_MS;
+    double elapsed = (double) (timeMs % SimulatedJobs.WINDOW_MS) / SimulatedJobs.WINDOW_MS;
     return times(event, 1 + 2 * (takesPart(event, timeMs, 0.5) ? elapsed : 1 - elapsed));
   }
 
@@ -60,18 +60,19 @@ final class ChangingTraffic {
 
   /** A fifth of the campaigns give way to ones that have never been seen. */
   private static long newCampaign(long event, long number, long timeMs, int partition) {
-    long campaign = Packed.campaign(event) + NEW_CAMPAIGNS_FROM * (1 + timeMs / Jobs.WINDOW_MS);
+    long campaign =
+        PackedEvent.campaign(event) + NEW_CAMPAIGNS_FROM * (1 + timeMs / SimulatedJobs.WINDOW_MS);
     return isLast(timeMs) && takesPart(event, timeMs, 0.2)
-        ? Packed.withGroup(event, campaign, Packed.region(event))
+        ? PackedEvent.withGroup(event, campaign, PackedEvent.region(event))
         : event;
   }
 
   private static boolean isLast(long timeMs) {
-    return timeMs % Jobs.WINDOW_MS >= Jobs.WINDOW_MS - LAST_MOMENTS_MS;
+    return timeMs % SimulatedJobs.WINDOW_MS >= SimulatedJobs.WINDOW_MS - LAST_MOMENTS_MS;
   }
 
   /** Other campaigns do in each window. */
   private static boolean takesPart(long event, long timeMs, double share) {
-    return chance(600 + Packed.campaign(event), timeMs / Jobs.WINDOW_MS) < share;
+    return chance(600 + PackedEvent.campaign(event), timeMs / SimulatedJobs.WINDOW_MS) < share;
   }
 }

@@ -2,9 +2,9 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
-import dev.weir.lab.sim.cluster.Blueprint;
-import dev.weir.lab.sim.cluster.Prices;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.cluster.CpuCosts;
+import dev.weir.lab.sim.cluster.SimulationConfig;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.Bursts;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class ControllerStudy extends Study {
     QUICK_SETTLING
   }
 
-  private record Case(String name, Aim aim, Fleet fleet, Bursts bursts, boolean planIsLost) {}
+  private record Case(String name, Aim aim, ReaderFleet fleet, Bursts bursts, boolean planIsLost) {}
 
   @Option(names = "--readers", description = "Default: ${DEFAULT-VALUE}.")
   private int readers = 400;
@@ -42,9 +42,9 @@ public final class ControllerStudy extends Study {
   @Override
   void run() {
     List<Case> cases = cases();
-    List<Response> responses = inParallel(cases, this::respond);
-    Table table =
-        new Table(
+    List<BurstResponse> responses = inParallel(cases, this::respond);
+    MarkdownTable table =
+        new MarkdownTable(
             "load",
             "plan",
             "late or incomplete",
@@ -59,7 +59,7 @@ public final class ControllerStudy extends Study {
     List<Chart> lags = new ArrayList<>();
     for (int i = 0; i < cases.size(); i++) {
       Case each = cases.get(i);
-      Response response = responses.get(i);
+      BurstResponse response = responses.get(i);
       boolean once = each.bursts().everyMs() == Bursts.ONCE;
       table.add(
           each.name(),
@@ -87,39 +87,46 @@ public final class ControllerStudy extends Study {
   }
 
   private List<Case> cases() {
-    Bursts first = Bursts.step(Jobs.WINDOW_MS + phases.get(0), BURST_MS, 5);
-    Bursts flapping = new Bursts(Jobs.WINDOW_MS, 3_000, 7_000, 5, 0);
-    Fleet dear = new Fleet(Fleet.SIZED.busy(), false, Prices.MEASURED.withDecodeNs(1_500));
+    Bursts first = Bursts.step(SimulatedJobs.WINDOW_MS + phases.get(0), BURST_MS, 5);
+    Bursts flapping = new Bursts(SimulatedJobs.WINDOW_MS, 3_000, 7_000, 5, 0);
+    ReaderFleet dear =
+        new ReaderFleet(ReaderFleet.SIZED.busy(), false, CpuCosts.MEASURED.withDecodeNs(1_500));
     List<Case> cases = new ArrayList<>();
-    cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, Fleet.SPREAD, first, false));
-    cases.add(new Case("5x, undersized", Aim.NO_RINGING, Fleet.UNDERSIZED, first, false));
-    cases.add(new Case("20x", Aim.NO_RINGING, Fleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
-    cases.add(new Case("flapping", Aim.DEADLINE, Fleet.SIZED, flapping, false));
-    cases.add(new Case("flapping, undersized", Aim.DEADLINE, Fleet.UNDERSIZED, flapping, false));
-    cases.add(new Case("5x, keys spread", Aim.NO_RINGING, Fleet.SPREAD, first, true));
-    cases.add(new Case("5x, barely fits", Aim.QUICK_SETTLING, Fleet.NEARLY_FULL, first, false));
-    cases.add(new Case("5x, tight", Aim.QUICK_SETTLING, Fleet.TIGHT, first, false));
+    cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, ReaderFleet.SPREAD, first, false));
+    cases.add(new Case("5x, undersized", Aim.NO_RINGING, ReaderFleet.UNDERSIZED, first, false));
+    cases.add(
+        new Case("20x", Aim.NO_RINGING, ReaderFleet.SIZED, Bursts.step(18_000, 13_000, 20), false));
+    cases.add(new Case("flapping", Aim.DEADLINE, ReaderFleet.SIZED, flapping, false));
+    cases.add(
+        new Case("flapping, undersized", Aim.DEADLINE, ReaderFleet.UNDERSIZED, flapping, false));
+    cases.add(new Case("5x, keys spread", Aim.NO_RINGING, ReaderFleet.SPREAD, first, true));
+    cases.add(
+        new Case("5x, barely fits", Aim.QUICK_SETTLING, ReaderFleet.NEARLY_FULL, first, false));
+    cases.add(new Case("5x, tight", Aim.QUICK_SETTLING, ReaderFleet.TIGHT, first, false));
     cases.add(new Case("5x, dear decodes", Aim.QUICK_SETTLING, dear, first, false));
     for (long phase : phases) {
-      Bursts step = Bursts.step(Jobs.WINDOW_MS + phase, BURST_MS, 5);
+      Bursts step = Bursts.step(SimulatedJobs.WINDOW_MS + phase, BURST_MS, 5);
       String name = "5x at " + phase / 1e3 + " s";
-      cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, false));
-      cases.add(new Case(name, Aim.QUICK_SETTLING, Fleet.SIZED, step, true));
+      cases.add(new Case(name, Aim.QUICK_SETTLING, ReaderFleet.SIZED, step, false));
+      cases.add(new Case(name, Aim.QUICK_SETTLING, ReaderFleet.SIZED, step, true));
       if (phase != phases.get(0)) {
-        cases.add(new Case(name + ", keys spread", Aim.NO_RINGING, Fleet.SPREAD, step, true));
-        cases.add(new Case(name + ", keys spread", Aim.NO_RINGING, Fleet.SPREAD, step, false));
-        cases.add(new Case(name + ", barely fits", Aim.NO_RINGING, Fleet.NEARLY_FULL, step, false));
-        cases.add(new Case(name + ", tight", Aim.NO_RINGING, Fleet.TIGHT, step, false));
-        cases.add(new Case(name + ", undersized", Aim.DEADLINE, Fleet.UNDERSIZED, step, false));
+        cases.add(new Case(name + ", keys spread", Aim.NO_RINGING, ReaderFleet.SPREAD, step, true));
+        cases.add(
+            new Case(name + ", keys spread", Aim.NO_RINGING, ReaderFleet.SPREAD, step, false));
+        cases.add(
+            new Case(name + ", barely fits", Aim.NO_RINGING, ReaderFleet.NEARLY_FULL, step, false));
+        cases.add(new Case(name + ", tight", Aim.NO_RINGING, ReaderFleet.TIGHT, step, false));
+        cases.add(
+            new Case(name + ", undersized", Aim.DEADLINE, ReaderFleet.UNDERSIZED, step, false));
       }
     }
     return cases;
   }
 
-  private Response respond(Case each) {
-    Blueprint blueprint = each.fleet().under(each.bursts(), readers, seed());
-    long planDelayMs = each.planIsLost() ? Blueprint.NEVER : LATE_PLAN_MS;
-    return Response.of(blueprint.withPlanDelayMs(planDelayMs), WINDOWS, cluster -> {});
+  private BurstResponse respond(Case each) {
+    SimulationConfig blueprint = each.fleet().under(each.bursts(), readers, seed());
+    long planDelayMs = each.planIsLost() ? SimulationConfig.NEVER : LATE_PLAN_MS;
+    return BurstResponse.of(blueprint.withPlanDelayMs(planDelayMs), WINDOWS, cluster -> {});
   }
 
   /**
@@ -132,12 +139,13 @@ public final class ControllerStudy extends Study {
     }
   }
 
-  private void judge(Case each, Response response) {
+  private void judge(Case each, BurstResponse response) {
     String where = " in " + each.name();
     demand(response.report().passed(), response.report().breaches() + where);
     demand(response.windowsMissed() == 0, "a window was late or incomplete" + where);
-    BiConsumer<Boolean, String> aim = each.fleet().equals(Fleet.TIGHT) ? this::admit : this::demand;
-    if (!each.fleet().equals(Fleet.UNDERSIZED) && each.bursts().factor() <= 5) {
+    BiConsumer<Boolean, String> aim =
+        each.fleet().equals(ReaderFleet.TIGHT) ? this::admit : this::demand;
+    if (!each.fleet().equals(ReaderFleet.UNDERSIZED) && each.bursts().factor() <= 5) {
       aim.accept(response.summary().goodByGroup() >= 0.99, "answers were not good" + where);
     }
     if (each.aim().compareTo(Aim.NO_RINGING) >= 0) {

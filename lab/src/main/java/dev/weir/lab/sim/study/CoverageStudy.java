@@ -5,9 +5,9 @@ import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
 import dev.weir.lab.plot.Series;
 import dev.weir.lab.plot.Series.Point;
-import dev.weir.lab.sim.study.Slices.Cut;
-import dev.weir.lab.sim.study.Slices.Flag;
-import dev.weir.lab.sim.study.Slices.Slice;
+import dev.weir.lab.sim.study.CoverageSlices.Cut;
+import dev.weir.lab.sim.study.CoverageSlices.Flag;
+import dev.weir.lab.sim.study.CoverageSlices.Slice;
 import dev.weir.lab.traffic.Scenario;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +27,8 @@ public final class CoverageStudy extends Study {
   private static final int MOST_REPEATS = 12;
 
   /** One more trial, of one way of shedding at one confidence. */
-  private record Repeat(Subject subject, Shedding shedding, int confidence, int number) {}
+  private record Repeat(
+      CoverageTraffic subject, SheddingStages shedding, int confidence, int number) {}
 
   private static final Comparator<Slice> BY_COVERAGE = Comparator.comparingDouble(Slice::covered);
 
@@ -41,7 +42,7 @@ public final class CoverageStudy extends Study {
   private List<Scenario> scenarios;
 
   @Option(names = "--stages", split = ",", description = "Default: ${COMPLETION-CANDIDATES}.")
-  private List<Shedding> sheddings = List.of(Shedding.values());
+  private List<SheddingStages> sheddings = List.of(SheddingStages.values());
 
   @Option(names = "--confidence", split = ",", description = "Default: 90, 95 and 99.")
   private List<Integer> confidences = List.of(90, 95, 99);
@@ -52,7 +53,7 @@ public final class CoverageStudy extends Study {
         inParallel(
             subjects(),
             each -> new CoverageTrial(each, sheddings, confidences, seed()).run(windows));
-    Slices slices = new Slices();
+    CoverageSlices slices = new CoverageSlices();
     trials.forEach(trial -> take(trial, slices));
     if (scenarios == null) {
       fill(slices, trials);
@@ -72,12 +73,14 @@ public final class CoverageStudy extends Study {
     plot("coverage.svg", () -> figure(slices));
   }
 
-  private List<Subject> subjects() {
-    return scenarios == null ? Subject.all() : scenarios.stream().map(Subject::of).toList();
+  private List<CoverageTraffic> subjects() {
+    return scenarios == null
+        ? CoverageTraffic.all()
+        : scenarios.stream().map(CoverageTraffic::of).toList();
   }
 
   /** Repeats, with new seeds, whichever trial gave most to each slice that is too small. */
-  private void fill(Slices slices, List<CoverageTrial> trials) {
+  private void fill(CoverageSlices slices, List<CoverageTrial> trials) {
     for (long round = 1; round <= MOST_ROUNDS; round++) {
       long roundSeed = seed() + (round << 40);
       List<Repeat> repeats =
@@ -95,7 +98,7 @@ public final class CoverageStudy extends Study {
   }
 
   private Stream<Repeat> repeatsFor(Slice slice, List<CoverageTrial> trials) {
-    record Source(Subject subject, Shedding shedding, long answers) {}
+    record Source(CoverageTraffic subject, SheddingStages shedding, long answers) {}
     List<Source> sources = new ArrayList<>();
     for (CoverageTrial trial : trials) {
       trial
@@ -105,7 +108,7 @@ public final class CoverageStudy extends Study {
                   sources.add(new Source(trial.subject(), way, its.get(slice.key()).answers())));
     }
     Source best = Collections.max(sources, Comparator.comparingLong(Source::answers));
-    long needed = 1 + (Slices.FULL - slice.answers()) / Math.max(1, best.answers());
+    long needed = 1 + (CoverageSlices.FULL - slice.answers()) / Math.max(1, best.answers());
     return IntStream.range(0, (int) Math.min(MOST_REPEATS, needed))
         .mapToObj(n -> new Repeat(best.subject(), best.shedding(), slice.key().confidence(), n));
   }
@@ -117,16 +120,16 @@ public final class CoverageStudy extends Study {
         .run(windows);
   }
 
-  private void take(CoverageTrial trial, Slices slices) {
+  private void take(CoverageTrial trial, CoverageSlices slices) {
     trial.slices().values().forEach(slices::add);
     demand(trial.wrongExact() == 0, "an exact answer is wrong in " + trial.name());
   }
 
-  private void printCut(Slices slices, Cut cut) {
+  private void printCut(CoverageSlices slices, Cut cut) {
     List<String> header = new ArrayList<>(List.of(words(cut)));
     confidences.forEach(
         stated -> Stream.of(Flag.values()).forEach(f -> header.add(stated + "% " + words(f))));
-    Table table = new Table(header);
+    MarkdownTable table = new MarkdownTable(header);
     for (String name :
         slices.all().stream()
             .filter(slice -> slice.key().cut() == cut)
@@ -136,7 +139,7 @@ public final class CoverageStudy extends Study {
       List<String> row = new ArrayList<>(List.of(name));
       for (int stated : confidences) {
         for (Flag flag : Flag.values()) {
-          row.add(cell(slices.get(new Slices.Key(cut, name, stated, flag))));
+          row.add(cell(slices.get(new CoverageSlices.Key(cut, name, stated, flag))));
         }
       }
       table.add(row.toArray());
@@ -144,9 +147,9 @@ public final class CoverageStudy extends Study {
     print(table);
   }
 
-  private void printLowest(Slices slices) {
-    Table table =
-        new Table(
+  private void printLowest(CoverageSlices slices) {
+    MarkdownTable table =
+        new MarkdownTable(
             List.of(
                 "stated",
                 "answers",
@@ -157,10 +160,11 @@ public final class CoverageStudy extends Study {
                 "where"));
     for (int stated : confidences) {
       for (Flag flag : Flag.values()) {
-        List<Slice> full = having(Slices.FULL, slices, stated, flag);
+        List<Slice> full = having(CoverageSlices.FULL, slices, stated, flag);
         if (!full.isEmpty()) {
           Slice low = Collections.min(full, BY_COVERAGE);
-          Slice small = Collections.min(having(Slices.TELLING, slices, stated, flag), BY_COVERAGE);
+          Slice small =
+              Collections.min(having(CoverageSlices.TELLING, slices, stated, flag), BY_COVERAGE);
           table.add(
               stated + "%",
               words(flag),
@@ -176,8 +180,8 @@ public final class CoverageStudy extends Study {
   }
 
   private void printDrift(List<CoverageTrial> trials) {
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             List.of(
                 "stages",
                 "bias in total spend",
@@ -185,8 +189,8 @@ public final class CoverageStudy extends Study {
                 "in the worst scenario",
                 "standard errors",
                 "where"));
-    for (Shedding shedding : sheddings) {
-      Drift all = new Drift();
+    for (SheddingStages shedding : sheddings) {
+      CumulativeError all = new CumulativeError();
       trials.forEach(trial -> all.add(trial.drifts().get(shedding)));
       demandNoise(all, "all scenarios together, " + shedding);
       trials.forEach(t -> demandNoise(t.drifts().get(shedding), t.name() + ", " + shedding));
@@ -194,7 +198,7 @@ public final class CoverageStudy extends Study {
           trials.stream()
               .max(Comparator.comparingDouble(t -> Math.abs(t.drifts().get(shedding).sigmas())))
               .orElseThrow();
-      Drift drift = worst.drifts().get(shedding);
+      CumulativeError drift = worst.drifts().get(shedding);
       table.add(
           shedding,
           percent(all.bias(), 4),
@@ -206,21 +210,21 @@ public final class CoverageStudy extends Study {
     print(table);
   }
 
-  private void demandNoise(Drift drift, String where) {
+  private void demandNoise(CumulativeError drift, String where) {
     demand(
         drift.isNoise(),
         "spend is biased by %s (%.1f standard errors) in %s"
             .formatted(percent(drift.bias(), 4), drift.sigmas(), where));
   }
 
-  private static List<Slice> having(long answers, Slices slices, int stated, Flag flag) {
+  private static List<Slice> having(long answers, CoverageSlices slices, int stated, Flag flag) {
     return slices.all().stream()
         .filter(slice -> slice.key().confidence() == stated && slice.key().flag() == flag)
         .filter(slice -> slice.answers() >= answers)
         .toList();
   }
 
-  private Figure figure(Slices slices) {
+  private Figure figure(CoverageSlices slices) {
     List<Chart> charts = new ArrayList<>();
     for (int stated : confidences) {
       List<Series> series = new ArrayList<>();
@@ -228,7 +232,7 @@ public final class CoverageStudy extends Study {
         series.add(
             Series.dots(
                 words(flag) + " answers",
-                having(Slices.FULL, slices, stated, flag).stream()
+                having(CoverageSlices.FULL, slices, stated, flag).stream()
                     .map(slice -> new Point(slice.answers() / 1e3, 100 * slice.covered()))
                     .toList()));
       }

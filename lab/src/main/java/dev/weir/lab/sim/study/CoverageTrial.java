@@ -4,10 +4,10 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
-import dev.weir.lab.sim.study.Slices.Cut;
-import dev.weir.lab.sim.study.Slices.Flag;
+import dev.weir.lab.sim.model.SimulatedJobs;
+import dev.weir.lab.sim.study.CoverageSlices.Cut;
+import dev.weir.lab.sim.study.CoverageSlices.Flag;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -33,25 +33,30 @@ final class CoverageTrial {
   private static final Load LOAD = Load.reference(0.05).withRate(40_000).withPartitions(8);
 
   private static final int MANY_PARTITIONS = 100;
-  private static final Job EVERY_QUERY = Jobs.all();
+  private static final Job EVERY_QUERY = SimulatedJobs.all();
 
   /** Allows for the rounding of a ratio. */
   private static final double TOLERANCE = 1e-12;
 
-  private record Way(Shedding shedding, int confidence, Pipeline pipeline, long budgetSeed) {}
+  private record Way(
+      SheddingStages shedding, int confidence, SamplingPipeline pipeline, long budgetSeed) {}
 
-  private final Subject subject;
+  private final CoverageTraffic subject;
   private final Producers producers;
   private final List<Way> ways = new ArrayList<>();
-  private final Map<Shedding, Slices> slices = new EnumMap<>(Shedding.class);
-  private final Map<Shedding, Drift> drifts = new EnumMap<>(Shedding.class);
+  private final Map<SheddingStages, CoverageSlices> slices = new EnumMap<>(SheddingStages.class);
+  private final Map<SheddingStages, CumulativeError> drifts = new EnumMap<>(SheddingStages.class);
 
   /** Events that overflow a table widen bounds and are in no estimate, so totals are low. */
   private final boolean overflows;
 
   private long wrongExact;
 
-  CoverageTrial(Subject subject, List<Shedding> sheddings, List<Integer> confidences, long seed) {
+  CoverageTrial(
+      CoverageTraffic subject,
+      List<SheddingStages> sheddings,
+      List<Integer> confidences,
+      long seed) {
     this.subject = subject;
     Set<Scenario> scenarios = subject.scenarios();
     overflows = scenarios.contains(Scenario.FLOOD);
@@ -59,11 +64,12 @@ final class CoverageTrial {
     Load load = subject.mild() ? LOAD.withPartitions(MANY_PARTITIONS) : LOAD;
     Traffic traffic = new Traffic(load, bursts(scenarios), scenarios, random.nextLong());
     producers = new Producers(traffic, subject.tweak());
-    for (Shedding shedding : sheddings) {
-      drifts.put(shedding, new Drift());
-      slices.put(shedding, new Slices());
+    for (SheddingStages shedding : sheddings) {
+      drifts.put(shedding, new CumulativeError());
+      slices.put(shedding, new CoverageSlices());
       for (int confidence : confidences) {
-        var pipeline = new Pipeline(shedding.job(confidence), load.partitions(), random.nextLong());
+        var pipeline =
+            new SamplingPipeline(shedding.job(confidence), load.partitions(), random.nextLong());
         ways.add(new Way(shedding, confidence, pipeline, random.nextLong()));
       }
     }
@@ -84,7 +90,7 @@ final class CoverageTrial {
       for (Way way : ways) {
         if (subject.mild() || way.shedding().samples(index)) {
           window = window == null ? Population.of(producers, index, EVERY_QUERY) : window;
-          Pipeline.Budgets budgets =
+          SamplingPipeline.Budgets budgets =
               subject.mild()
                   ? (partition, timeMs) -> way.shedding().mildest()
                   : way.shedding().budgets(way.budgetSeed());
@@ -177,13 +183,15 @@ final class CoverageTrial {
   }
 
   private void count(Way way, Cut cut, String slice, Flag flag, boolean held) {
-    slices.get(way.shedding()).add(new Slices.Key(cut, slice, way.confidence(), flag), held);
+    slices
+        .get(way.shedding())
+        .add(new CoverageSlices.Key(cut, slice, way.confidence(), flag), held);
   }
 
   /** By the impressions that the row's group really had. */
   private static String size(Result.Row row, WindowTruth truth) {
     Query query = EVERY_QUERY.queries().get(row.group().size() == 2 ? 0 : 2);
-    return Slices.size(
+    return CoverageSlices.size(
         truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1));
   }
 
@@ -191,15 +199,15 @@ final class CoverageTrial {
     return subject.name();
   }
 
-  Subject subject() {
+  CoverageTraffic subject() {
     return subject;
   }
 
-  Map<Shedding, Slices> slices() {
+  Map<SheddingStages, CoverageSlices> slices() {
     return slices;
   }
 
-  Map<Shedding, Drift> drifts() {
+  Map<SheddingStages, CumulativeError> drifts() {
     return drifts;
   }
 

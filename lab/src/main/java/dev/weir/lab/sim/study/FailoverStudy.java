@@ -1,12 +1,12 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.CpuCosts;
 import dev.weir.lab.sim.cluster.Fault;
-import dev.weir.lab.sim.cluster.Machine;
-import dev.weir.lab.sim.cluster.Prices;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -50,10 +50,10 @@ public final class FailoverStudy extends Study {
     Predicate<Report.Window> late = window -> window.timing() != Report.Timing.ON_TIME;
     Predicate<Report.Window> missing = window -> window.reasons().contains("missing_input");
     Predicate<Report.Window> wide = window -> window.goodByGroup() < 0.99;
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             "before the close", "faults", "windows", "late", "missing input", "under 99% good");
-    for (long fromMs = 0; fromMs < Jobs.WINDOW_MS; fromMs += 1_000) {
+    for (long fromMs = 0; fromMs < SimulatedJobs.WINDOW_MS; fromMs += 1_000) {
       long second = fromMs / 1_000;
       List<Outcome> some =
           outcomes.stream().filter(o -> o.beforeCloseMs() / 1_000 == second).toList();
@@ -76,20 +76,25 @@ public final class FailoverStudy extends Study {
 
   private Outcome strike(int index) {
     long seed = seed() + index;
-    double cores = PEAK.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9 / OVERLOAD / NODES;
+    double cores = PEAK.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / OVERLOAD / NODES;
     Traffic traffic = new Traffic(PEAK, Bursts.NONE, Set.of(Scenario.SPREAD_KEYS), seed);
-    List<Machine> machines = Collections.nCopies(NODES, Machine.of(cores));
+    List<MachineSpec> machines = Collections.nCopies(NODES, MachineSpec.of(cores));
     Cluster cluster =
         new Cluster(
-            Blueprint.of(
-                    Jobs.pacing(95), new Producers(traffic), machines, 2, Prices.MEASURED, seed)
+            SimulationConfig.of(
+                    SimulatedJobs.pacing(95),
+                    new Producers(traffic),
+                    machines,
+                    2,
+                    CpuCosts.MEASURED,
+                    seed)
                 .keepingLog());
-    long beforeCloseMs = Jobs.WINDOW_MS * index / faults;
-    cluster.runUntil(2 * Jobs.WINDOW_MS - beforeCloseMs);
+    long beforeCloseMs = SimulatedJobs.WINDOW_MS * index / faults;
+    cluster.runUntil(2 * SimulatedJobs.WINDOW_MS - beforeCloseMs);
     SplittableRandom random = new SplittableRandom(seed);
     (index % 2 == 0 ? Fault.KILL : Fault.PAUSE)
         .strike(cluster, random, random.nextLong(500, 15_000));
-    cluster.runUntil(WINDOWS * Jobs.WINDOW_MS + 2_000);
+    cluster.runUntil(WINDOWS * SimulatedJobs.WINDOW_MS + 2_000);
     Report report = cluster.witness().report(WINDOWS);
     demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
     return new Outcome(beforeCloseMs, report.windows().subList(1, WINDOWS));

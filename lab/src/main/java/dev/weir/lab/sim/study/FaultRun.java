@@ -1,13 +1,13 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.CpuCosts;
 import dev.weir.lab.sim.cluster.Fault;
-import dev.weir.lab.sim.cluster.Machine;
-import dev.weir.lab.sim.cluster.Mark;
-import dev.weir.lab.sim.cluster.Prices;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.NotableEvent;
+import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -31,7 +31,7 @@ record FaultRun(
     long seed,
     List<String> story,
     List<Fault> faults,
-    Map<Mark, Long> marks,
+    Map<NotableEvent, Long> marks,
     List<Report.Window> windows,
     List<String> failures) {
 
@@ -78,15 +78,16 @@ record FaultRun(
   }
 
   private static Report heal(Cluster cluster, long healedMs) {
-    int healed = (int) (healedMs / Jobs.WINDOW_MS);
+    int healed = (int) (healedMs / SimulatedJobs.WINDOW_MS);
     int owed = healed + LEAST_WINDOWS_TO_HEAL - 1;
     do {
-      cluster.runUntil(++owed * Jobs.WINDOW_MS + 3_000);
+      cluster.runUntil(++owed * SimulatedJobs.WINDOW_MS + 3_000);
     } while (!cluster.witness().hasAll(owed) && owed < healed + MOST_WINDOWS_TO_HEAL);
     return cluster.witness().report(owed);
   }
 
-  private static Blueprint blueprint(long seed, SplittableRandom random, List<String> story) {
+  private static SimulationConfig blueprint(
+      long seed, SplittableRandom random, List<String> story) {
     Scenario scenario = anyOf(Scenario.values(), random);
     Set<Scenario> scenarios = Set.of(scenario);
     Bursts bursts =
@@ -98,13 +99,14 @@ record FaultRun(
     story.add(
         "%s, %d nodes %.0f%% busy between bursts, %d shards%s"
             .formatted(scenario, nodes, 100 * busy, shards, breakdown ? ", a breakdown" : ""));
-    double cores = LOAD.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9 / busy / nodes;
-    return Blueprint.of(
-            breakdown ? Jobs.breakdown(95) : Jobs.pacing(95),
+    double cores = LOAD.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / busy / nodes;
+    return SimulationConfig.of(
+            breakdown ? SimulatedJobs.breakdown(95) : SimulatedJobs.pacing(95),
             new Producers(new Traffic(LOAD, bursts, scenarios, seed)),
-            Collections.nCopies(nodes, new Machine(cores, ROOM, true, true)),
+            Collections.nCopies(nodes, new MachineSpec(cores, ROOM, true, true)),
             shards,
-            Prices.MEASURED.withGroupsScaled(LOAD.eventsPerSecond() / REFERENCE.eventsPerSecond()),
+            CpuCosts.MEASURED.withGroupsScaled(
+                LOAD.eventsPerSecond() / REFERENCE.eventsPerSecond()),
             seed)
         .keepingLog();
   }
@@ -121,7 +123,9 @@ record FaultRun(
     for (int struck = 0; struck < FAULTS; ) {
       long atMs = cluster.elapsedMs() + random.nextInt(2 * MEAN_GAP_MS);
       if (random.nextBoolean()) { // Half strike within a second of a close.
-        atMs = (atMs / Jobs.WINDOW_MS + 1) * Jobs.WINDOW_MS + random.nextInt(-1000, 1000);
+        atMs =
+            (atMs / SimulatedJobs.WINDOW_MS + 1) * SimulatedJobs.WINDOW_MS
+                + random.nextInt(-1000, 1000);
       }
       cluster.runUntil(atMs);
       Fault fault = anyOf(FAILURES, random);

@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.lab.sim.cluster.Fault;
-import dev.weir.lab.sim.cluster.Mark;
+import dev.weir.lab.sim.cluster.NotableEvent;
 import dev.weir.lab.verify.audit.Report;
 import java.util.List;
 import java.util.Locale;
@@ -25,14 +25,14 @@ public final class FaultStudy extends Study {
   void run() {
     List<FaultRun> runs =
         inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), FaultRun::of);
-    Table table = new Table(List.of("fault or effect", "times"));
+    MarkdownTable table = new MarkdownTable(List.of("fault or effect", "times"));
     for (Fault fault : Fault.values()) {
       long times =
           runs.stream().flatMap(run -> run.faults().stream()).filter(fault::equals).count();
       table.add(fault, times);
       demand(times > 0 || !provesFired, "no run had the fault " + fault);
     }
-    for (Mark mark : Mark.values()) {
+    for (NotableEvent mark : NotableEvent.values()) {
       long times = runs.stream().mapToLong(run -> run.marks().getOrDefault(mark, 0L)).sum();
       table.add("effect: " + mark.name().toLowerCase(Locale.ROOT).replace('_', ' '), times);
       demand(times > 0 || !provesFired, "no run had the effect " + mark);

@@ -3,14 +3,14 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.StratumSums;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
-import dev.weir.lab.sim.cluster.Machine;
-import dev.weir.lab.sim.cluster.Prices;
-import dev.weir.lab.sim.cluster.Witness.Shuffle;
-import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.cluster.CpuCosts;
+import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.RunRecorder.Shuffle;
+import dev.weir.lab.sim.cluster.SimulationConfig;
+import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.AdEvent;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
@@ -31,8 +31,8 @@ public final class FeedbackStudy extends Study {
   /** Nine of campaign 0's events in ten become free, and the tenth pays for them. */
   private static final Producers.Tweak ROUGHER =
       (event, number, timeMs, partition) ->
-          Packed.campaign(event) == 0 && timeMs >= ROUGH_FROM_WINDOW * Jobs.WINDOW_MS
-              ? Packed.withCost(event, number % 10 == 0 ? 10 * Packed.cost(event) : 0)
+          PackedEvent.campaign(event) == 0 && timeMs >= ROUGH_FROM_WINDOW * SimulatedJobs.WINDOW_MS
+              ? PackedEvent.withCost(event, number % 10 == 0 ? 10 * PackedEvent.cost(event) : 0)
               : event;
 
   /** What exact answers would need, as multiples of the CPU that there is. */
@@ -52,14 +52,15 @@ public final class FeedbackStudy extends Study {
   }
 
   private void answerVariance() {
-    Job job = Jobs.pacingWithoutPeek(95);
+    Job job = SimulatedJobs.pacingWithoutPeek(95);
     Producers producers =
         new Producers(new Traffic(TWO_CAMPAIGNS, Bursts.NONE, Set.of(), seed()), ROUGHER);
-    Pipeline pipeline = new Pipeline(job, TWO_CAMPAIGNS.partitions(), seed());
-    Table table = new Table("window, peek off", "decodes in a stratum made rough", "in its twin");
+    SamplingPipeline pipeline = new SamplingPipeline(job, TWO_CAMPAIGNS.partitions(), seed());
+    MarkdownTable table =
+        new MarkdownTable("window, peek off", "decodes in a stratum made rough", "in its twin");
     double[] ratios = new double[ROUGH_FROM_WINDOW + 2];
     for (int index = 0; index < ratios.length; index++) {
-      Budget budget = index == 0 ? Budget.EXACT : Budget.ON_TARGET;
+      ReadBudget budget = index == 0 ? ReadBudget.EXACT : ReadBudget.ON_TARGET;
       WindowSums sums = pipeline.run(Population.of(producers, index, job), budget).sums();
       ratios[index] = (double) decodes(sums, 0) / decodes(sums, 1);
       table.add(
@@ -77,7 +78,7 @@ public final class FeedbackStudy extends Study {
     double size =
         sums.strata().stream()
             .filter(stratum -> name(stratum).startsWith(AdEvent.campaignId(campaign)))
-            .mapToDouble(stratum -> stratum.tally(1).decodedSize())
+            .mapToDouble(stratum -> stratum.estimator(1).decodedSize())
             .max()
             .orElseThrow();
     return Math.round(size / AdEvent.COST_CAP_MICROS);
@@ -89,8 +90,8 @@ public final class FeedbackStudy extends Study {
 
   private void answerLatency() {
     List<Squeeze> squeezes = inParallel(OVERLOADS, this::squeeze);
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             "overload",
             "lag at the close",
             "1: opened",
@@ -120,17 +121,18 @@ public final class FeedbackStudy extends Study {
 
   private Squeeze squeeze(double overload) {
     Load load = Load.reference(0.005).withRate(100_000);
-    double cores = load.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9 / overload;
+    double cores = load.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / overload;
     Producers producers = new Producers(new Traffic(load, Bursts.NONE, Set.of(), seed()));
-    List<Machine> machines = List.of(Machine.reader(cores), Machine.merger(1));
+    List<MachineSpec> machines = List.of(MachineSpec.reader(cores), MachineSpec.merger(1));
     Cluster cluster =
         new Cluster(
-            Blueprint.of(Jobs.breakdown(95), producers, machines, 1, Prices.MEASURED, seed()));
-    cluster.runUntil(2 * Jobs.WINDOW_MS);
+            SimulationConfig.of(
+                SimulatedJobs.breakdown(95), producers, machines, 1, CpuCosts.MEASURED, seed()));
+    cluster.runUntil(2 * SimulatedJobs.WINDOW_MS);
     Cluster.Reading before = cluster.readers().get(0);
-    cluster.runUntil(3 * Jobs.WINDOW_MS);
+    cluster.runUntil(3 * SimulatedJobs.WINDOW_MS);
     Cluster.Reading after = cluster.readers().get(0);
-    cluster.runUntil(3 * Jobs.WINDOW_MS + 2_000);
+    cluster.runUntil(3 * SimulatedJobs.WINDOW_MS + 2_000);
     Report report = cluster.witness().report(3);
     demand(report.passed(), "a promise broke: " + report.violations());
     double events = (double) (after.stats().events() - before.stats().events());

@@ -6,7 +6,7 @@ import java.util.Locale;
 /** A wrong line for one of core's sources, and the study that must notice it. */
 enum Mutation {
   INTAKE_WEIGHT_DROPPED(
-      "estimate/Extrapolation",
+      "estimate/SkippedSumEstimate",
       "amount += more;",
       "",
       "coverage --scenario steady --stages intake --confidence 95 --windows 40"),
@@ -16,62 +16,62 @@ enum Mutation {
       "row.value",
       "coverage --scenario steady --stages decode-merge --confidence 95 --windows 10"),
   MERGE_WEIGHT_DROPPED(
-      "sample/Stage",
+      "sample/SamplingStage",
       "value / Math.max(weight, rowThreshold)",
       "value / weight",
       "coverage --scenario steady --stages merge --confidence 95 --windows 1"),
   PARTIAL_COUNTED_TWICE(
-      "merge/Packing",
+      "merge/DisjointPartials",
       "Math.max(one.from(), other.from()) < Math.min(one.to(), other.to())",
       "false",
       "faults --runs 3"),
   SCALED_UP_OVER_A_LOST_PARTIAL(
-      "merge/Answering",
+      "merge/ResultBuilder",
       ".plusAtMost(worstCases[source])",
       ".over(Bound.exact(sums.counts().events() / (double) sums.events()))",
       "faults --runs 3"),
   PLAIN_T_INTERVAL(
-      "estimate/Confidence",
+      "estimate/ConfidenceConstants",
       "Math.sqrt(z * z * Math.max(0, variance) + phantom * phantom)",
       "2.0 * Math.sqrt(Math.max(0, variance))",
       "coverage --scenario rare-dear --stages decode-no-peek --confidence 95 --windows 6"),
   BLOCK_VARIANCE_UNWEIGHTED(
-      "estimate/BlockSeries",
+      "estimate/BlockVarianceEstimator",
       "Math.max(direct, pooledWeight * squares)",
       "meanOdds * squares",
       Mutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
   NO_PHANTOM_BLOCK(
-      "estimate/Extrapolation",
+      "estimate/SkippedSumEstimate",
       "confidence.arm(raised, reach) + skew",
       "confidence.arm(raised, 0)",
       Mutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
   PHANTOM_BLOCKS_TOO_MANY(
-      "estimate/Extrapolation",
+      "estimate/SkippedSumEstimate",
       "confidence.arm(raised, reach) + skew",
       "confidence.arm(raised, 4 * reach)",
       Mutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
   UNREAD_INPUT_ALLOWED_ONLY_ITS_MEAN(
-      "merge/UnreadBounds",
+      "merge/UnreadInputBounds",
       "MULTIPLE = 3",
       "MULTIPLE = 1",
       "unread --traffic drift --gap last-4s --windows 4 --rate 20000"),
   PEERS_IGNORED(
-      "merge/SkippedBounds",
+      "merge/SkippedRangeBounds",
       "Math.max(ofPast, ofPeers)",
       "ofPast",
       Mutation.SKIPPING + "--traffic mostly-zero --overload keep-5"),
   KEYS_TAKEN_TO_BE_HASHED(
-      "merge/Extrapolator",
+      "merge/SkippedRangeExtrapolator",
       "strayShare[source] > MOST_STRAYS || strays > MOST_STRAYS * events",
       "false",
       Mutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
   TAILS_IGNORED(
-      "merge/SkippedBounds",
+      "merge/SkippedRangeBounds",
       "Math.max(reaches[source][group.number()], tailReaches[source][group.number()])",
       "reaches[source][group.number()]",
       "tails --traffic heavy.few.alike.spread --read 5 --runs 10"),
   OUTLIERS_FORGOTTEN(
-      "merge/SkippedBounds",
+      "merge/SkippedRangeBounds",
       "history.outlier(group.number(), source)",
       "0",
       "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 40000 --windows 30 --draws 4");

@@ -36,7 +36,7 @@ public final class MutationStudy extends Study {
     inParallel(studies, study -> firstFailure(CLASS_PATH, study))
         .forEach(failure -> demand(failure.isEmpty(), "with no mutation: " + failure.orElse("")));
     List<Optional<String>> failures = inParallel(mutations, this::tryOut);
-    Table table = new Table("mutation", "study", "caught by");
+    MarkdownTable table = new MarkdownTable("mutation", "study", "caught by");
     for (Mutation mutation : mutations) {
       Optional<String> failure = failures.get(mutations.indexOf(mutation));
       table.add(mutation, mutation.study().get(0), failure.orElse("nothing"));

@@ -1,16 +1,16 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.model.Truth;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One window of the log, held whole so that many pipelines can sample the same events. */
-record Population(long windowMs, List<List<EventBlock>> partitions, WindowTruth truth) {
+record Population(long windowMs, List<List<PackedBatch>> partitions, WindowTruth truth) {
 
   private static final long LINGER_MS = 50;
 
@@ -20,26 +20,26 @@ record Population(long windowMs, List<List<EventBlock>> partitions, WindowTruth 
   /** The traffic's window with a given index, and the true answers to a job's queries. */
   static Population of(Producers producers, int index, Job job) {
     int width = producers.traffic().load().partitions();
-    List<List<EventBlock>> partitions = new ArrayList<>();
+    List<List<PackedBatch>> partitions = new ArrayList<>();
     long[] written = new long[width];
     for (int partition = 0; partition < width; partition++) {
       partitions.add(new ArrayList<>());
     }
     Truth truth = new Truth();
-    long startMs = index * Jobs.WINDOW_MS;
-    for (long atMs = startMs; atMs < startMs + Jobs.WINDOW_MS; atMs += LINGER_MS) {
+    long startMs = index * SimulatedJobs.WINDOW_MS;
+    for (long atMs = startMs; atMs < startMs + SimulatedJobs.WINDOW_MS; atMs += LINGER_MS) {
       long[][] batches = producers.batches(atMs, atMs + LINGER_MS);
       boolean aborted = producers.traffic().isAborted(atMs);
       for (int partition = 0; partition < width; partition++) {
         long offset = index * OFFSETS_PER_WINDOW + written[partition];
-        EventBlock block =
-            new EventBlock(offset, Jobs.START_MS + atMs, batches[partition], aborted);
+        PackedBatch block =
+            new PackedBatch(offset, SimulatedJobs.START_MS + atMs, batches[partition], aborted);
         written[partition] += batches[partition].length;
         partitions.get(partition).add(block);
         truth.add(block);
       }
     }
-    return new Population(Jobs.START_MS + startMs, partitions, truth.answers(job));
+    return new Population(SimulatedJobs.START_MS + startMs, partitions, truth.answers(job));
   }
 
   /** How many offsets each partition has. */

@@ -1,11 +1,11 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.cli.local.Child;
-import dev.weir.cli.local.Home;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.Ports;
-import dev.weir.lab.Metrics;
 import dev.weir.lab.bench.CpuQuota;
+import dev.weir.lab.common.MetricsScraper;
 import dev.weir.lab.plot.Axis;
 import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
@@ -43,7 +43,7 @@ public final class ProcessStudy extends Study {
     }
 
     double keep() {
-      return of("sampling") == 1 ? of("block_keep") : Response.EXACT_KEEP;
+      return of("sampling") == 1 ? of("block_keep") : BurstResponse.EXACT_KEEP;
     }
   }
 
@@ -77,11 +77,11 @@ public final class ProcessStudy extends Study {
    * @param cpus its limit, or NaN for an exact node with none
    */
   private List<Scrape> watch(LocalKafka kafka, String name, double cpus) {
-    int port = Ports.free();
+    int port = FreePorts.free();
     boolean exact = Double.isNaN(cpus);
     int warmUpS = exact ? WARM_UP_S / 3 : WARM_UP_S;
     Optional<CpuQuota> quota = Optional.empty();
-    try (Child node =
+    try (ChildProcess node =
             start(
                 kafka,
                 name,
@@ -89,7 +89,7 @@ public final class ProcessStudy extends Study {
                 "--data-dir=" + folder.resolve("node"),
                 exact ? "--exact" : "--cpus=" + cpus,
                 "--http-port=" + port);
-        Child generator =
+        ChildProcess generator =
             start(
                 kafka,
                 name + "-load",
@@ -107,14 +107,14 @@ public final class ProcessStudy extends Study {
       }
       List<Scrape> scrapes = new ArrayList<>();
       while (generator.isAlive() && node.isAlive()) {
-        scrapes.add(new Scrape(System.currentTimeMillis() / 1e3, Metrics.scrape(port)));
+        scrapes.add(new Scrape(System.currentTimeMillis() / 1e3, MetricsScraper.scrape(port)));
         LockSupport.parkNanos(POLL.toNanos());
       }
       Matcher step = STEP.matcher(generator.output());
       if (!node.isAlive() || generator.awaitExit(PATIENCE) != 0 || !step.find()) {
         throw new IllegalStateException("The run did not finish. Its logs are in " + folder);
       }
-      try (Child verify = start(kafka, name + "-verify", "verify")) {
+      try (ChildProcess verify = start(kafka, name + "-verify", "verify")) {
         demand(verify.awaitExit(PATIENCE) == 0, "a promise broke");
         print(verify.output());
       }
@@ -136,10 +136,11 @@ public final class ProcessStudy extends Study {
         .orElseThrow();
   }
 
-  private Child start(LocalKafka kafka, String log, String command, String... options) {
-    List<String> line = new ArrayList<>(Home.weir(command, "--bootstrap=" + kafka.bootstrap()));
+  private ChildProcess start(LocalKafka kafka, String log, String command, String... options) {
+    List<String> line =
+        new ArrayList<>(InstallDirectory.weir(command, "--bootstrap=" + kafka.bootstrap()));
     line.addAll(List.of(options));
-    return Child.start(line, folder.resolve(log + ".log"));
+    return ChildProcess.start(line, folder.resolve(log + ".log"));
   }
 
   private void judge(List<Scrape> scrapes) {
@@ -159,7 +160,7 @@ public final class ProcessStudy extends Study {
     if (!sampling.isEmpty()) {
       List<Scrape> burst =
           scrapes.stream().filter(s -> s.timeS() >= 0 && s.timeS() < BURST_S).toList();
-      int unsettled = Response.unsettled(burst.stream().mapToDouble(Scrape::keep).toArray());
+      int unsettled = BurstResponse.unsettled(burst.stream().mapToDouble(Scrape::keep).toArray());
       double settledS = unsettled == burst.size() ? BURST_S : burst.get(unsettled).timeS();
       double exactAgainS = sampling.get(sampling.size() - 1).timeS() - BURST_S;
       demand(settledS <= 1, "settling took over a second");

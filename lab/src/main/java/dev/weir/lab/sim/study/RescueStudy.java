@@ -1,12 +1,12 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
+import dev.weir.lab.sim.cluster.CpuCosts;
 import dev.weir.lab.sim.cluster.Fault;
-import dev.weir.lab.sim.cluster.Machine;
-import dev.weir.lab.sim.cluster.Prices;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -74,8 +74,8 @@ public final class RescueStudy extends Study {
     long missing = count(all, window -> window.reasons().contains("missing_input"));
     long open = count(all, window -> Double.isInfinite(spendArm(window)));
     double widening = quantile(all, Outcome::widening, 0.5);
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             "late",
             "missing input",
             "open",
@@ -102,18 +102,18 @@ public final class RescueStudy extends Study {
     long seed = seed() + index;
     Load normal = Load.reference(scale);
     Load peak = normal.withRate(5 * normal.eventsPerSecond()).withPartitions(partitions);
-    double cores = cpuShare * peak.eventsPerSecond() * Prices.MEASURED.exactNs() / 1e9;
+    double cores = cpuShare * peak.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9;
     Cluster cluster =
         new Cluster(
-            Blueprint.of(
-                    Jobs.pacing(95),
+            SimulationConfig.of(
+                    SimulatedJobs.pacing(95),
                     new Producers(new Traffic(peak, Bursts.NONE, Set.of(scenario), seed)),
                     machines(cores / Math.min(nodes, partitions)),
                     shards,
-                    Prices.MEASURED,
+                    CpuCosts.MEASURED,
                     seed)
                 .keepingLog());
-    long closeMs = (STRUCK + 1) * Jobs.WINDOW_MS;
+    long closeMs = (STRUCK + 1) * SimulatedJobs.WINDOW_MS;
     cluster.runUntil(closeMs - 3000 + 4000L * index / faults);
     SplittableRandom random = new SplittableRandom(seed);
     long forMs = random.nextLong(500, 15_000);
@@ -128,10 +128,10 @@ public final class RescueStudy extends Study {
     return new Outcome(report.windows().get(STRUCK - 1), report.windows().get(STRUCK));
   }
 
-  private List<Machine> machines(double cores) {
-    Machine node = mergers == 0 ? Machine.of(cores) : Machine.reader(cores);
-    List<Machine> all = new ArrayList<>(Collections.nCopies(nodes, node));
-    all.addAll(Collections.nCopies(mergers, Machine.merger(1)));
+  private List<MachineSpec> machines(double cores) {
+    MachineSpec node = mergers == 0 ? MachineSpec.of(cores) : MachineSpec.reader(cores);
+    List<MachineSpec> all = new ArrayList<>(Collections.nCopies(nodes, node));
+    all.addAll(Collections.nCopies(mergers, MachineSpec.merger(1)));
     return all;
   }
 

@@ -1,10 +1,10 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Blueprint;
-import dev.weir.lab.sim.cluster.Machine;
-import dev.weir.lab.sim.cluster.Prices;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.cluster.CpuCosts;
+import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.network.Hardware;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
@@ -60,26 +60,31 @@ record ScaleModel(double scale, Keys keys) {
   private static final Hardware HARDWARE = Hardware.STEADY.withBrokers(4).withPauses(30_000, 200);
 
   /** The cores that each reader would need to be exact in the burst, before scaling. */
-  static final double EXACT_CORES = PEAK_RATE * Prices.MEASURED.exactNs() / 1e9 / READERS;
+  static final double EXACT_CORES = PEAK_RATE * CpuCosts.MEASURED.exactNs() / 1e9 / READERS;
 
   /** The cores are each reader's, before scaling. */
-  Blueprint blueprint(double cores, Producers.Tweak tweak, long seed) {
+  SimulationConfig blueprint(double cores, Producers.Tweak tweak, long seed) {
     int big = Math.max(LEAST_BIG_CAMPAIGNS, (int) (BIG_CAMPAIGNS * scale));
     int small = Math.max(1, (int) (CAMPAIGNS * scale) - big);
     Load load = new Load(scale * PEAK_RATE / BURST_FACTOR, big, small, PARTITIONS);
-    Bursts burst = Bursts.step(Jobs.WINDOW_MS, Integer.MAX_VALUE, BURST_FACTOR);
+    Bursts burst = Bursts.step(SimulatedJobs.WINDOW_MS, Integer.MAX_VALUE, BURST_FACTOR);
     Traffic traffic = new Traffic(load, burst, Set.of(keys.scenario), seed);
-    List<Machine> machines =
-        new ArrayList<>(Collections.nCopies(READERS, Machine.reader(scale * cores)));
-    machines.addAll(Collections.nCopies(2, Machine.merger(scale * SHARDS)));
-    return Blueprint.of(
-            Jobs.pacing(95), new Producers(traffic, tweak), machines, SHARDS, Prices.MEASURED, seed)
+    List<MachineSpec> machines =
+        new ArrayList<>(Collections.nCopies(READERS, MachineSpec.reader(scale * cores)));
+    machines.addAll(Collections.nCopies(2, MachineSpec.merger(scale * SHARDS)));
+    return SimulationConfig.of(
+            SimulatedJobs.pacing(95),
+            new Producers(traffic, tweak),
+            machines,
+            SHARDS,
+            CpuCosts.MEASURED,
+            seed)
         .on(HARDWARE.scaled(scale))
         .keepingLog();
   }
 
   /** About the heap that a run of so many windows takes. */
   long bytesFor(int windows) {
-    return (long) (2 * Long.BYTES * scale * PEAK_RATE * windows * Jobs.WINDOW_MS / 1e3);
+    return (long) (2 * Long.BYTES * scale * PEAK_RATE * windows * SimulatedJobs.WINDOW_MS / 1e3);
   }
 }

@@ -1,13 +1,13 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Blueprint;
 import dev.weir.lab.sim.cluster.Cluster;
-import dev.weir.lab.sim.cluster.Machine;
-import dev.weir.lab.sim.cluster.Mark;
-import dev.weir.lab.sim.cluster.Prices;
-import dev.weir.lab.sim.cluster.Witness;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.cluster.CpuCosts;
+import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.NotableEvent;
+import dev.weir.lab.sim.cluster.RunRecorder;
+import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.network.Hardware;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
@@ -52,20 +52,27 @@ public final class ScaleStudy extends Study {
     Load load = Load.reference(scale);
     int windows = 1 + burstWindows;
     int shards = Math.max(1, load.partitions() / PARTITIONS_PER_SHARD);
-    Bursts burst = Bursts.step(Jobs.WINDOW_MS, burstWindows * Jobs.WINDOW_MS + 2_000, 5);
+    Bursts burst =
+        Bursts.step(SimulatedJobs.WINDOW_MS, burstWindows * SimulatedJobs.WINDOW_MS + 2_000, 5);
     Producers producers = new Producers(new Traffic(load, burst, scenarios, seed()));
-    List<Machine> machines = Collections.nCopies(nodes, Machine.of(cores));
+    List<MachineSpec> machines = Collections.nCopies(nodes, MachineSpec.of(cores));
     Cluster cluster =
         new Cluster(
-            Blueprint.of(Jobs.pacing(95), producers, machines, shards, Prices.MEASURED, seed())
+            SimulationConfig.of(
+                    SimulatedJobs.pacing(95),
+                    producers,
+                    machines,
+                    shards,
+                    CpuCosts.MEASURED,
+                    seed())
                 .on(
                     Hardware.STEADY.withBrokers(
                         Math.max(3, load.partitions() / PARTITIONS_PER_BROKER))));
-    cluster.runUntil(burstWindows * Jobs.WINDOW_MS + 2_000);
+    cluster.runUntil(burstWindows * SimulatedJobs.WINDOW_MS + 2_000);
     List<Cluster.Reading> before = cluster.readers();
-    cluster.runUntil(windows * Jobs.WINDOW_MS + 2_000);
+    cluster.runUntil(windows * SimulatedJobs.WINDOW_MS + 2_000);
 
-    Witness witness = cluster.witness();
+    RunRecorder witness = cluster.witness();
     Report report = witness.report(windows);
     printWindows(report, witness, shards);
     DoubleSummaryStatistics busy = busy(before, cluster.readers());
@@ -78,16 +85,17 @@ public final class ScaleStudy extends Study {
                     percent(busy.getMax(), 1),
                     shards)
             + " up to %,d bytes, %d rebalances."
-                .formatted(witness.largestPlanBytes(), witness.marks().get(Mark.REBALANCE)));
+                .formatted(
+                    witness.largestPlanBytes(), witness.marks().get(NotableEvent.REBALANCE)));
     Report.Summary all = report.queries().get(0);
     demand(report.passed(), "a promise broke: " + report.violations());
     demand(
         Math.min(all.goodByGroup(), all.goodBySpend()) >= GOOD_ENOUGH, "too few answers are good");
   }
 
-  private void printWindows(Report report, Witness witness, int shards) {
-    Table table =
-        new Table(
+  private void printWindows(Report report, RunRecorder witness, int shards) {
+    MarkdownTable table =
+        new MarkdownTable(
             "events",
             "decoded",
             "groups",
@@ -98,7 +106,7 @@ public final class ScaleStudy extends Study {
             "cells a shard",
             "MB of partials in all");
     for (Report.Window window : report.windows()) {
-      Witness.Shuffle shuffle = witness.shuffle(report.windows().indexOf(window));
+      RunRecorder.Shuffle shuffle = witness.shuffle(report.windows().indexOf(window));
       table.add(
           "%,d".formatted(window.events()),
           percent((double) window.eventsDecoded() / window.events(), 1),
@@ -117,7 +125,8 @@ public final class ScaleStudy extends Study {
   private DoubleSummaryStatistics busy(List<Cluster.Reading> before, List<Cluster.Reading> after) {
     DoubleSummaryStatistics busy = new DoubleSummaryStatistics();
     for (int i = 0; i < Math.min(before.size(), after.size()); i++) {
-      busy.accept((after.get(i).cpuNs() - before.get(i).cpuNs()) / (cores * Jobs.WINDOW_MS * 1e6));
+      busy.accept(
+          (after.get(i).cpuNs() - before.get(i).cpuNs()) / (cores * SimulatedJobs.WINDOW_MS * 1e6));
     }
     return busy;
   }

@@ -1,44 +1,46 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.core.read.Arc;
-import dev.weir.core.sample.Allocation;
+import dev.weir.core.read.CircularSample;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.core.sample.Slice;
-import dev.weir.core.sample.Span;
-import dev.weir.core.sample.Stage;
-import dev.weir.lab.sim.model.EventBlock;
+import dev.weir.core.sample.SampleAllocation;
+import dev.weir.core.sample.SamplingStage;
+import dev.weir.lab.sim.model.PackedBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Makes the calls on a {@link Scanner} that a reader would, if its clock gave it certain budgets.
+ * Makes the calls on a {@link BatchScanner} that a reader would, if its clock gave it certain
+ * budgets.
  */
 final class ScriptedReader {
 
   private static final int ROUNDS_PER_BLOCK = 2;
 
-  private final Scanner scanner;
+  private final BatchScanner scanner;
   private final long seed;
-  private final Pipeline.Shape shape;
+  private final SamplingPipeline.Shape shape;
   private final int number;
   private final int room;
   private final BitSet stopped = new BitSet();
   private long partialsMade;
   private double effort;
 
-  ScriptedReader(Scanner.Setup setup, Pipeline.Shape shape, int number, int room) {
+  ScriptedReader(BatchScanner.Setup setup, SamplingPipeline.Shape shape, int number, int room) {
     this.shape = shape;
     this.number = number;
     this.room = room;
-    scanner = new Scanner(setup);
+    scanner = new BatchScanner(setup);
     seed = setup.seed();
   }
 
-  List<Partial> read(Population window, Pipeline.Budgets budgets, Allocation allocation) {
-    Allocation scaled =
+  List<Partial> read(
+      Population window, SamplingPipeline.Budgets budgets, SampleAllocation allocation) {
+    SampleAllocation scaled =
         (reservoir, stratum, shard, channel, keyed) -> {
           allocation.size(reservoir, stratum, shard, channel, keyed);
           reservoir.resize((float) (reservoir.capacity() * effort), reservoir.meanSize());
@@ -54,13 +56,13 @@ final class ScriptedReader {
   }
 
   private Optional<Partial> readPartial(
-      Population window, Pipeline.Budgets budgets, int fromRound, int toRound) {
+      Population window, SamplingPipeline.Budgets budgets, int fromRound, int toRound) {
     int width = window.partitions().size();
     int[] reached = new int[width];
     for (int round = fromRound; round < toRound; round++) {
       for (int partition = number; partition < width; partition += shape.readers()) {
-        List<EventBlock> blocks = blocksOf(window, partition, round, round + 1);
-        Budget budget = budgets.at(partition, blocks.get(0).timestampMs());
+        List<PackedBatch> blocks = blocksOf(window, partition, round, round + 1);
+        ReadBudget budget = budgets.at(partition, blocks.get(0).timestampMs());
         stopped.set(partition, stopped.get(partition) || budget.keep() == 0);
         if (!stopped.get(partition)) {
           pass(partition, blocks, budget);
@@ -71,12 +73,13 @@ final class ScriptedReader {
         scanner.endBlock();
       }
     }
-    List<Span> spans = new ArrayList<>();
+    List<OffsetSpan> spans = new ArrayList<>();
     for (int partition = number; partition < width; partition += shape.readers()) {
       if (reached[partition] > 0) {
-        List<EventBlock> blocks = blocksOf(window, partition, fromRound, reached[partition]);
+        List<PackedBatch> blocks = blocksOf(window, partition, fromRound, reached[partition]);
         boolean closes = reached[partition] == shape.rounds();
-        spans.add(new Span(partition, from(blocks), to(blocks), fromRound == 0, closes, false));
+        spans.add(
+            new OffsetSpan(partition, from(blocks), to(blocks), fromRound == 0, closes, false));
       }
     }
     long id = ((long) number << 32) + partialsMade++;
@@ -86,24 +89,24 @@ final class ScriptedReader {
         : Optional.of(scanner.finish(header).partials().get(0));
   }
 
-  private List<EventBlock> blocksOf(Population window, int partition, int fromRound, int toRound) {
-    List<EventBlock> all = window.partitions().get(partition);
+  private List<PackedBatch> blocksOf(Population window, int partition, int fromRound, int toRound) {
+    List<PackedBatch> all = window.partitions().get(partition);
     int each = all.size() / shape.rounds();
     return all.subList(fromRound * each, toRound * each);
   }
 
-  private static long from(List<EventBlock> blocks) {
+  private static long from(List<PackedBatch> blocks) {
     return blocks.get(0).baseOffset();
   }
 
-  private static long to(List<EventBlock> blocks) {
+  private static long to(List<PackedBatch> blocks) {
     return blocks.get(blocks.size() - 1).nextOffset();
   }
 
   /**
    * Passes one range. A reservoir takes the effort that is in force when a partial first meets it.
    */
-  private void pass(int partition, List<EventBlock> blocks, Budget budget) {
+  private void pass(int partition, List<PackedBatch> blocks, ReadBudget budget) {
     effort = budget.decodesAll() ? 1 : budget.effort();
     long from = from(blocks);
     long length = (long) Math.ceil(budget.keep() * (double) (to(blocks) - from));
@@ -111,13 +114,17 @@ final class ScriptedReader {
       blocks.forEach(block -> scanner.read(partition, block, budget.decodesAll()));
       return;
     }
-    Arc arc =
-        new Arc(from, to(blocks), length, Stage.rank(Stage.INTAKE.stream(seed, partition), from));
+    CircularSample arc =
+        new CircularSample(
+            from,
+            to(blocks),
+            length,
+            SamplingStage.rank(SamplingStage.INTAKE.stream(seed, partition), from));
     while (!arc.isComplete()) {
-      for (EventBlock block : blocks) {
+      for (PackedBatch block : blocks) {
         if (block.nextOffset() > arc.next() && block.baseOffset() < arc.pieceEnd()) {
           scanner.readInRange(
-              partition, Slice.of(block, arc.next(), arc.pieceEnd()), budget.decodesAll());
+              partition, BatchSlice.of(block, arc.next(), arc.pieceEnd()), budget.decodesAll());
         }
       }
       arc.readTo(arc.pieceEnd());

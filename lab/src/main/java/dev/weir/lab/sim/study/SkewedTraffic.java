@@ -1,9 +1,9 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.PackedEvent;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.model.Truth;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,7 +58,7 @@ final class SkewedTraffic {
   }
 
   /** One kind of traffic. Its keys are either spread over the partitions, or hashed. */
-  record Kind(ValueShape shape, Groups groups, Mix mix, boolean spread) {
+  record Kind(ValueDistribution shape, Groups groups, Mix mix, boolean spread) {
 
     @Override
     public String toString() {
@@ -100,17 +100,17 @@ final class SkewedTraffic {
    * @param growth its events over the usual number
    */
   Population next(int index, Job job, double growth, boolean overloaded) {
-    List<List<EventBlock>> log = new ArrayList<>();
+    List<List<PackedBatch>> log = new ArrayList<>();
     IntStream.range(0, partitions()).forEach(partition -> log.add(new ArrayList<>()));
-    long windowMs = Jobs.START_MS + index * Jobs.WINDOW_MS;
+    long windowMs = SimulatedJobs.START_MS + index * SimulatedJobs.WINDOW_MS;
     long[] written = new long[partitions()];
     int firstCampaign = overloaded && kind.mix() == Mix.RENAMED ? kind.groups().count : 0;
     Truth truth = new Truth();
     for (int batch = 0; batch < BATCHES; batch++) {
       long[][] batches = batches((int) (growth * kind.groups().events / BATCHES), firstCampaign);
-      long timeMs = windowMs + batch * Jobs.WINDOW_MS / BATCHES;
+      long timeMs = windowMs + batch * SimulatedJobs.WINDOW_MS / BATCHES;
       for (int partition = 0; partition < partitions(); partition++) {
-        EventBlock block = new EventBlock(written[partition], timeMs, batches[partition], false);
+        PackedBatch block = new PackedBatch(written[partition], timeMs, batches[partition], false);
         written[partition] = block.nextOffset();
         log.get(partition).add(block);
         truth.add(block);
@@ -132,8 +132,8 @@ final class SkewedTraffic {
         rarity = 1 - random.nextDouble();
       }
       double share = kind.mix() == Mix.RUNS ? rarity * random.nextDouble(0.5, 1.5) : rarity;
-      long event = Packed.withGroup(0, firstCampaign + group / REGIONS, group % REGIONS);
-      batches.get(partition).add(Packed.withCost(event, value(group, Math.min(1, share))));
+      long event = PackedEvent.withGroup(0, firstCampaign + group / REGIONS, group % REGIONS);
+      batches.get(partition).add(PackedEvent.withCost(event, value(group, Math.min(1, share))));
     }
     return batches.stream().map(batch -> batch.build().toArray()).toArray(long[][]::new);
   }
@@ -147,6 +147,6 @@ final class SkewedTraffic {
   private long value(int group, double rarity) {
     double median = kind.shape().exceededBy(0.5);
     double relative = StrictMath.pow(kind.shape().exceededBy(rarity) / median, tailPowers[group]);
-    return Math.min(Jobs.LARGEST_SIZE, Math.round(scales[group] * median * relative));
+    return Math.min(SimulatedJobs.LARGEST_SIZE, Math.round(scales[group] * median * relative));
   }
 }

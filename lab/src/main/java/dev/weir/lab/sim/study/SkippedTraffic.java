@@ -16,7 +16,7 @@ import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
 import static dev.weir.lab.traffic.Scenario.TRANSACTIONAL;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.Producers.Tweak;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,28 +26,36 @@ import java.util.stream.Stream;
 /** The traffic of the {@link SkippingStudy}. */
 final class SkippedTraffic {
 
-  private static final List<Subject> LIGHT =
-      List.of(Subject.of(REFERENCE), Subject.of(SPREAD_KEYS), Subject.of(NO_KEYS));
+  private static final List<CoverageTraffic> LIGHT =
+      List.of(
+          CoverageTraffic.of(REFERENCE),
+          CoverageTraffic.of(SPREAD_KEYS),
+          CoverageTraffic.of(NO_KEYS));
 
   private SkippedTraffic() {}
 
   /** Whether prices are log-normal and events independent. */
-  static boolean isLight(Subject subject) {
+  static boolean isLight(CoverageTraffic subject) {
     return LIGHT.contains(subject);
   }
 
   /** What the method was tuned on. */
-  static List<Subject> tuning() {
-    List<Subject> all = new ArrayList<>(LIGHT);
+  static List<CoverageTraffic> tuning() {
+    List<CoverageTraffic> all = new ArrayList<>(LIGHT);
     Stream.of(
             HEAVY_TAIL, MOSTLY_ZERO, RARE_DEAR, PRICE_WITH_LOAD, PRICE_BY_POSITION, CLUMPED, CHURN)
-        .forEach(kind -> all.addAll(List.of(Subject.of(kind), Subject.of(kind, SPREAD_KEYS))));
-    Stream.of(BROKEN, MIXED_KEYS, HOT_PARTITION, TRANSACTIONAL).map(Subject::of).forEach(all::add);
+        .forEach(
+            kind ->
+                all.addAll(
+                    List.of(CoverageTraffic.of(kind), CoverageTraffic.of(kind, SPREAD_KEYS))));
+    Stream.of(BROKEN, MIXED_KEYS, HOT_PARTITION, TRANSACTIONAL)
+        .map(CoverageTraffic::of)
+        .forEach(all::add);
     addBoth(
         all,
         "one-dear-campaign",
         (event, number, timeMs, partition) ->
-            Packed.campaign(event) == 7 && chance(1, number) < 2e-4 ? dear(event) : event);
+            PackedEvent.campaign(event) == 7 && chance(1, number) < 2e-4 ? dear(event) : event);
     addBoth(
         all,
         "very-rare-dear",
@@ -57,29 +65,30 @@ final class SkippedTraffic {
         all,
         "many-clicks",
         (event, number, timeMs, partition) ->
-            chance(3, number) < 0.5 ? Packed.asClick(event) : event);
+            chance(3, number) < 0.5 ? PackedEvent.asClick(event) : event);
     return all;
   }
 
   /** Adds a tweak with hashed keys and with spread ones. */
-  static void addBoth(List<Subject> all, String name, Tweak tweak) {
-    all.add(new Subject(name, Set.of(REFERENCE), tweak, false));
-    all.add(new Subject(name + "+spread-keys", Set.of(SPREAD_KEYS), tweak, false));
+  static void addBoth(List<CoverageTraffic> all, String name, Tweak tweak) {
+    all.add(new CoverageTraffic(name, Set.of(REFERENCE), tweak, false));
+    all.add(new CoverageTraffic(name + "+spread-keys", Set.of(SPREAD_KEYS), tweak, false));
   }
 
   /** One campaign in seven costs fifty times as much for 50 ms in every ten seconds or so. */
   private static long spike(long event, long number, long timeMs, int partition) {
-    int campaign = Packed.campaign(event);
+    int campaign = PackedEvent.campaign(event);
     boolean spikes = campaign % 7 == 3 && chance(campaign, timeMs / 50) < 1 / 200.0;
     return spikes ? times(event, 50) : event;
   }
 
   private static long dear(long event) {
-    return Packed.withCost(event, 900_000);
+    return PackedEvent.withCost(event, 900_000);
   }
 
   static long times(long event, double factor) {
-    return Packed.withCost(event, Math.min(1_000_000, (long) (Packed.cost(event) * factor)));
+    return PackedEvent.withCost(
+        event, Math.min(1_000_000, (long) (PackedEvent.cost(event) * factor)));
   }
 
   /** Uniform on [0, 1), and a pure function of its arguments. */
@@ -88,8 +97,8 @@ final class SkippedTraffic {
   }
 
   /** Written after the method was frozen, each against one of its assumptions. */
-  static List<Subject> hostile() {
-    List<Subject> all = new ArrayList<>();
+  static List<CoverageTraffic> hostile() {
+    List<CoverageTraffic> all = new ArrayList<>();
     addBoth(all, "wild-prices", SkippedTraffic::wildPrice);
     addBoth(all, "price-levels", SkippedTraffic::priceLevel);
     addBoth(all, "price-waves", SkippedTraffic::priceWave);
@@ -98,10 +107,13 @@ final class SkippedTraffic {
     addBoth(all, "closing-rush", SkippedTraffic::closingRush);
     addBoth(all, "click-storms", SkippedTraffic::clickStorm);
     addBoth(all, "flash-campaigns", SkippedTraffic::flashCampaign);
-    all.add(new Subject("zipf", Set.of(SPREAD_KEYS), SkippedTraffic::zipf, false));
-    all.add(new Subject("sticky-regions", Set.of(NO_KEYS), SkippedTraffic::stickyRegion, false));
-    all.add(new Subject("stray-events", Set.of(REFERENCE), SkippedTraffic::strayEvent, false));
-    all.add(new Subject("stray-runs", Set.of(REFERENCE), SkippedTraffic::strayRun, false));
+    all.add(new CoverageTraffic("zipf", Set.of(SPREAD_KEYS), SkippedTraffic::zipf, false));
+    all.add(
+        new CoverageTraffic(
+            "sticky-regions", Set.of(NO_KEYS), SkippedTraffic::stickyRegion, false));
+    all.add(
+        new CoverageTraffic("stray-events", Set.of(REFERENCE), SkippedTraffic::strayEvent, false));
+    all.add(new CoverageTraffic("stray-runs", Set.of(REFERENCE), SkippedTraffic::strayRun, false));
     return all;
   }
 
@@ -113,7 +125,7 @@ final class SkippedTraffic {
 
   /** Campaigns' prices differ up to a thousandfold, so a group's peers are unlike it. */
   private static long priceLevel(long event, long number, long timeMs, int partition) {
-    return times(event, 0.1 * StrictMath.pow(1000, chance(12, Packed.campaign(event))));
+    return times(event, 0.1 * StrictMath.pow(1000, chance(12, PackedEvent.campaign(event))));
   }
 
   /** All prices rise and fall together, once for each range that is opened. */
@@ -123,7 +135,7 @@ final class SkippedTraffic {
 
   /** Each campaign's price jumps to a new level, up to twentyfold, every four seconds. */
   private static long priceStep(long event, long number, long timeMs, int partition) {
-    int campaign = Packed.campaign(event);
+    int campaign = PackedEvent.campaign(event);
     return times(
         event, StrictMath.pow(20, chance(100 + campaign, (timeMs + 977L * campaign) / 4000)));
   }
@@ -131,37 +143,37 @@ final class SkippedTraffic {
   /** One event in 3,000 costs the cap, but only once the burst has begun. */
   private static long dearInTheBurst(long event, long number, long timeMs, int partition) {
     boolean dear = timeMs >= SkippingTrial.BURST_MS && chance(13, number) < 1 / 3000.0;
-    return dear ? Packed.withCost(event, 1_000_000) : event;
+    return dear ? PackedEvent.withCost(event, 1_000_000) : event;
   }
 
   /** A third of the campaigns bid ten times as much in each window's last 150 ms. */
   private static long closingRush(long event, long number, long timeMs, int partition) {
-    boolean rushes = Packed.campaign(event) % 3 == 1 && timeMs % 10_000 >= 9_850;
+    boolean rushes = PackedEvent.campaign(event) % 3 == 1 && timeMs % 10_000 >= 9_850;
     return rushes ? times(event, 10) : event;
   }
 
   /** For 40 ms in every five seconds or so, all of a campaign's events are clicks. */
   private static long clickStorm(long event, long number, long timeMs, int partition) {
-    boolean storms = chance(200 + Packed.campaign(event), timeMs / 40) < 1 / 125.0;
-    return storms ? Packed.asClick(event) : event;
+    boolean storms = chance(200 + PackedEvent.campaign(event), timeMs / 40) < 1 / 125.0;
+    return storms ? PackedEvent.asClick(event) : event;
   }
 
   /** Every 700 ms a new campaign takes three tenths of the traffic for 60 ms. */
   private static long flashCampaign(long event, long number, long timeMs, int partition) {
     boolean flashes = timeMs % 700 < 60 && chance(14, number) < 0.3;
-    return flashes ? Packed.withGroup(event, 1000 + timeMs / 700, number & 7) : event;
+    return flashes ? PackedEvent.withGroup(event, 1000 + timeMs / 700, number & 7) : event;
   }
 
   /** 700 groups, from a third of the events down to a few dozen. */
   private static long zipf(long event, long number, long timeMs, int partition) {
     double rank = StrictMath.pow(1 - chance(15, number) * 0.98, -1 / 0.6);
-    return Packed.withGroup(event, (long) rank / 8, (long) rank % 8);
+    return PackedEvent.withGroup(event, (long) rank / 8, (long) rank % 8);
   }
 
   /** Each region has its own producers, which stay with one partition for 100 ms. */
   private static long stickyRegion(long event, long number, long timeMs, int partition) {
     double draw = chance(300 + partition, timeMs / 100);
-    return Packed.withGroup(event, Packed.campaign(event), (long) (8 * draw * draw));
+    return PackedEvent.withGroup(event, PackedEvent.campaign(event), (long) (8 * draw * draw));
   }
 
   /** Another producer hashes one event in 200 to the wrong partition. */
@@ -177,6 +189,6 @@ final class SkippedTraffic {
 
   private static long inAnyGroup(long event, double draw) {
     long group = (long) (draw * 41 * 8);
-    return Packed.withGroup(event, group / 8, group % 8);
+    return PackedEvent.withGroup(event, group / 8, group % 8);
   }
 }

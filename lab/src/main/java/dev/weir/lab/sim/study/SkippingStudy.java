@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.SkippingTrial.Count;
 import dev.weir.lab.sim.study.SkippingTrial.Kind;
 import java.util.ArrayList;
@@ -34,10 +34,10 @@ public final class SkippingStudy extends Study {
 
   /** The job whose last query is judged. */
   enum Asked {
-    PACING(Jobs::pacing),
-    FILTERED(Jobs::filtered),
-    BREAKDOWN(Jobs::summedBreakdown),
-    BY_CAMPAIGN(Jobs::byCampaign);
+    PACING(SimulatedJobs::pacing),
+    FILTERED(SimulatedJobs::filtered),
+    BREAKDOWN(SimulatedJobs::summedBreakdown),
+    BY_CAMPAIGN(SimulatedJobs::byCampaign);
 
     @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method.
     private final IntFunction<Job> job;
@@ -74,7 +74,7 @@ public final class SkippingStudy extends Study {
   private String campaign = ".*";
 
   @Option(names = "--overload", split = ",", description = "Default: ${COMPLETION-CANDIDATES}.")
-  private List<Overload> overloads = List.of(Overload.values());
+  private List<SkippingPattern> overloads = List.of(SkippingPattern.values());
 
   @Option(names = "--job", description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
   private Asked asked = Asked.PACING;
@@ -87,7 +87,7 @@ public final class SkippingStudy extends Study {
   @Override
   void run() {
     Job job = asked.job.apply(confidence);
-    List<Subject> subjects =
+    List<CoverageTraffic> subjects =
         (hostile ? SkippedTraffic.hostile() : SkippedTraffic.tuning())
             .stream().filter(subject -> subject.name().matches(traffic)).toList();
     var setup =
@@ -162,7 +162,7 @@ public final class SkippingStudy extends Study {
   }
 
   private void print(String title, List<Map.Entry<String, Count>> slices) {
-    Table table = new Table(title, "covered", "above high", "below low", "answers");
+    MarkdownTable table = new MarkdownTable(title, "covered", "above high", "below low", "answers");
     for (var slice : slices) {
       Count count = slice.getValue();
       table.add(
@@ -178,10 +178,10 @@ public final class SkippingStudy extends Study {
   private void printWidths(List<SkippingTrial> trials, String title, int measure) {
     List<String> header = new ArrayList<>(List.of(title + ": ±% (over oracle)"));
     overloads.forEach(overload -> header.add(overload.toString()));
-    Table table = new Table(header);
+    MarkdownTable table = new MarkdownTable(header);
     for (SkippingTrial trial : trials) {
       List<String> row = new ArrayList<>(List.of(trial.subject().name()));
-      for (Overload overload : overloads) {
+      for (SkippingPattern overload : overloads) {
         SkippingTrial.Width width = trial.width(overload, measure);
         row.add("%.1f (%.2f)".formatted(100 * width.ofTruth(), width.ofOracle()));
       }
@@ -192,7 +192,7 @@ public final class SkippingStudy extends Study {
 
   private void demandWidths(SkippingTrial trial) {
     if (asked == Asked.PACING && confidence == 95 && SkippedTraffic.isLight(trial.subject())) {
-      for (Overload overload : overloads) {
+      for (SkippingPattern overload : overloads) {
         double width = trial.width(overload, 0).ofOracle();
         demand(
             !(overload.isSteady() && width > MOST_WIDTH),

@@ -4,8 +4,8 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
@@ -47,12 +47,17 @@ final class SkippingTrial {
    * @param campaigns those that are judged
    */
   record Setup(
-      Job job, int rate, List<Overload> overloads, int draws, Pattern campaigns, long seed) {}
+      Job job,
+      int rate,
+      List<SkippingPattern> overloads,
+      int draws,
+      Pattern campaigns,
+      long seed) {}
 
   /** One slice of the finest kind. */
   record Kind(
       String traffic,
-      Overload overload,
+      SkippingPattern overload,
       String measure,
       String size,
       boolean flagged,
@@ -72,13 +77,13 @@ final class SkippingTrial {
   /** Medians over groups, of the longer arm over the truth and over the 95% quantile of errors. */
   record Width(double ofTruth, double ofOracle) {}
 
-  private record Series(Overload overload, int measure, List<String> group) {}
+  private record Series(SkippingPattern overload, int measure, List<String> group) {}
 
   private record Errors(DoubleStream.Builder errors, DoubleStream.Builder arms) {}
 
-  private record Draw(Overload overload, Pipeline pipeline, long seed) {}
+  private record Draw(SkippingPattern overload, SamplingPipeline pipeline, long seed) {}
 
-  private final Subject subject;
+  private final CoverageTraffic subject;
   private final Pattern campaigns;
   private final Job job;
   private final Query query;
@@ -86,10 +91,10 @@ final class SkippingTrial {
   private final List<Draw> draws = new ArrayList<>();
   private final Map<Kind, Count> counts = new HashMap<>();
   private final Map<Series, Errors> errors = new HashMap<>();
-  private final Map<Overload, List<Width>> widths = new EnumMap<>(Overload.class);
+  private final Map<SkippingPattern, List<Width>> widths = new EnumMap<>(SkippingPattern.class);
   private final List<String> breaches = new ArrayList<>();
 
-  SkippingTrial(Subject subject, Setup setup) {
+  SkippingTrial(CoverageTraffic subject, Setup setup) {
     this.subject = subject;
     campaigns = setup.campaigns();
     job = setup.job();
@@ -100,10 +105,10 @@ final class SkippingTrial {
     producers =
         new Producers(
             new Traffic(load, burst, subject.scenarios(), random.nextLong()), subject.tweak());
-    for (Overload overload : setup.overloads()) {
+    for (SkippingPattern overload : setup.overloads()) {
       for (int draw = 0; draw < setup.draws(); draw++) {
-        Pipeline pipeline =
-            new Pipeline(job, load.partitions(), overload.shape(draw), random.nextLong());
+        SamplingPipeline pipeline =
+            new SamplingPipeline(job, load.partitions(), overload.shape(draw), random.nextLong());
         draws.add(new Draw(overload, pipeline, random.nextLong()));
       }
     }
@@ -113,11 +118,12 @@ final class SkippingTrial {
     for (int index = 0; index <= burstWindows; index++) {
       Population window = Population.of(producers, index, job);
       for (Draw draw : draws) {
-        Pipeline.Budgets overloaded = draw.overload().budgets(window.offsets(), draw.seed());
-        Pipeline.Budgets budgets =
+        SamplingPipeline.Budgets overloaded =
+            draw.overload().budgets(window.offsets(), draw.seed());
+        SamplingPipeline.Budgets budgets =
             (partition, timeMs) ->
-                timeMs < Jobs.START_MS + BURST_MS + REACTION_MS
-                    ? Budget.EXACT
+                timeMs < SimulatedJobs.START_MS + BURST_MS + REACTION_MS
+                    ? ReadBudget.EXACT
                     : overloaded.at(partition, timeMs);
         Result result = draw.pipeline().run(window, budgets).result();
         if (result.eventsUnopened() > 0) {
@@ -132,7 +138,8 @@ final class SkippingTrial {
     return this;
   }
 
-  private void judge(Overload overload, Result.Answer answer, Population window, boolean first) {
+  private void judge(
+      SkippingPattern overload, Result.Answer answer, Population window, boolean first) {
     Map<List<String>, Totals> truths = window.truth().groups(query);
     for (Result.Row row : answer.rows()) {
       if (!campaigns.matcher(row.group().get(0)).matches()) {
@@ -144,7 +151,7 @@ final class SkippingTrial {
         breaches.add("a row claims too much though offsets were skipped, in " + subject.name());
       }
       // The second measure counts impressions. The filtered job has none, and goes by price.
-      String size = Slices.size(truth.value(query, 1));
+      String size = CoverageSlices.size(truth.value(query, 1));
       for (int m = 0; m < row.measures().size(); m++) {
         Bound bound = row.measures().get(m);
         double exact = truth.value(query, m);
@@ -176,7 +183,7 @@ final class SkippingTrial {
   }
 
   /** A group that was mostly read in full has no error to compare with. */
-  private void measureWidths(Overload overload) {
+  private void measureWidths(SkippingPattern overload) {
     for (int m = 0; m < query.measures().size(); m++) {
       DoubleStream.Builder ofTruth = DoubleStream.builder();
       DoubleStream.Builder ofOracle = DoubleStream.builder();
@@ -206,7 +213,7 @@ final class SkippingTrial {
         .evaluate(values, percent);
   }
 
-  Subject subject() {
+  CoverageTraffic subject() {
     return subject;
   }
 
@@ -214,7 +221,7 @@ final class SkippingTrial {
     return counts;
   }
 
-  Width width(Overload overload, int measure) {
+  Width width(SkippingPattern overload, int measure) {
     return widths.get(overload).get(measure);
   }
 

@@ -2,14 +2,14 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.log.Groups;
+import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.store.Bound;
-import dev.weir.gateway.store.Filter;
-import dev.weir.gateway.store.Group;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.RunningTotals;
-import dev.weir.gateway.store.Store;
 import dev.weir.gateway.store.Total;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.SkewedTraffic.Kind;
 import dev.weir.lab.sim.study.SkewedTraffic.Mix;
 import dev.weir.lab.verify.truth.WindowTruth;
@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
     description = "Check totals by every subset of the fields, when many groups have no row.")
 public final class SparseTotalsStudy extends Study {
 
-  private static final Job JOB = Jobs.sizes(95);
+  private static final Job JOB = SimulatedJobs.sizes(95);
   private static final Query QUERY = JOB.queries().get(0);
   private static final List<int[]> SUBSETS =
       List.of(new int[] {}, new int[] {0}, new int[] {1}, new int[] {0, 1});
@@ -61,8 +61,8 @@ public final class SparseTotalsStudy extends Study {
 
   /** The totals for one traffic and share read. */
   private static final class Cell {
-    final Map<Slice, Held> slices = new HashMap<>();
-    final Widths widths = new Widths();
+    final Map<Slice, CoverageCount> slices = new HashMap<>();
+    final BoundWidths widths = new BoundWidths();
     long events;
     long eventsRead;
   }
@@ -75,7 +75,7 @@ public final class SparseTotalsStudy extends Study {
     List<String> header = new ArrayList<>(List.of("traffic", "read"));
     LENGTHS.forEach(length -> header.add("over " + length));
     header.add("width over " + WIDTH_WINDOWS);
-    Table table = new Table(header);
+    MarkdownTable table = new MarkdownTable(header);
     for (int k = 0; k < kinds.size(); k++) {
       for (int nth = 0; nth < percentsRead.size(); nth++) {
         table.add(report(kinds.get(k), percentsRead.get(nth), cells.get(k).get(nth)));
@@ -88,12 +88,14 @@ public final class SparseTotalsStudy extends Study {
   private static List<Kind> kinds() {
     List<Kind> kinds = new ArrayList<>();
     for (boolean spread : List.of(false, true)) {
-      kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.ALIKE, spread));
-      kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.UNLIKE, spread));
-      kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.MANY, Mix.ALIKE, spread));
-      kinds.add(new Kind(ValueShape.PRICES, SkewedTraffic.Groups.FEW, Mix.RUNS, spread));
-      kinds.add(new Kind(ValueShape.HEAVY, SkewedTraffic.Groups.FEW, Mix.ALIKE, spread));
-      kinds.add(new Kind(ValueShape.EXTREME, SkewedTraffic.Groups.MANY, Mix.UNLIKE, spread));
+      kinds.add(
+          new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.ALIKE, spread));
+      kinds.add(
+          new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.UNLIKE, spread));
+      kinds.add(new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.MANY, Mix.ALIKE, spread));
+      kinds.add(new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.FEW, Mix.RUNS, spread));
+      kinds.add(new Kind(ValueDistribution.HEAVY, SkewedTraffic.Groups.FEW, Mix.ALIKE, spread));
+      kinds.add(new Kind(ValueDistribution.EXTREME, SkewedTraffic.Groups.MANY, Mix.UNLIKE, spread));
     }
     return kinds;
   }
@@ -109,25 +111,27 @@ public final class SparseTotalsStudy extends Study {
   }
 
   private void run(Kind kind, SkewedTraffic events, SplittableRandom random, List<Cell> cells) {
-    List<Pipeline> pipelines =
+    List<SamplingPipeline> pipelines =
         percentsRead.stream()
             .map(
                 percent ->
-                    new Pipeline(JOB, events.partitions(), shape(percent), random.nextLong()))
+                    new SamplingPipeline(
+                        JOB, events.partitions(), shape(percent), random.nextLong()))
             .toList();
-    List<Store> stores = cells.stream().map(cell -> TotalsTrial.store(JOB)).toList();
+    List<ResultStore> stores = cells.stream().map(cell -> TotalsTrial.store(JOB)).toList();
     List<WindowTruth> truths = new ArrayList<>();
-    Groups names = new Groups();
+    GroupInterner names = new GroupInterner();
     for (int index = 0; index < CALM_WINDOWS + windows; index++) {
       Population window = events.next(index, JOB, 1, false);
       truths.add(window.truth());
       for (int nth = 0; nth < cells.size(); nth++) {
-        Pipeline pipeline = pipelines.get(nth);
+        SamplingPipeline pipeline = pipelines.get(nth);
         double share = percentsRead.get(nth) / 100.0;
         var draft =
             index < CALM_WINDOWS
-                ? pipeline.run(window, Budget.EXACT)
-                : pipeline.run(window, Overload.keeping(share, !kind.spread(), window.offsets()));
+                ? pipeline.run(window, ReadBudget.EXACT)
+                : pipeline.run(
+                    window, SkippingPattern.keeping(share, !kind.spread(), window.offsets()));
         if (index >= CALM_WINDOWS) {
           cells.get(nth).events += draft.result().events();
           cells.get(nth).eventsRead += draft.result().eventsDecoded();
@@ -148,18 +152,19 @@ public final class SparseTotalsStudy extends Study {
   }
 
   /** Some of each range is read, so a very small share takes few, long ranges. */
-  private static Pipeline.Shape shape(int percentRead) {
-    return percentRead < 5 ? new Pipeline.Shape(2, 10, 2) : Pipeline.Shape.USUAL;
+  private static SamplingPipeline.Shape shape(int percentRead) {
+    return percentRead < 5 ? new SamplingPipeline.Shape(2, 10, 2) : SamplingPipeline.Shape.USUAL;
   }
 
-  private static Map<Group, double[]> truth(List<WindowTruth> windows, int[] by) {
-    Map<Group, double[]> sums = new HashMap<>();
+  private static Map<GroupValues, double[]> truth(List<WindowTruth> windows, int[] by) {
+    Map<GroupValues, double[]> sums = new HashMap<>();
     for (WindowTruth window : windows) {
       window
           .groups(QUERY)
           .forEach(
               (group, totals) -> {
-                Group key = new Group(IntStream.of(by).mapToObj(group::get).toArray(String[]::new));
+                GroupValues key =
+                    new GroupValues(IntStream.of(by).mapToObj(group::get).toArray(String[]::new));
                 double[] its = sums.computeIfAbsent(key, first -> new double[2]);
                 its[0] += totals.value(QUERY, 0);
                 its[1] += totals.value(QUERY, 1);
@@ -169,13 +174,18 @@ public final class SparseTotalsStudy extends Study {
   }
 
   private static void judge(
-      Store store, int from, int length, int subset, Map<Group, double[]> truths, Cell cell) {
-    long fromMs = Jobs.START_MS + from * Jobs.WINDOW_MS;
+      ResultStore store,
+      int from,
+      int length,
+      int subset,
+      Map<GroupValues, double[]> truths,
+      Cell cell) {
+    long fromMs = SimulatedJobs.START_MS + from * SimulatedJobs.WINDOW_MS;
     RunningTotals running =
         store
-            .span(QUERY, fromMs, fromMs + length * Jobs.WINDOW_MS)
-            .running(Filter.ALL, SUBSETS.get(subset));
-    Map<Group, Total> served = new HashMap<>();
+            .span(QUERY, fromMs, fromMs + length * SimulatedJobs.WINDOW_MS)
+            .running(GroupFilter.ALL, SUBSETS.get(subset));
+    Map<GroupValues, Total> served = new HashMap<>();
     running.totals().forEach(total -> served.put(total.group(), total));
     truths.forEach(
         (key, truth) -> {
@@ -183,7 +193,7 @@ public final class SparseTotalsStudy extends Study {
           for (int measure = 0; measure < truth.length; measure++) {
             Bound bound = total.bounds().get(measure);
             cell.slices
-                .computeIfAbsent(new Slice(subset, length, measure), slice -> new Held())
+                .computeIfAbsent(new Slice(subset, length, measure), slice -> new CoverageCount())
                 .add(bound.low() <= truth[measure] && truth[measure] <= bound.high(), 1);
           }
           if (length == WIDTH_WINDOWS && key.size() == QUERY.groupBy().size()) {
@@ -213,7 +223,7 @@ public final class SparseTotalsStudy extends Study {
             demand(
                 held.answers() < FULL || held.share() >= QUERY.confidence(),
                 "%s held of %s%s".formatted(held, slice, where)));
-    double width = Widths.quantile(cell.widths.overNeed().toArray(), 50);
+    double width = BoundWidths.quantile(cell.widths.overNeed().toArray(), 50);
     row.add("%.1f".formatted(width));
     // Elsewhere the target is missed, as docs/bounds.md says. Those widths are only printed.
     boolean isPromised = kind.mix() != Mix.UNLIKE && (kind.spread() || percentRead >= 10);

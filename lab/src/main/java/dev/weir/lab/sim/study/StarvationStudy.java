@@ -7,8 +7,8 @@ import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
 import dev.weir.lab.plot.Series;
 import dev.weir.lab.plot.Series.Point;
-import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.AdEvent;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
@@ -33,7 +33,8 @@ public final class StarvationStudy extends Study {
   private static final double DECODE_BUDGET = 0.1;
   private static final double GOOD_ENOUGH = 0.99;
 
-  private record Outcome(double effort, Score all, Score small, Score fresh) {}
+  private record Outcome(
+      double effort, AccuracyScore all, AccuracyScore small, AccuracyScore fresh) {}
 
   @Option(names = "--scale", description = "Default: ${DEFAULT-VALUE}.")
   private double scale = 0.05;
@@ -44,10 +45,10 @@ public final class StarvationStudy extends Study {
   @Override
   void run() {
     Load load = Load.reference(scale);
-    Job job = Jobs.pacing(95);
+    Job job = SimulatedJobs.pacing(95);
     Set<Scenario> withChurn = EnumSet.of(Scenario.CHURN);
     withChurn.addAll(scenarios);
-    Bursts burst = Bursts.step(Jobs.WINDOW_MS, Jobs.WINDOW_MS, 5);
+    Bursts burst = Bursts.step(SimulatedJobs.WINDOW_MS, SimulatedJobs.WINDOW_MS, 5);
     Producers producers = new Producers(new Traffic(load, burst, withChurn, seed()));
     Population before = Population.of(producers, 0, job);
     Population during = Population.of(producers, 1, job);
@@ -59,14 +60,14 @@ public final class StarvationStudy extends Study {
         inParallel(
             EFFORTS,
             effort -> {
-              Pipeline pipeline = new Pipeline(job, load.partitions(), seed());
-              pipeline.run(before, Budget.EXACT);
-              Result result = pipeline.run(during, new Budget(1, effort)).result();
+              SamplingPipeline pipeline = new SamplingPipeline(job, load.partitions(), seed());
+              pipeline.run(before, ReadBudget.EXACT);
+              Result result = pipeline.run(during, new ReadBudget(1, effort)).result();
               return new Outcome(
                   effort,
-                  Score.of(result, during),
-                  Score.of(result, during, group -> !big.contains(group.get(0))),
-                  Score.of(result, during, group -> !known.contains(group)));
+                  AccuracyScore.of(result, during),
+                  AccuracyScore.of(result, during, group -> !big.contains(group.get(0))),
+                  AccuracyScore.of(result, during, group -> !known.contains(group)));
             });
     printTable(outcomes);
     Outcome best =
@@ -83,8 +84,8 @@ public final class StarvationStudy extends Study {
 
   private void printTable(List<Outcome> outcomes) {
     Outcome first = outcomes.get(0);
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             "effort",
             "decoded",
             "good of " + first.all().groups() + " groups",
@@ -95,7 +96,7 @@ public final class StarvationStudy extends Study {
             "widest arm",
             "wide and unflagged");
     for (Outcome each : outcomes) {
-      Score all = each.all();
+      AccuracyScore all = each.all();
       table.add(
           each.effort(),
           percent(all.decodedShare(), 2),

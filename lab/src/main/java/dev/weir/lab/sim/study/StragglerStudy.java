@@ -2,8 +2,8 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.lab.sim.cluster.Cluster;
 import dev.weir.lab.sim.cluster.Fault;
-import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.ScaleModel.Keys;
 import dev.weir.lab.verify.audit.Report;
 import java.util.ArrayList;
@@ -66,8 +66,10 @@ public final class StragglerStudy extends Study {
     }
 
     boolean isMild() {
-      double around = (Windows.spendArm(windows.get(0)) + Windows.spendArm(windows.get(2))) / 2;
-      double arm = Windows.spendArm(struck());
+      double around =
+          (WindowTimeliness.spendArm(windows.get(0)) + WindowTimeliness.spendArm(windows.get(2)))
+              / 2;
+      double arm = WindowTimeliness.spendArm(struck());
       return Double.isFinite(arm) && arm <= Math.max(0.02, 1.5 * around);
     }
   }
@@ -115,13 +117,14 @@ public final class StragglerStudy extends Study {
             .stream()
             .flatMap(List::stream)
             .toList();
-    Table table = table(model.keys() + " keys: disturbance", "within 2% or 1.5 times");
+    MarkdownTable table = table(model.keys() + " keys: disturbance", "within 2% or 1.5 times");
     for (Fault fault : DISTURBANCES) {
       List<Strike> some = strikes.stream().filter(strike -> strike.fault() == fault).toList();
       addRow(table, fault, struck(some), some.stream().filter(Strike::isMild).count());
     }
-    Windows struck = struck(strikes);
-    Windows after = new Windows(strikes.stream().map(strike -> strike.windows().get(2)).toList());
+    WindowTimeliness struck = struck(strikes);
+    WindowTimeliness after =
+        new WindowTimeliness(strikes.stream().map(strike -> strike.windows().get(2)).toList());
     long mild = strikes.stream().filter(Strike::isMild).count();
     addRow(table, "all", struck, mild);
     addRow(table, "the windows after", after, "-");
@@ -135,8 +138,8 @@ public final class StragglerStudy extends Study {
     demand(10 * mild >= 9L * struck.count(), "over a tenth of the bounds grew too much" + where);
   }
 
-  private static Windows struck(List<Strike> strikes) {
-    return new Windows(strikes.stream().map(Strike::struck).toList());
+  private static WindowTimeliness struck(List<Strike> strikes) {
+    return new WindowTimeliness(strikes.stream().map(Strike::struck).toList());
   }
 
   /** One disturbance of each kind, from 3 s before a close to 1 s after it, on one-core readers. */
@@ -149,7 +152,7 @@ public final class StragglerStudy extends Study {
     for (int i = 0; i < faults.size(); i++) {
       long fromCloseMs = random.nextLong(-3000, 1000);
       long forMs = random.nextLong(SHORTEST_MS, LONGEST_MS);
-      cluster.runUntil((FIRST_STRUCK + 2 * i + 1) * Jobs.WINDOW_MS + fromCloseMs);
+      cluster.runUntil((FIRST_STRUCK + 2 * i + 1) * SimulatedJobs.WINDOW_MS + fromCloseMs);
       faults.get(i).strike(cluster, random, forMs);
       stories.add(
           "seed %d, %s at %+d ms for %d ms".formatted(seed, faults.get(i), fromCloseMs, forMs));
@@ -169,15 +172,15 @@ public final class StragglerStudy extends Study {
   private String brief(Report.Window window) {
     return "%s in %s ms%s"
         .formatted(
-            percent(Windows.spendArm(window), 1),
+            percent(WindowTimeliness.spendArm(window), 1),
             window.delayMs(),
             window.reasons().contains("missing_input") ? ", missing input" : "");
   }
 
   private void slowABroker(ScaleModel model) {
     List<Double> cores = List.of(1.0, 4.0);
-    int windows = FIRST_STRUCK + (int) (SLOW_BROKER_MS / Jobs.WINDOW_MS) + 1;
-    List<Windows> outcomes =
+    int windows = FIRST_STRUCK + (int) (SLOW_BROKER_MS / SimulatedJobs.WINDOW_MS) + 1;
+    List<WindowTimeliness> outcomes =
         inParallel(
             cores,
             model.bytesFor(windows),
@@ -186,13 +189,15 @@ public final class StragglerStudy extends Study {
               Cluster cluster = new Cluster(model.blueprint(each, Producers.Tweak.NONE, seed));
               SplittableRandom random = new SplittableRandom(seed);
               cluster.runUntil(
-                  (FIRST_STRUCK - 1) * Jobs.WINDOW_MS + random.nextLong(Jobs.WINDOW_MS));
+                  (FIRST_STRUCK - 1) * SimulatedJobs.WINDOW_MS
+                      + random.nextLong(SimulatedJobs.WINDOW_MS));
               Fault.SLOW_BROKER.strike(cluster, random, SLOW_BROKER_MS);
-              return new Windows(finish(cluster, windows, seed).subList(FIRST_STRUCK, windows));
+              return new WindowTimeliness(
+                  finish(cluster, windows, seed).subList(FIRST_STRUCK, windows));
             });
-    Table table = table(model.keys() + " keys: a broker serves half", "slowest result");
+    MarkdownTable table = table(model.keys() + " keys: a broker serves half", "slowest result");
     for (int i = 0; i < cores.size(); i++) {
-      Windows outcome = outcomes.get(i);
+      WindowTimeliness outcome = outcomes.get(i);
       addRow(
           table,
           "%.0f-core readers".formatted(cores.get(i)),
@@ -205,18 +210,18 @@ public final class StragglerStudy extends Study {
 
   private void climbTheLadder(ScaleModel model) {
     int windows = 1 + LADDER_WINDOWS;
-    List<Windows> outcomes =
+    List<WindowTimeliness> outcomes =
         inParallel(
             LADDER,
             model.bytesFor(windows),
             share -> {
               double cores = share * ScaleModel.EXACT_CORES;
               Cluster cluster = new Cluster(model.blueprint(cores, Producers.Tweak.NONE, seed()));
-              return new Windows(finish(cluster, windows, seed()).subList(1, windows));
+              return new WindowTimeliness(finish(cluster, windows, seed()).subList(1, windows));
             });
-    Table table = table(model.keys() + " keys: share of exact's CPU", "slowest result");
+    MarkdownTable table = table(model.keys() + " keys: share of exact's CPU", "slowest result");
     for (int i = 0; i < LADDER.size(); i++) {
-      Windows outcome = outcomes.get(i);
+      WindowTimeliness outcome = outcomes.get(i);
       addRow(table, LADDER.get(i), outcome, outcome.longestDelayMs() + " ms");
       String where = " at %s of exact's CPU, with %s keys".formatted(LADDER.get(i), model.keys());
       demandWhole(outcome, where);
@@ -227,7 +232,7 @@ public final class StragglerStudy extends Study {
     print(table);
   }
 
-  private void demandWhole(Windows windows, String where) {
+  private void demandWhole(WindowTimeliness windows, String where) {
     demand(windows.late() == 0, "a window was late" + where);
     demand(windows.missingInput() == 0, "a window had missing input" + where);
   }
@@ -235,15 +240,15 @@ public final class StragglerStudy extends Study {
   /** Runs until the first so many windows have their results, and has them audited. */
   private List<Report.Window> finish(Cluster cluster, int windows, long seed) {
     for (long ms = 1000; !cluster.witness().hasAll(windows) && ms < PATIENCE_MS; ms += 1000) {
-      cluster.runUntil(windows * Jobs.WINDOW_MS + ms);
+      cluster.runUntil(windows * SimulatedJobs.WINDOW_MS + ms);
     }
     Report report = cluster.witness().report(windows);
     demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
     return report.windows();
   }
 
-  private static Table table(String first, String last) {
-    return new Table(
+  private static MarkdownTable table(String first, String last) {
+    return new MarkdownTable(
         first,
         "windows",
         "late",
@@ -255,7 +260,8 @@ public final class StragglerStudy extends Study {
         last);
   }
 
-  private static void addRow(Table table, Object first, Windows windows, Object last) {
+  private static void addRow(
+      MarkdownTable table, Object first, WindowTimeliness windows, Object last) {
     table.add(
         first,
         windows.count(),

@@ -3,7 +3,7 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.SkewedTraffic.Groups;
 import dev.weir.lab.sim.study.SkewedTraffic.Kind;
 import dev.weir.lab.sim.study.SkewedTraffic.Mix;
@@ -28,7 +28,7 @@ public final class TailsStudy extends Study {
   private static final double LEAST_BY_ROW = 0.95;
   private static final double LEAST_BY_AMOUNT = 0.9;
   private static final double MOST_WIDTH_OF_AVERAGE = 3;
-  private static final Job JOB = Jobs.sizes(95);
+  private static final Job JOB = SimulatedJobs.sizes(95);
 
   @Option(names = "--runs", description = "Of each traffic. Default: ${DEFAULT-VALUE}.")
   private int runs = 40;
@@ -61,12 +61,12 @@ public final class TailsStudy extends Study {
 
   /** The answers for one traffic and share read. */
   private static final class Cell {
-    final Held rows = new Held();
-    final Held unflagged = new Held();
-    final Held amount = new Held();
-    final Held averages = new Held();
-    final Widths ofSums = new Widths();
-    final Widths ofAverages = new Widths();
+    final CoverageCount rows = new CoverageCount();
+    final CoverageCount unflagged = new CoverageCount();
+    final CoverageCount amount = new CoverageCount();
+    final CoverageCount averages = new CoverageCount();
+    final BoundWidths ofSums = new BoundWidths();
+    final BoundWidths ofAverages = new BoundWidths();
   }
 
   @Override
@@ -74,8 +74,8 @@ public final class TailsStudy extends Study {
     List<Kind> kinds = kinds().stream().filter(kind -> kind.toString().matches(traffic)).toList();
     demand(!kinds.isEmpty(), "no traffic has such a name");
     List<List<Cell>> cells = inParallel(kinds, this::runs);
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             "traffic", "read", "rows", "held", "unflagged", "by amount", "width", "AVG", "width");
     for (int k = 0; k < kinds.size(); k++) {
       for (int nth = 0; nth < percentsRead.size(); nth++) {
@@ -90,13 +90,13 @@ public final class TailsStudy extends Study {
     List<Kind> kinds = new ArrayList<>();
     for (boolean spread : List.of(false, true)) {
       for (Mix mix : Mix.values()) {
-        kinds.add(new Kind(ValueShape.HEAVY, Groups.FEW, mix, spread));
-        kinds.add(new Kind(ValueShape.EXTREME, Groups.MANY, mix, spread));
+        kinds.add(new Kind(ValueDistribution.HEAVY, Groups.FEW, mix, spread));
+        kinds.add(new Kind(ValueDistribution.EXTREME, Groups.MANY, mix, spread));
       }
-      kinds.add(new Kind(ValueShape.EXTREME, Groups.FEW, Mix.ALIKE, spread));
+      kinds.add(new Kind(ValueDistribution.EXTREME, Groups.FEW, Mix.ALIKE, spread));
       for (Mix mix : List.of(Mix.ALIKE, Mix.RUNS)) {
-        kinds.add(new Kind(ValueShape.PRICES, Groups.FEW, mix, spread));
-        kinds.add(new Kind(ValueShape.PRICES, Groups.MANY, mix, spread));
+        kinds.add(new Kind(ValueDistribution.PRICES, Groups.FEW, mix, spread));
+        kinds.add(new Kind(ValueDistribution.PRICES, Groups.MANY, mix, spread));
       }
     }
     return kinds;
@@ -108,18 +108,19 @@ public final class TailsStudy extends Study {
     long groupsSeed = random.nextLong();
     for (int run = 0; run < runs; run++) {
       SkewedTraffic events = new SkewedTraffic(kind, groupsSeed, random.nextLong());
-      List<Pipeline> pipelines =
+      List<SamplingPipeline> pipelines =
           cells.stream()
-              .map(cell -> new Pipeline(JOB, events.partitions(), random.nextLong()))
+              .map(cell -> new SamplingPipeline(JOB, events.partitions(), random.nextLong()))
               .toList();
       for (int index = 0; index < calm; index++) {
         Population window = events.next(index, JOB, scale, false);
-        pipelines.forEach(pipeline -> pipeline.run(window, Budget.EXACT));
+        pipelines.forEach(pipeline -> pipeline.run(window, ReadBudget.EXACT));
       }
       for (int index = calm; index < calm + windows; index++) {
         Population window = events.next(index, JOB, scale * growth, true);
         for (int nth = 0; nth < cells.size(); nth++) {
-          var budgets = Overload.keeping(percentsRead.get(nth) / 100.0, false, window.offsets());
+          var budgets =
+              SkippingPattern.keeping(percentsRead.get(nth) / 100.0, false, window.offsets());
           judge(pipelines.get(nth).run(window, cutShort(budgets)).result(), window, cells.get(nth));
         }
       }
@@ -127,11 +128,11 @@ public final class TailsStudy extends Study {
     return cells;
   }
 
-  private Pipeline.Budgets cutShort(Pipeline.Budgets budgets) {
-    long stopMs = Jobs.WINDOW_MS * (100 - percentUnread) / 100;
+  private SamplingPipeline.Budgets cutShort(SamplingPipeline.Budgets budgets) {
+    long stopMs = SimulatedJobs.WINDOW_MS * (100 - percentUnread) / 100;
     return (partition, timeMs) ->
-        partition % 2 == 0 && timeMs % Jobs.WINDOW_MS >= stopMs
-            ? Budget.STOPPED
+        partition % 2 == 0 && timeMs % SimulatedJobs.WINDOW_MS >= stopMs
+            ? ReadBudget.STOPPED
             : budgets.at(partition, timeMs);
   }
 
@@ -164,8 +165,8 @@ public final class TailsStudy extends Study {
     }
   }
 
-  private void report(Kind kind, int percentRead, Cell cell, Table table) {
-    double ofAverages = Widths.quantile(cell.ofAverages.overNeed().toArray(), 50);
+  private void report(Kind kind, int percentRead, Cell cell, MarkdownTable table) {
+    double ofAverages = BoundWidths.quantile(cell.ofAverages.overNeed().toArray(), 50);
     table.add(
         kind,
         percentRead + "%",
@@ -173,7 +174,7 @@ public final class TailsStudy extends Study {
         cell.rows,
         "%s of %d".formatted(cell.unflagged, cell.unflagged.answers()),
         cell.amount,
-        "%.1f".formatted(Widths.quantile(cell.ofSums.overNeed().toArray(), 50)),
+        "%.1f".formatted(BoundWidths.quantile(cell.ofSums.overNeed().toArray(), 50)),
         cell.averages,
         "%.1f".formatted(ofAverages));
     String where = " in %s with %d%% read".formatted(kind, percentRead);
@@ -184,13 +185,13 @@ public final class TailsStudy extends Study {
     }
     demandHeld(cell.averages, LEAST_BY_ROW, "averages" + where);
     demand(
-        kind.shape() != ValueShape.PRICES
+        kind.shape() != ValueDistribution.PRICES
             || kind.mix() == Mix.RUNS
             || ofAverages <= MOST_WIDTH_OF_AVERAGE,
         "averages are %.1f times as wide as needed%s".formatted(ofAverages, where));
   }
 
-  private void demandHeld(Held held, double least, String what) {
+  private void demandHeld(CoverageCount held, double least, String what) {
     demand(held.answers() < FULL || held.share() >= least, "%s held of %s".formatted(held, what));
   }
 }

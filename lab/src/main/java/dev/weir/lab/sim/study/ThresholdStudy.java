@@ -3,9 +3,9 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.sample.Allocation;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.core.sample.SampleAllocation;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.rival.FlatThreshold;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
@@ -37,23 +37,24 @@ public final class ThresholdStudy extends Study {
     inParallel(List.of(Scenario.REFERENCE, Scenario.CHURN), this::compare).forEach(this::print);
   }
 
-  private Table compare(Scenario scenario) {
+  private MarkdownTable compare(Scenario scenario) {
     Load load = Load.reference(scale);
-    Job job = Jobs.pacing(95);
+    Job job = SimulatedJobs.pacing(95);
     Producers producers = new Producers(new Traffic(load, BURST, Set.of(scenario), seed()));
-    Pipeline product = new Pipeline(job, load.partitions(), seed());
-    WindowSums last = product.run(Population.of(producers, 0, job), Budget.EXACT).sums();
-    Table table =
-        new Table(
+    SamplingPipeline product = new SamplingPipeline(job, load.partitions(), seed());
+    WindowSums last = product.run(Population.of(producers, 0, job), ReadBudget.EXACT).sums();
+    MarkdownTable table =
+        new MarkdownTable(
             scenario + ": good (decoded)", "climbing", "flat", "flat, five times the capacity");
     for (int index = 1; index <= WINDOWS.size(); index++) {
       Population window = Population.of(producers, index, job);
-      Score flat = rival(job, window, new FlatThreshold(last, CAPACITY, product.plans()));
-      Score generous = rival(job, window, new FlatThreshold(last, GENEROUS, product.plans()));
-      Merger.Draft draft = product.run(window, Budget.ON_TARGET);
+      AccuracyScore flat = rival(job, window, new FlatThreshold(last, CAPACITY, product.plans()));
+      AccuracyScore generous =
+          rival(job, window, new FlatThreshold(last, GENEROUS, product.plans()));
+      Merger.Draft draft = product.run(window, ReadBudget.ON_TARGET);
       table.add(
           WINDOWS.get(index - 1),
-          cell(Score.of(draft.result(), window)),
+          cell(AccuracyScore.of(draft.result(), window)),
           cell(flat),
           cell(generous));
       last = draft.sums();
@@ -61,12 +62,13 @@ public final class ThresholdStudy extends Study {
     return table;
   }
 
-  private Score rival(Job job, Population window, Allocation allocation) {
-    Pipeline pipeline = new Pipeline(job, window.partitions().size(), seed());
-    return Score.of(pipeline.run(window, (p, ms) -> Budget.ON_TARGET, allocation).result(), window);
+  private AccuracyScore rival(Job job, Population window, SampleAllocation allocation) {
+    SamplingPipeline pipeline = new SamplingPipeline(job, window.partitions().size(), seed());
+    return AccuracyScore.of(
+        pipeline.run(window, (p, ms) -> ReadBudget.ON_TARGET, allocation).result(), window);
   }
 
-  private static String cell(Score score) {
+  private static String cell(AccuracyScore score) {
     return percent(score.good(), 1) + " (" + percent(score.decodedShare(), 1) + ")";
   }
 }

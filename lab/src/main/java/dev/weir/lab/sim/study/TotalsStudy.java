@@ -2,9 +2,9 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.gateway.store.Audit;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.TotalsTrial.Outcome;
 import dev.weir.lab.sim.study.TotalsTrial.Rule;
 import dev.weir.lab.traffic.Bursts;
@@ -43,16 +43,23 @@ public final class TotalsStudy extends Study {
   private String traffic = ".*";
 
   @Option(names = "--overload", split = ",", description = "Default: ${DEFAULT-VALUE}.")
-  private List<Overload> overloads =
-      List.of(Overload.KEEP_50, Overload.KEEP_20_SAMPLED, Overload.KEEP_5, Overload.ERRATIC);
+  private List<SkippingPattern> overloads =
+      List.of(
+          SkippingPattern.KEEP_50,
+          SkippingPattern.KEEP_20_SAMPLED,
+          SkippingPattern.KEEP_5,
+          SkippingPattern.ERRATIC);
 
   /** What is kept of one trial. */
   private record Run(
-      String name, List<Outcome> outcomes, List<Audit.Score> scores, List<Integer> firstAlarms) {}
+      String name,
+      List<Outcome> outcomes,
+      List<CoverageAudit.Score> scores,
+      List<Integer> firstAlarms) {}
 
   @Override
   void run() {
-    List<Subject> subjects =
+    List<CoverageTraffic> subjects =
         (hostile ? SkippedTraffic.hostile() : SkippedTraffic.tuning())
             .stream().filter(subject -> subject.name().matches(traffic)).toList();
     List<Run> runs = inParallel(subjects, this::runs).stream().flatMap(List::stream).toList();
@@ -60,26 +67,27 @@ public final class TotalsStudy extends Study {
     printAudits(runs);
   }
 
-  private List<Run> runs(Subject subject) {
-    Job job = Jobs.pacing(95);
+  private List<Run> runs(CoverageTraffic subject) {
+    Job job = SimulatedJobs.pacing(95);
     Load load = Load.reference(0.05).withRate(rate);
     SplittableRandom random = new SplittableRandom(seed() + subject.name().hashCode());
-    Bursts bursts = Bursts.step(windows * Jobs.WINDOW_MS / 2, 33_000, 3);
+    Bursts bursts = Bursts.step(windows * SimulatedJobs.WINDOW_MS / 2, 33_000, 3);
     Traffic events = new Traffic(load, bursts, subject.scenarios(), random.nextLong());
     Producers producers = new Producers(events, subject.tweak());
-    record Draw(Overload overload, Pipeline pipeline, long seed, TotalsTrial trial) {}
+    record Draw(
+        SkippingPattern overload, SamplingPipeline pipeline, long seed, TotalsTrial trial) {}
     List<Draw> all = new ArrayList<>();
-    for (Overload overload : overloads) {
+    for (SkippingPattern overload : overloads) {
       for (int draw = 0; draw < draws; draw++) {
         var pipeline =
-            new Pipeline(job, load.partitions(), overload.shape(draw), random.nextLong());
+            new SamplingPipeline(job, load.partitions(), overload.shape(draw), random.nextLong());
         all.add(new Draw(overload, pipeline, random.nextLong(), new TotalsTrial()));
       }
     }
-    Pipeline exact = new Pipeline(job, load.partitions(), 0);
+    SamplingPipeline exact = new SamplingPipeline(job, load.partitions(), 0);
     for (int index = 0; index < windows; index++) {
       Population window = Population.of(producers, index, job);
-      Result recount = exact.run(window, Budget.EXACT).result();
+      Result recount = exact.run(window, ReadBudget.EXACT).result();
       for (Draw draw : all) {
         var budgets = draw.overload.budgets(window.offsets(), draw.seed);
         draw.trial.add(draw.pipeline.run(window, budgets).result(), recount);
@@ -100,7 +108,7 @@ public final class TotalsStudy extends Study {
   private void printTotals(List<Run> runs) {
     List<String> header = new ArrayList<>(List.of("total of", "traffic", "totals"));
     Stream.of(Rule.values()).forEach(rule -> header.add(rule + ": held, median arm"));
-    Table table = new Table(header);
+    MarkdownTable table = new MarkdownTable(header);
     for (int fields = 0; fields < LEVELS.size(); fields++) {
       table.add(row(fields, "all", runs));
       for (String name : runs.stream().map(Run::name).distinct().toList()) {
@@ -147,8 +155,8 @@ public final class TotalsStudy extends Study {
   }
 
   private void printAudits(List<Run> runs) {
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             List.of(
                 "arms", "median held", "least held", "runs", "alarms", "median windows to alarm"));
     for (int nth = 0; nth < TotalsTrial.NARROWINGS.size(); nth++) {

@@ -5,14 +5,14 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.merge.ResultJson;
-import dev.weir.gateway.log.Groups;
+import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
-import dev.weir.gateway.store.Audit;
-import dev.weir.gateway.store.Cursor;
-import dev.weir.gateway.store.Filter;
-import dev.weir.gateway.store.Store;
+import dev.weir.gateway.store.CoverageAudit;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.Total;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class TotalsTrial {
   /** What the arms of the estimator are multiplied by, to see whether the audit notices. */
   static final List<Double> NARROWINGS = List.of(1.0, 0.5, 0.25);
 
-  private static final Job JOB = Jobs.pacing(95);
+  private static final Job JOB = SimulatedJobs.pacing(95);
   private static final Query QUERY = JOB.queries().get(0);
 
   /** One group's spend over the windows so far. */
@@ -60,16 +60,16 @@ final class TotalsTrial {
     double squares;
   }
 
-  private final Store totals = store(JOB);
-  private final List<Store> audited = NARROWINGS.stream().map(factor -> store(JOB)).toList();
+  private final ResultStore totals = store(JOB);
+  private final List<ResultStore> audited = NARROWINGS.stream().map(factor -> store(JOB)).toList();
   private final int[] firstAlarms = new int[NARROWINGS.size()];
   private final Map<List<String>, Spend> byGroup = new HashMap<>();
-  private final Groups groups = new Groups();
+  private final GroupInterner groups = new GroupInterner();
   private int windows;
 
-  static Store store(Job job) {
-    Store store = new Store(job, 1, Jobs.START_MS, Long.MAX_VALUE);
-    store.loaded(Cursor.start(1), 0);
+  static ResultStore store(Job job) {
+    ResultStore store = new ResultStore(job, 1, SimulatedJobs.START_MS, Long.MAX_VALUE);
+    store.loaded(ResultsCursor.start(1), 0);
     return store;
   }
 
@@ -104,13 +104,13 @@ final class TotalsTrial {
     return byGroup.computeIfAbsent(row.group(), group -> new Spend());
   }
 
-  private dev.weir.gateway.store.Result published(Result result, boolean recount) {
+  private dev.weir.gateway.store.ShardResult published(Result result, boolean recount) {
     return published(JOB, result, recount, groups, windows);
   }
 
   /** The first query's answer in the nth result of a topic, as a gateway reads it. */
-  static dev.weir.gateway.store.Result published(
-      Job job, Result result, boolean recount, Groups groups, int nth) {
+  static dev.weir.gateway.store.ShardResult published(
+      Job job, Result result, boolean recount, GroupInterner groups, int nth) {
     ResultParser parser = new ResultParser(job, recount, 0, groups);
     List<Boolean> late = Collections.nCopies(job.queries().size(), false);
     long offset = (long) nth << Integer.SIZE;
@@ -121,7 +121,7 @@ final class TotalsTrial {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return parser.commit(result.windowMs() + Jobs.WINDOW_MS).get(0);
+    return parser.commit(result.windowMs() + SimulatedJobs.WINDOW_MS).get(0);
   }
 
   private static Result narrowed(Result result, double factor) {
@@ -153,8 +153,8 @@ final class TotalsTrial {
             middle + factor * (bound.high() - middle));
   }
 
-  Audit audit(int narrowing) {
-    return audited.get(narrowing).audit(QUERY, Jobs.START_MS, Long.MAX_VALUE);
+  CoverageAudit audit(int narrowing) {
+    return audited.get(narrowing).audit(QUERY, SimulatedJobs.START_MS, Long.MAX_VALUE);
   }
 
   /** After how many windows the audit first raised its alarm, or 0. */
@@ -168,14 +168,18 @@ final class TotalsTrial {
    */
   List<Outcome> outcomes() {
     List<Outcome> outcomes = new ArrayList<>();
-    var span = totals.span(QUERY, Jobs.START_MS, Jobs.START_MS + windows * Jobs.WINDOW_MS);
+    var span =
+        totals.span(
+            QUERY,
+            SimulatedJobs.START_MS,
+            SimulatedJobs.START_MS + windows * SimulatedJobs.WINDOW_MS);
     for (int fields = 0; fields <= 2; fields++) {
       Map<List<String>, List<Spend>> byKey = new HashMap<>();
       for (var group : byGroup.entrySet()) {
         List<String> key = group.getKey().subList(0, fields);
         byKey.computeIfAbsent(key, first -> new ArrayList<>()).add(group.getValue());
       }
-      for (Total total : span.totals(Filter.ALL, IntStream.range(0, fields).toArray())) {
+      for (Total total : span.totals(GroupFilter.ALL, IntStream.range(0, fields).toArray())) {
         List<Spend> parts =
             byKey.get(IntStream.range(0, fields).mapToObj(total.group()::value).toList());
         if (parts.stream().flatMap(p -> p.windowsWithRow.stream()).distinct().count() == windows) {

@@ -4,9 +4,9 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
+import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.model.Truth;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(name = "unread", description = "Check the bounds over input that was left unread.")
 public final class UnreadStudy extends Study {
 
-  private static final Job JOB = Jobs.pacing(95);
+  private static final Job JOB = SimulatedJobs.pacing(95);
   private static final Query QUERY = JOB.queries().get(0);
   private static final int READERS = 4;
   private static final double STATED = 0.95;
@@ -39,7 +39,7 @@ public final class UnreadStudy extends Study {
     /** All four also skip three quarters of the rest. */
     LAST_1S_SKIPPING(1000),
     LAST_4S(4000),
-    WHOLE_READER(Jobs.WINDOW_MS),
+    WHOLE_READER(SimulatedJobs.WINDOW_MS),
     EVERYONES_LAST_1S(1000);
 
     private final long lengthMs;
@@ -50,12 +50,12 @@ public final class UnreadStudy extends Study {
 
     boolean has(int partition, long timeMs) {
       return (this == EVERYONES_LAST_1S || partition % READERS == 0)
-          && Jobs.WINDOW_MS - timeMs % Jobs.WINDOW_MS <= lengthMs;
+          && SimulatedJobs.WINDOW_MS - timeMs % SimulatedJobs.WINDOW_MS <= lengthMs;
     }
 
-    Budget budget(int partition, long timeMs) {
+    ReadBudget budget(int partition, long timeMs) {
       double keep = this == LAST_1S_SKIPPING ? 0.25 : 1;
-      return has(partition, timeMs) ? Budget.STOPPED : new Budget(keep, 1);
+      return has(partition, timeMs) ? ReadBudget.STOPPED : new ReadBudget(keep, 1);
     }
 
     @Override
@@ -86,7 +86,7 @@ public final class UnreadStudy extends Study {
   /** One kind of traffic with one gap in window after window. */
   private static final class Trial {
     final Gap gap;
-    final Pipeline pipeline;
+    final SamplingPipeline pipeline;
     final Count rows = new Count();
 
     /**
@@ -100,7 +100,7 @@ public final class UnreadStudy extends Study {
 
     final DoubleStream.Builder spendArms = DoubleStream.builder();
 
-    Trial(Gap gap, Pipeline pipeline) {
+    Trial(Gap gap, SamplingPipeline pipeline) {
       this.gap = gap;
       this.pipeline = pipeline;
     }
@@ -120,7 +120,7 @@ public final class UnreadStudy extends Study {
 
   @Override
   void run() {
-    List<Subject> subjects =
+    List<CoverageTraffic> subjects =
         ChangingTraffic.all().stream().filter(each -> each.name().matches(traffic)).toList();
     List<List<Trial>> trials = inParallel(subjects, this::trials);
     print("worst measure's coverage: all rows", subjects, trials, t -> percent(t.rows.worst(), 1));
@@ -139,18 +139,18 @@ public final class UnreadStudy extends Study {
     }
   }
 
-  private List<Trial> trials(Subject subject) {
+  private List<Trial> trials(CoverageTraffic subject) {
     Load load = Load.reference(0.05).withRate(rate);
     long seed = seed() + subject.name().hashCode();
     var producers =
         new Producers(new Traffic(load, Bursts.NONE, subject.scenarios(), seed), subject.tweak());
-    var shape = new Pipeline.Shape(READERS, 50, 10);
+    var shape = new SamplingPipeline.Shape(READERS, 50, 10);
     List<Trial> trials =
         gaps.stream()
-            .map(g -> new Trial(g, new Pipeline(JOB, load.partitions(), shape, seed)))
+            .map(g -> new Trial(g, new SamplingPipeline(JOB, load.partitions(), shape, seed)))
             .toList();
     Population first = Population.of(producers, 0, JOB);
-    trials.forEach(trial -> trial.pipeline.run(first, Budget.EXACT));
+    trials.forEach(trial -> trial.pipeline.run(first, ReadBudget.EXACT));
     for (int index = 1; index <= windows; index++) {
       Population window = Population.of(producers, index, JOB);
       trials.forEach(t -> judge(t, t.pipeline.run(window, t.gap::budget).result(), window));
@@ -194,7 +194,7 @@ public final class UnreadStudy extends Study {
   private static Set<List<String>> groupsIn(Gap gap, Population window) {
     Truth truth = new Truth();
     for (int partition = 0; partition < window.partitions().size(); partition++) {
-      for (EventBlock block : window.partitions().get(partition)) {
+      for (PackedBatch block : window.partitions().get(partition)) {
         if (gap.has(partition, block.timestampMs())) {
           truth.add(block);
         }
@@ -215,12 +215,12 @@ public final class UnreadStudy extends Study {
 
   private void print(
       String title,
-      List<Subject> subjects,
+      List<CoverageTraffic> subjects,
       List<List<Trial>> trials,
       Function<Trial, String> cell) {
     List<String> header = new ArrayList<>(List.of(title));
     gaps.forEach(gap -> header.add(gap.toString()));
-    Table table = new Table(header);
+    MarkdownTable table = new MarkdownTable(header);
     for (int i = 0; i < subjects.size(); i++) {
       List<String> row = new ArrayList<>(List.of(subjects.get(i).name()));
       trials.get(i).forEach(trial -> row.add(cell.apply(trial)));

@@ -18,14 +18,14 @@ final class Answer {
     final int number;
     final List<Row> rows = new ArrayList<>();
     final List<Closing> closings = new ArrayList<>();
-    final List<Delivery> deliveries = new ArrayList<>();
+    final List<ResultDelivery> deliveries = new ArrayList<>();
 
     private Shard(int number) {
       this.number = number;
     }
 
     long committedMs() {
-      return deliveries.stream().mapToLong(Delivery::committedMs).max().orElseThrow();
+      return deliveries.stream().mapToLong(ResultDelivery::committedMs).max().orElseThrow();
     }
 
     boolean isMarkedLate() {
@@ -44,7 +44,7 @@ final class Answer {
     this.endMs = endMs;
   }
 
-  void add(Result.WellFormed result, Delivery delivery) {
+  void add(Result.WellFormed result, ResultDelivery delivery) {
     Shard shard = shards.computeIfAbsent(result.heading().shard(), Shard::new);
     shard.deliveries.add(delivery);
     if (result instanceof Row row) {

@@ -17,7 +17,7 @@ final class Answers {
     this.job = job;
   }
 
-  void add(Delivery delivery) {
+  void add(ResultDelivery delivery) {
     if (delivery.result() instanceof Result.WellFormed result) {
       byWindow
           .computeIfAbsent(result.heading().windowStartMs(), this::unanswered)
@@ -51,7 +51,7 @@ final class Answers {
 
   private List<Answer> unanswered(long startMs) {
     return job.queries().stream()
-        .map(query -> new Answer(query, startMs, startMs + job.windowMs()))
+        .map(query -> new Answer(query, startMs, startMs + job.windowLengthMs()))
         .toList();
   }
 }

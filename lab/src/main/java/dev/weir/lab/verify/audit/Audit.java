@@ -1,8 +1,8 @@
 package dev.weir.lab.verify.audit;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
+import dev.weir.lab.verify.truth.WindowRange;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,8 +13,8 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
- * Checks a job's results against every promise. It is pure: give it each {@link Delivery}, in any
- * order, and then ask for a {@link #report} against a {@link Census}.
+ * Checks a job's results against every promise. It is pure: give it each {@link ResultDelivery}, in
+ * any order, and then ask for a {@link #report} against a {@link InputCensus}.
  */
 public final class Audit {
 
@@ -37,7 +37,7 @@ public final class Audit {
   private final Answers answers;
   private final Answers recounts;
   private final RecountAudit recountAudit;
-  private Function<Span, Map<String, TotalsSource>> totals = span -> Map.of();
+  private Function<WindowRange, Map<String, TotalsSource>> totals = span -> Map.of();
 
   /** If {@code shards} is empty, each window may say for itself how many it has. */
   public Audit(Job job, OptionalInt shards, Scope scope) {
@@ -49,22 +49,22 @@ public final class Audit {
     recountAudit = new RecountAudit(job, shards, answers, recounts);
   }
 
-  public void add(Delivery delivery) {
+  public void add(ResultDelivery delivery) {
     answers.add(delivery);
   }
 
   /** Takes a record of the recounts topic. */
-  public void addRecount(Delivery delivery) {
+  public void addRecount(ResultDelivery delivery) {
     recounts.add(delivery);
   }
 
   /** Has it judge totals too, from the named sources that this gives for some windows. */
-  public void judgeTotals(Function<Span, Map<String, TotalsSource>> sources) {
+  public void judgeTotals(Function<WindowRange, Map<String, TotalsSource>> sources) {
     totals = sources;
   }
 
   /** Whether every window in a span that is due a recount has one. */
-  public boolean isRecounted(Span span) {
+  public boolean isRecounted(WindowRange span) {
     return recountAudit.awaited(span) == 0;
   }
 
@@ -82,12 +82,12 @@ public final class Audit {
   }
 
   /** Whether every window in a span has its final result. */
-  public boolean isComplete(Span span) {
-    return Arrays.stream(span.windows(job.windowMs())).allMatch(answers::isComplete);
+  public boolean isComplete(WindowRange span) {
+    return Arrays.stream(span.windows(job.windowLengthMs())).allMatch(answers::isComplete);
   }
 
   /** Judges the windows that are {@code owed} a result, all of which the census must have read. */
-  public Report report(Census census, Span owed) {
+  public Report report(InputCensus census, WindowRange owed) {
     return report(census, owed, OptionalLong.empty());
   }
 
@@ -97,14 +97,14 @@ public final class Audit {
    * @param recountsFromMs if present, only a window before this may have had its input destroyed
    *     since the census
    */
-  public Report report(Census census, Span owed, OptionalLong recountsFromMs) {
+  public Report report(InputCensus census, WindowRange owed, OptionalLong recountsFromMs) {
     Findings findings = new Findings();
     Coverage coverage = new Coverage();
     List<Report.Window> windows = new ArrayList<>();
     int expired = 0;
     int unplaced = 0;
-    answers.malformed().forEach(problem -> findings.add(Breach.MALFORMED, problem));
-    for (long start : owed.windows(job.windowMs())) {
+    answers.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
+    for (long start : owed.windows(job.windowLengthMs())) {
       if (scope == Scope.VALUES && !answers.isComplete(start)) {
         continue;
       }
@@ -116,7 +116,7 @@ public final class Audit {
         checkAlone(answer, findings);
         if (intact) {
           checkAgainst(truth, answer, findings, coverage);
-          windows.add(Scorecard.of(answer, truth));
+          windows.add(AccuracyScorecard.of(answer, truth));
         } else if (scope == Scope.EVERYTHING) {
           new ShardChecks(answer, findings).checkAcknowledged(truth.acknowledged());
         }
@@ -127,11 +127,12 @@ public final class Audit {
     }
     if (windows.isEmpty()) {
       findings.add(
-          Breach.NOTHING_CHECKED,
+          ContractBreach.NOTHING_CHECKED,
           expired > 0 ? "the log no longer holds their input" : "none is both due and published");
     }
     if (census.acks().lost() > 0) {
-      findings.add(Breach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
+      findings.add(
+          ContractBreach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
     }
     Report.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, findings);
     Report.Totals totalled = checkTotals(census, owed, findings);
@@ -154,9 +155,9 @@ public final class Audit {
   }
 
   /** Over each run of windows that have both a result and a known truth. */
-  private Report.Totals checkTotals(Census census, Span owed, Findings findings) {
+  private Report.Totals checkTotals(InputCensus census, WindowRange owed, Findings findings) {
     TotalsAudit audit = new TotalsAudit(job, census, findings);
-    long stepMs = job.windowMs();
+    long stepMs = job.windowLengthMs();
     long fromMs = Math.max(owed.fromMs(), owed.toMs() - MOST_TOTALLED_WINDOWS * stepMs);
     for (long start = fromMs; start <= owed.toMs(); start += stepMs) {
       boolean known =
@@ -165,7 +166,7 @@ public final class Audit {
               && census.isIntact(start)
               && !census.window(start).mayHoldUnplaced();
       if (!known) {
-        Span run = new Span(fromMs, start);
+        WindowRange run = new WindowRange(fromMs, start);
         if (fromMs < start) {
           totals.apply(run).forEach((name, source) -> audit.check(name, source, run));
         }
@@ -202,7 +203,8 @@ public final class Audit {
         .flatMap(List::stream)
         .filter(answer -> answer.query().equals(first.query()))
         .noneMatch(Answer::admitsMissingInput)) {
-      findings.add(Breach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
+      findings.add(
+          ContractBreach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
     }
   }
 }

@@ -3,9 +3,9 @@ package dev.weir.lab.verify.audit;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.http.CsvFormat;
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
 import dev.weir.lab.verify.truth.Totals;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,10 +26,10 @@ public final class BillAudit {
       List.of("retention has deleted", "Cannot read the log");
 
   private final Job job;
-  private final Census census;
-  private final BiFunction<Query, Span, Printed> command;
+  private final InputCensus census;
+  private final BiFunction<Query, WindowRange, Printed> command;
 
-  public BillAudit(Job job, Census census, BiFunction<Query, Span, Printed> command) {
+  public BillAudit(Job job, InputCensus census, BiFunction<Query, WindowRange, Printed> command) {
     this.job = job;
     this.census = census;
     this.command = command;
@@ -54,7 +54,8 @@ public final class BillAudit {
     for (Report.Window window : report.windows()) {
       long startMs = window.windowStart();
       if (window.query().equals(query.name()) && !census.window(startMs).mayHoldUnplaced()) {
-        if (!run.isEmpty() && run.get(run.size() - 1).windowStart() + job.windowMs() < startMs) {
+        if (!run.isEmpty()
+            && run.get(run.size() - 1).windowStart() + job.windowLengthMs() < startMs) {
           run.clear();
         }
         run.add(window);
@@ -65,14 +66,14 @@ public final class BillAudit {
 
   private Report.Bill judge(Query query, List<Report.Window> run, Findings findings) {
     long fromMs = run.get(0).windowStart();
-    Span span = new Span(fromMs, fromMs + run.size() * job.windowMs());
+    WindowRange span = new WindowRange(fromMs, fromMs + run.size() * job.windowLengthMs());
     Printed printed = command.apply(query, span);
     if (!printed.succeeded()) {
       boolean excused =
           run.stream().anyMatch(window -> window.reasons().contains(Reasons.MISSING_INPUT))
               || EXCUSES.stream().anyMatch(printed.complaint()::contains);
       if (!excused) {
-        findings.add(Breach.REFUSED_BILL, query.name() + ": " + printed.complaint());
+        findings.add(ContractBreach.REFUSED_BILL, query.name() + ": " + printed.complaint());
       }
       return new Report.Bill(query.name(), run.size(), 0, printed.complaint());
     }
@@ -87,12 +88,13 @@ public final class BillAudit {
     surplus.forEach(
         (line, count) ->
             findings.add(
-                Breach.WRONG_BILL, query.name() + (count > 0 ? " has " : " lacks ") + line));
+                ContractBreach.WRONG_BILL,
+                query.name() + (count > 0 ? " has " : " lacks ") + line));
     return new Report.Bill(query.name(), run.size(), truth.size(), null);
   }
 
   /** A group's record, which is one line unless a name has a line break. */
-  private Stream<String> lines(Query query, Span span, List<String> group, Totals totals) {
+  private Stream<String> lines(Query query, WindowRange span, List<String> group, Totals totals) {
     StringJoiner record = new StringJoiner(",");
     record.add(Instant.ofEpochMilli(span.fromMs()) + "," + Instant.ofEpochMilli(span.toMs()));
     for (int i = 0; i < group.size(); i++) {

@@ -23,7 +23,7 @@ final class Coverage {
 
   private record Slice(String query, String measure, String answers) {}
 
-  private final Map<Slice, MissRate> slices = new HashMap<>();
+  private final Map<Slice, MissRateCheck> slices = new HashMap<>();
 
   void add(Row row, int measure, boolean missed) {
     Heading heading = row.heading();
@@ -48,7 +48,7 @@ final class Coverage {
     all.sort(Comparator.comparing(Report.Slice::name));
     for (Report.Slice slice : all) {
       if (slice.pValue() < FALSE_ALARM / all.size()) {
-        findings.add(Breach.COVERAGE, slice.shortfall());
+        findings.add(ContractBreach.COVERAGE, slice.shortfall());
       }
     }
     return all;
@@ -78,8 +78,8 @@ final class Coverage {
         && (!row.heading().degraded() || row.measures().stream().anyMatch(Bound::isExact));
   }
 
-  private MissRate rate(Query query, String measure, String answers) {
+  private MissRateCheck rate(Query query, String measure, String answers) {
     return slices.computeIfAbsent(
-        new Slice(query.name(), measure, answers), slice -> new MissRate(query.confidence()));
+        new Slice(query.name(), measure, answers), slice -> new MissRateCheck(query.confidence()));
   }
 }

@@ -10,10 +10,10 @@ final class Findings {
 
   private static final int EXAMPLES = 5;
 
-  private final Map<Breach, Long> counts = new EnumMap<>(Breach.class);
-  private final Map<Breach, List<String>> examples = new EnumMap<>(Breach.class);
+  private final Map<ContractBreach, Long> counts = new EnumMap<>(ContractBreach.class);
+  private final Map<ContractBreach, List<String>> examples = new EnumMap<>(ContractBreach.class);
 
-  void add(Breach breach, String example) {
+  void add(ContractBreach breach, String example) {
     if (counts.merge(breach, 1L, Long::sum) <= EXAMPLES) {
       examples.computeIfAbsent(breach, unused -> new ArrayList<>()).add(example);
     }

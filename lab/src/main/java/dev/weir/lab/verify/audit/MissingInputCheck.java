@@ -31,7 +31,7 @@ final class MissingInputCheck {
               && ValueChecks.meetsTarget(bound, answer.query())
               && !(bound.high() - bound.low() >= (1 - TOLERANCE) * missing * cap(job, measure))) {
             String what = "%s of %s is %s".formatted(measure.name(), row.group(), bound);
-            findings.add(Breach.TIGHT_OVER_MISSING, answer.at(what));
+            findings.add(ContractBreach.TIGHT_OVER_MISSING, answer.at(what));
           }
         }
       }

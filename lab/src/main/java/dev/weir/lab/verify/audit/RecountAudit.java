@@ -2,8 +2,8 @@ package dev.weir.lab.verify.audit;
 
 import dev.weir.core.job.Job;
 import dev.weir.lab.verify.audit.Result.Closing;
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
+import dev.weir.lab.verify.truth.WindowRange;
 import dev.weir.lab.verify.truth.WindowTruth;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +29,8 @@ final class RecountAudit {
   }
 
   /** How many windows of a span are due a recount and have none. */
-  long awaited(Span span) {
-    return Arrays.stream(span.windows(job.windowMs())).filter(this::isAwaited).count();
+  long awaited(WindowRange span) {
+    return Arrays.stream(span.windows(job.windowLengthMs())).filter(this::isAwaited).count();
   }
 
   private boolean isAwaited(long startMs) {
@@ -67,13 +67,14 @@ final class RecountAudit {
    * @param demandedFromMs if present, every recount that is due must be there, and only a window
    *     before this may be unrecountable although the census has its input
    */
-  Report.Recounts check(Census census, Span span, OptionalLong demandedFromMs, Findings findings) {
-    recounts.malformed().forEach(problem -> findings.add(Breach.MALFORMED, problem));
+  Report.Recounts check(
+      InputCensus census, WindowRange span, OptionalLong demandedFromMs, Findings findings) {
+    recounts.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
     int exact = 0;
     Map<String, Integer> unrecountable = new TreeMap<>();
-    for (long start : span.windows(job.windowMs())) {
+    for (long start : span.windows(job.windowLengthMs())) {
       if (demandedFromMs.isPresent() && isAwaited(start)) {
-        findings.add(Breach.LOST_RECOUNT, results.of(start).get(0).at("none has come"));
+        findings.add(ContractBreach.LOST_RECOUNT, results.of(start).get(0).at("none has come"));
       }
       if (!recounts.has(start)) {
         continue;
@@ -86,7 +87,7 @@ final class RecountAudit {
           && start >= demandedFromMs.orElse(Long.MAX_VALUE)
           && !isPlausible(cause.get(), start, census)) {
         String claim = "it says " + cause.get() + ", but the log has its input";
-        findings.add(Breach.LOST_RECOUNT, recounts.of(start).get(0).at(claim));
+        findings.add(ContractBreach.LOST_RECOUNT, recounts.of(start).get(0).at(claim));
       }
     }
     return new Report.Recounts(exact, awaited(span), unrecountable);
@@ -100,7 +101,7 @@ final class RecountAudit {
   }
 
   /** A reader may have seen input that the log has since lost without a trace. */
-  private boolean isPlausible(String cause, long startMs, Census census) {
+  private boolean isPlausible(String cause, long startMs, InputCensus census) {
     boolean resultLostInput =
         results.of(startMs).stream()
             .flatMap(answer -> answer.closings().stream())
@@ -111,7 +112,7 @@ final class RecountAudit {
   }
 
   /** The checks of a result apply, and whatever they find makes the recount wrong. */
-  private void check(Answer recount, Census census, Findings findings) {
+  private void check(Answer recount, InputCensus census, Findings findings) {
     Findings found = new Findings();
     ShardChecks checks = new ShardChecks(recount, found);
     checks.checkShape(shards);
@@ -122,7 +123,8 @@ final class RecountAudit {
       boolean promisesNothing =
           shard.rows.isEmpty() && shard.closings.stream().allMatch(Closing::missesInput);
       if (gaveUp ? !promisesNothing : !isExact(shard)) {
-        found.add(Breach.WRONG_RECOUNT, recount.at("shard " + shard.number + " is not exact"));
+        found.add(
+            ContractBreach.WRONG_RECOUNT, recount.at("shard " + shard.number + " is not exact"));
       }
     }
     WindowTruth truth = census.window(recount.startMs());
@@ -131,9 +133,9 @@ final class RecountAudit {
       checks.checkCounts(truth);
     }
     for (Report.Violation violation : found.violations()) {
-      boolean repeated = violation.breach() == Breach.REPEATED_RESULT;
+      boolean repeated = violation.breach() == ContractBreach.REPEATED_RESULT;
       findings.add(
-          repeated ? Breach.REPEATED_RECOUNT : Breach.WRONG_RECOUNT,
+          repeated ? ContractBreach.REPEATED_RECOUNT : ContractBreach.WRONG_RECOUNT,
           violation.breach() + " " + violation.examples().get(0));
     }
   }

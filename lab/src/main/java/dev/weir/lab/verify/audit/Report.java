@@ -87,7 +87,7 @@ public record Report(
   }
 
   /** All the breaches of one kind. */
-  public record Violation(Breach breach, long count, List<String> examples) {}
+  public record Violation(ContractBreach breach, long count, List<String> examples) {}
 
   /**
    * The coverage of one slice of the answers that are not exact.
@@ -203,7 +203,7 @@ public record Report(
     }
   }
 
-  public List<Breach> breaches() {
+  public List<ContractBreach> breaches() {
     return violations.stream().map(Violation::breach).toList();
   }
 

@@ -81,7 +81,7 @@ public final class ResultParser {
             Set.copyOf(reasons.valueStream().map(JsonNode::asText).toList()),
             field(json, "late", JsonNode::isBoolean).asBoolean());
     if (job.windowOf(heading.windowStartMs()) != heading.windowStartMs()
-        || heading.windowEndMs() != heading.windowStartMs() + job.windowMs()) {
+        || heading.windowEndMs() != heading.windowStartMs() + job.windowLengthMs()) {
       throw new IOException(
           "no window is " + json.get("window_start") + " to " + json.get("window_end"));
     }

@@ -25,17 +25,21 @@ final class ShardChecks {
     int shards = agreedShards.orElse(answer.shardCount());
     if (!answer.isComplete()) {
       List<Integer> closed = answer.closings().stream().map(c -> c.heading().shard()).toList();
-      findings.add(Breach.NO_RESULT, answer.at("closed shards are " + closed + " of " + shards));
+      findings.add(
+          ContractBreach.NO_RESULT, answer.at("closed shards are " + closed + " of " + shards));
     }
     for (Shard shard : answer.shards()) {
       if (shard.number >= shards || shard.closings.stream().anyMatch(c -> c.shards() != shards)) {
-        report(Breach.SHARDS, shard, "there should be " + shards + " shards");
+        report(ContractBreach.SHARDS, shard, "there should be " + shards + " shards");
       }
       if (shard.closings.size() > 1) {
-        report(Breach.REPEATED_RESULT, shard, shard.closings.size() + " window records");
+        report(ContractBreach.REPEATED_RESULT, shard, shard.closings.size() + " window records");
       } else if (shard.closings.size() == 1 && shard.closings.get(0).rows() != shard.rows.size()) {
         long stated = shard.closings.get(0).rows();
-        report(Breach.ROW_COUNT, shard, "says " + stated + " rows and has " + shard.rows.size());
+        report(
+            ContractBreach.ROW_COUNT,
+            shard,
+            "says " + stated + " rows and has " + shard.rows.size());
       }
     }
   }
@@ -44,22 +48,23 @@ final class ShardChecks {
   void checkFlags() {
     for (Shard shard : answer.shards()) {
       if (anyRecord(shard, h -> Math.abs(h.confidence() - answer.query().confidence()) > 1e-9)) {
-        report(Breach.CONFIDENCE, shard, "it should be " + answer.query().confidence());
+        report(ContractBreach.CONFIDENCE, shard, "it should be " + answer.query().confidence());
       }
       if (anyRecord(shard, heading -> heading.degraded() == heading.reasons().isEmpty())) {
-        report(Breach.DEGRADED_FLAG, shard, "one is set without the other");
+        report(ContractBreach.DEGRADED_FLAG, shard, "one is set without the other");
       }
       if (anyRecord(shard, heading -> !Reasons.ALL.containsAll(heading.reasons()))) {
-        report(Breach.DEGRADED_FLAG, shard, "a reason is unknown");
+        report(ContractBreach.DEGRADED_FLAG, shard, "a reason is unknown");
       }
       for (Closing closing : shard.closings) {
         boolean missing = closing.missesInput();
         if (anyRecord(shard, h -> h.reasons().contains(Reasons.MISSING_INPUT) != missing)) {
-          report(Breach.MISSING_FLAG, shard, missing ? "input is missing" : "none is missing");
+          report(
+              ContractBreach.MISSING_FLAG, shard, missing ? "input is missing" : "none is missing");
         }
         if (closing.eventsInvalid() > 0
             && !closing.heading().reasons().contains(Reasons.INVALID_INPUT)) {
-          report(Breach.UNFLAGGED_INVALID, shard, closing.eventsInvalid() + " invalid");
+          report(ContractBreach.UNFLAGGED_INVALID, shard, closing.eventsInvalid() + " invalid");
         }
       }
     }
@@ -69,8 +74,9 @@ final class ShardChecks {
   void checkAtomic() {
     for (Shard shard : answer.shards()) {
       if (shard.closings.size() == 1
-          && shard.deliveries.stream().mapToLong(Delivery::transaction).distinct().count() > 1) {
-        report(Breach.NOT_ATOMIC, shard, "its records are not in one transaction");
+          && shard.deliveries.stream().mapToLong(ResultDelivery::transaction).distinct().count()
+              > 1) {
+        report(ContractBreach.NOT_ATOMIC, shard, "its records are not in one transaction");
       }
     }
   }
@@ -80,12 +86,12 @@ final class ShardChecks {
     checkAtomic();
     for (Shard shard : answer.shards()) {
       long writtenMs =
-          shard.deliveries.stream().mapToLong(Delivery::appendedMs).max().orElseThrow();
+          shard.deliveries.stream().mapToLong(ResultDelivery::appendedMs).max().orElseThrow();
       if (writtenMs > answer.deadlineMs() && anyRecord(shard, heading -> !heading.late())) {
-        report(Breach.UNMARKED_LATE, shard, (writtenMs - answer.deadlineMs()) + " ms over");
+        report(ContractBreach.UNMARKED_LATE, shard, (writtenMs - answer.deadlineMs()) + " ms over");
       }
       if (shard.isMarkedLate() && anyRecord(shard, heading -> !heading.late())) {
-        report(Breach.UNMARKED_ROW, shard, "its window record is marked, and a row is not");
+        report(ContractBreach.UNMARKED_ROW, shard, "its window record is marked, and a row is not");
       }
     }
   }
@@ -116,7 +122,7 @@ final class ShardChecks {
         && decoded == truth.mostOffsets()
         && invalid < truth.invalid()) {
       findings.add(
-          Breach.EVENT_COUNT,
+          ContractBreach.EVENT_COUNT,
           answer.at(
               "every event was decoded, yet %d of %d invalid ones were counted"
                   .formatted(invalid, truth.invalid())));
@@ -131,7 +137,7 @@ final class ShardChecks {
         && events < acknowledged
         && closings.stream().allMatch(closing -> closing.eventsMissing().isPresent())) {
       findings.add(
-          Breach.UNFLAGGED_LOSS,
+          ContractBreach.UNFLAGGED_LOSS,
           answer.at("events is " + events + ", and " + acknowledged + " were acknowledged"));
     }
   }
@@ -140,7 +146,8 @@ final class ShardChecks {
     if (stated < least || stated > most) {
       String allowed = least == most ? Long.toString(most) : least + " to " + most;
       findings.add(
-          Breach.EVENT_COUNT, answer.at(name + " is " + stated + ", and should be " + allowed));
+          ContractBreach.EVENT_COUNT,
+          answer.at(name + " is " + stated + ", and should be " + allowed));
     }
   }
 
@@ -149,7 +156,7 @@ final class ShardChecks {
         || shard.closings.stream().map(Closing::heading).anyMatch(test);
   }
 
-  private void report(Breach breach, Shard shard, String what) {
+  private void report(ContractBreach breach, Shard shard, String what) {
     findings.add(breach, answer.at("shard " + shard.number + ": " + what));
   }
 }

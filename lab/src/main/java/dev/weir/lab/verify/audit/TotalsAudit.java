@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.lab.verify.truth.Census;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.InputCensus;
 import dev.weir.lab.verify.truth.Totals;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,33 +36,33 @@ final class TotalsAudit {
   private record Slice(String query, String measure, String totals) {}
 
   private final Job job;
-  private final Census census;
+  private final InputCensus census;
   private final Findings findings;
-  private final Map<Slice, MissRate> slices = new HashMap<>();
+  private final Map<Slice, MissRateCheck> slices = new HashMap<>();
   private long exact;
 
-  TotalsAudit(Job job, Census census, Findings findings) {
+  TotalsAudit(Job job, InputCensus census, Findings findings) {
     this.job = job;
     this.census = census;
     this.findings = findings;
   }
 
   /** Judges one source over some consecutive windows, whose truth is known. */
-  void check(String name, TotalsSource source, Span span) {
+  void check(String name, TotalsSource source, WindowRange span) {
     for (Query query : job.queries()) {
       if (job.isBreakdown(query)) {
         continue; // Its totals draw on another query's rows too.
       }
       for (int length : LENGTHS) {
-        long stepMs = length * job.windowMs();
+        long stepMs = length * job.windowLengthMs();
         for (long fromMs = span.fromMs(); fromMs + stepMs <= span.toMs(); fromMs += stepMs) {
-          check(name + " over " + length, source, query, new Span(fromMs, fromMs + stepMs));
+          check(name + " over " + length, source, query, new WindowRange(fromMs, fromMs + stepMs));
         }
       }
     }
   }
 
-  private void check(String name, TotalsSource source, Query query, Span span) {
+  private void check(String name, TotalsSource source, Query query, WindowRange span) {
     Function<List<Integer>, TotalsSource.Served> totals = source.over(query, span);
     for (List<Integer> by : subsets(query)) {
       TotalsSource.Served served = totals.apply(by);
@@ -83,7 +83,8 @@ final class TotalsAudit {
     }
   }
 
-  private record Total(Query query, Measure measure, String kind, Span span, List<String> key) {}
+  private record Total(
+      Query query, Measure measure, String kind, WindowRange span, List<String> key) {}
 
   private void judge(Total total, Bound bound, double value) {
     boolean isRatio = total.measure().denominator().isPresent();
@@ -94,7 +95,7 @@ final class TotalsAudit {
       boolean isNull = Double.isNaN(bound.estimate());
       if (isNull ? !Double.isNaN(value) : !held || Double.isNaN(truth)) {
         findings.add(
-            Breach.WRONG_TOTAL,
+            ContractBreach.WRONG_TOTAL,
             "%s from %d, %s: %s of %s is %s, given as %s"
                 .formatted(
                     total.query().name(),
@@ -109,14 +110,14 @@ final class TotalsAudit {
       slices
           .computeIfAbsent(
               new Slice(total.query().name(), total.measure().name(), total.kind()),
-              slice -> new MissRate(total.query().confidence()))
+              slice -> new MissRateCheck(total.query().confidence()))
           .add(total.span().fromMs(), !held, false);
     }
   }
 
-  private Map<List<String>, Totals> truths(Query query, Span span, List<Integer> by) {
+  private Map<List<String>, Totals> truths(Query query, WindowRange span, List<Integer> by) {
     Map<List<String>, Totals> truths = new HashMap<>();
-    for (long start : span.windows(job.windowMs())) {
+    for (long start : span.windows(job.windowLengthMs())) {
       census
           .window(start)
           .groups(query)
@@ -153,7 +154,7 @@ final class TotalsAudit {
     all.sort(Comparator.comparing(Report.Slice::name));
     all.stream()
         .filter(slice -> slice.pValue() < FALSE_ALARM / all.size())
-        .forEach(slice -> findings.add(Breach.TOTALS_COVERAGE, slice.shortfall()));
+        .forEach(slice -> findings.add(ContractBreach.TOTALS_COVERAGE, slice.shortfall()));
     return new Report.Totals(exact, all);
   }
 }

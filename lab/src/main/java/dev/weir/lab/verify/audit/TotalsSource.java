@@ -1,7 +1,7 @@
 package dev.weir.lab.verify.audit;
 
 import dev.weir.core.job.Query;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowRange;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -21,5 +21,5 @@ public interface TotalsSource {
    *
    * @return from the positions of the group fields to keep apart
    */
-  Function<List<Integer>, Served> over(Query query, Span span);
+  Function<List<Integer>, Served> over(Query query, WindowRange span);
 }

@@ -44,7 +44,7 @@ final class ValueChecks {
         if (listed.add(row.group())) {
           checkRow(row, truth.getOrDefault(row.group(), zero));
         } else {
-          findings.add(Breach.REPEATED_GROUP, answer.at(row.group().toString()));
+          findings.add(ContractBreach.REPEATED_GROUP, answer.at(row.group().toString()));
         }
       }
     }
@@ -55,22 +55,23 @@ final class ValueChecks {
 
   private void checkRow(Row row, Totals totals) {
     if (!meetsTarget(row) && !row.heading().reasons().contains(Reasons.ACCURACY)) {
-      findings.add(Breach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
+      findings.add(
+          ContractBreach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.basis() == Basis.EXACT && !row.measures().stream().allMatch(Bound::isExact)) {
-      findings.add(Breach.BASIS, answer.at(row.group() + " has " + row.measures()));
+      findings.add(ContractBreach.BASIS, answer.at(row.group() + " has " + row.measures()));
     }
     for (int i = 0; i < query.measures().size(); i++) {
       Bound bound = row.measures().get(i);
       double tolerance = tolerance(query.measures().get(i));
       double truth = totals.value(query, i);
       if (bound.low() > bound.high() || !bound.covers(bound.estimate(), tolerance)) {
-        report(Breach.ESTIMATE_OUTSIDE_BOUND, row.group(), i, bound, truth);
+        report(ContractBreach.ESTIMATE_OUTSIDE_BOUND, row.group(), i, bound, truth);
       }
       if (bound.isExact()) {
         boolean agreeOnUndefined = Double.isNaN(truth) == Double.isNaN(bound.estimate());
         if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
-          report(Breach.EXACT_IS_WRONG, row.group(), i, bound, truth);
+          report(ContractBreach.EXACT_IS_WRONG, row.group(), i, bound, truth);
         }
       } else if (!Double.isNaN(truth)) {
         coverage.add(row, i, !bound.covers(truth, tolerance));
@@ -90,7 +91,7 @@ final class ValueChecks {
         if (!bound.covers(value, tolerance(query.measures().get(i)))) {
           missed = true;
           if (bound.isExact()) {
-            report(Breach.UNLISTED, group, i, bound, value);
+            report(ContractBreach.UNLISTED, group, i, bound, value);
           }
         }
       }
@@ -113,7 +114,8 @@ final class ValueChecks {
     return measure.denominator().isEmpty() ? 0 : FRACTION_TOLERANCE;
   }
 
-  private void report(Breach breach, List<String> group, int measure, Bound bound, double truth) {
+  private void report(
+      ContractBreach breach, List<String> group, int measure, Bound bound, double truth) {
     String name = query.measures().get(measure).name();
     findings.add(
         breach, answer.at("%s of %s is %s, given as %s".formatted(name, group, truth, bound)));

@@ -15,11 +15,11 @@ public final class Acknowledgements {
   private static final long CLOCK_SLACK_MS = 2000;
 
   private final Job job;
-  private final Span span;
+  private final WindowRange span;
   private final NavigableMap<Long, WindowTruth> windows;
 
   /** Adds what it is told to those of {@code windows} that are in the span. */
-  public Acknowledgements(Job job, Span span, NavigableMap<Long, WindowTruth> windows) {
+  public Acknowledgements(Job job, WindowRange span, NavigableMap<Long, WindowTruth> windows) {
     this.job = job;
     this.span = span;
     this.windows = windows;
@@ -47,7 +47,8 @@ public final class Acknowledgements {
   public void addUnplaced(long heardMs) {
     long firstMs = job.windowOf(heardMs - CLOCK_SLACK_MS);
     long lastMs = job.windowOf(heardMs + CLOCK_SLACK_MS);
-    for (long start : new Span(firstMs, lastMs + 1).intersect(span).windows(job.windowMs())) {
+    for (long start :
+        new WindowRange(firstMs, lastMs + 1).intersect(span).windows(job.windowLengthMs())) {
       window(start).noteUnplaced();
     }
     if (span.contains(firstMs)) {

@@ -76,7 +76,7 @@ public final class EventParser {
   public ParsedEvent parse(byte[] key, byte[] value) {
     Object[] fromKey = readKey(key);
     Object[] fromValue = binary == null ? readValue(value) : readBinary(value);
-    if (fromValue == null || !Sql.compute(job, members, fromValue)) {
+    if (fromValue == null || !SqlEvaluator.compute(job, members, fromValue)) {
       return fromKey == null ? ParsedEvent.NOTHING : new ParsedEvent(Arrays.asList(fromKey), false);
     }
     if (fromKey != null) {
@@ -113,12 +113,13 @@ public final class EventParser {
 
   private static Object keyPart(Field field, String part) {
     if (field.isText()) {
-      return Values.legal(field, part);
+      return LegalValues.legal(field, part);
     }
     if (part.equals("true") || part.equals("false")) {
-      return Values.legal(field, Boolean.valueOf(part));
+      return LegalValues.legal(field, Boolean.valueOf(part));
     }
-    return Values.legal(field, JSON_NUMBER.matcher(part).matches() ? Values.number(part) : part);
+    return LegalValues.legal(
+        field, JSON_NUMBER.matcher(part).matches() ? LegalValues.number(part) : part);
   }
 
   private Object[] readBinary(byte[] value) {
@@ -132,7 +133,7 @@ public final class EventParser {
       for (String name : job.fields().get(i).path()) {
         found = found instanceof Map<?, ?> object ? object.get(name) : null;
       }
-      fields[i] = Values.legalBinary(job.fields().get(i), found);
+      fields[i] = LegalValues.legalBinary(job.fields().get(i), found);
       if (found != null && fields[i] == null) {
         return null;
       }
@@ -174,7 +175,7 @@ public final class EventParser {
         illegal.clear(field);
       }
       for (int field : member.fields) {
-        fields[field] = Values.legal(job.fields().get(field), scalar(parser));
+        fields[field] = LegalValues.legal(job.fields().get(field), scalar(parser));
         illegal.set(field, fields[field] == null && token != JsonToken.VALUE_NULL);
       }
       if (token == JsonToken.START_OBJECT) {
@@ -188,7 +189,7 @@ public final class EventParser {
   private static Object scalar(JsonParser parser) throws IOException {
     return switch (parser.currentToken()) {
       case VALUE_STRING -> parser.getText();
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> Values.number(parser.getText());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> LegalValues.number(parser.getText());
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       default -> null;
     };

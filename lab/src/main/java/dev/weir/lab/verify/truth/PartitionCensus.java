@@ -23,7 +23,7 @@ public final class PartitionCensus {
 
   private final Job job;
   private final int partition;
-  private final Span span;
+  private final WindowRange span;
   private final EventParser parser;
   private final AckCheck acks;
   private final NavigableMap<Long, WindowTruth> windows = new TreeMap<>();
@@ -37,7 +37,8 @@ public final class PartitionCensus {
   private WindowTruth unstamped;
 
   /** The caller starts at {@code offset}, which is no later than the first of the span or acks. */
-  public PartitionCensus(Job job, int partition, Span span, long offset, List<AckedRange> acked) {
+  public PartitionCensus(
+      Job job, int partition, WindowRange span, long offset, List<AckedRange> acked) {
     this.job = job;
     this.partition = partition;
     this.span = span;
@@ -49,13 +50,14 @@ public final class PartitionCensus {
 
   /** Takes a record that a broker stamped. */
   public void accept(long offset, long timestampMs, byte[] key, byte[] value) {
-    long start = Math.max(windowStartMs, timestampMs - Math.floorMod(timestampMs, job.windowMs()));
+    long start =
+        Math.max(windowStartMs, timestampMs - Math.floorMod(timestampMs, job.windowLengthMs()));
     skipTo(offset, start);
     placeUnstamped(start);
     nextOffset = offset + 1;
     windowStartMs = start;
     if (afterDeletion) {
-      intactFromMs = Math.max(intactFromMs, start + job.windowMs());
+      intactFromMs = Math.max(intactFromMs, start + job.windowLengthMs());
       afterDeletion = false;
     }
     acks.accept(offset, key, value);
@@ -91,11 +93,11 @@ public final class PartitionCensus {
   }
 
   /** Ends the census, given the offset that the caller has read up to. */
-  public Census finish(long offset) {
+  public InputCensus finish(long offset) {
     skipTo(offset, span.toMs());
     placeUnstamped(Long.MAX_VALUE - 1);
     long intact = afterDeletion ? span.toMs() : intactFromMs;
-    return new Census(Set.of(partition), span, intact, windows, acks.finish());
+    return new InputCensus(Set.of(partition), span, intact, windows, acks.finish());
   }
 
   private void placeUnstamped(long nextWindowMs) {
@@ -103,8 +105,8 @@ public final class PartitionCensus {
       return;
     }
     if (nextWindowMs > windowStartMs) {
-      Span possible = new Span(windowStartMs, nextWindowMs + 1).intersect(span);
-      for (long start : possible.windows(job.windowMs())) {
+      WindowRange possible = new WindowRange(windowStartMs, nextWindowMs + 1).intersect(span);
+      for (long start : possible.windows(job.windowLengthMs())) {
         window(start).noteUnplaced();
       }
       if (span.contains(windowStartMs)) {
@@ -119,8 +121,8 @@ public final class PartitionCensus {
   /** Markers and aborted records show no stamp, so they may be in any window that they border. */
   private void skipTo(long offset, long lastWindowMs) {
     if (offset > nextOffset) {
-      Span bordering = new Span(windowStartMs, lastWindowMs + 1).intersect(span);
-      for (long start : bordering.windows(job.windowMs())) {
+      WindowRange bordering = new WindowRange(windowStartMs, lastWindowMs + 1).intersect(span);
+      for (long start : bordering.windows(job.windowLengthMs())) {
         window(start).addOtherOffsets(offset - nextOffset);
       }
     }

@@ -6,7 +6,7 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.Scale;
+import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -37,7 +37,7 @@ public final class Totals {
     if (isUndefined(measure, index)) {
       return Double.NaN;
     }
-    return measure.factor().equals(Scale.ONE)
+    return measure.factor().equals(RationalFactor.ONE)
         ? (double) sums[3 * index] / (double) denominator(measure, index)
         : decimal(query, index).orElseThrow().doubleValue();
   }
@@ -66,10 +66,10 @@ public final class Totals {
   void add(Job job, Query query, List<Object> fields, long times) {
     for (int i = 0; i < query.measures().size(); i++) {
       Measure measure = query.measures().get(i);
-      add(3 * i, times * Sql.contribution(measure.numerator(), fields));
-      add(3 * i + 2, Sql.hasValue(job, measure.numerator(), fields) ? times : 0);
+      add(3 * i, times * SqlEvaluator.contribution(measure.numerator(), fields));
+      add(3 * i + 2, SqlEvaluator.hasValue(job, measure.numerator(), fields) ? times : 0);
       if (measure.denominator().isPresent()) {
-        add(3 * i + 1, times * Sql.contribution(measure.denominator().get(), fields));
+        add(3 * i + 1, times * SqlEvaluator.contribution(measure.denominator().get(), fields));
       }
     }
   }

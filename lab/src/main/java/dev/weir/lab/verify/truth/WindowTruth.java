@@ -39,7 +39,7 @@ public final class WindowTruth {
       return;
     }
     for (Query query : job.queries()) {
-      if (Sql.holds(query.where(), fields)) {
+      if (SqlEvaluator.holds(query.where(), fields)) {
         table(query.name())
             .computeIfAbsent(groupOf(job, query, fields), group -> Totals.zero(query))
             .add(job, query, fields, times);

@@ -2,9 +2,9 @@ package dev.weir.lab.faults.slowness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.engine.kafka.Json;
-import dev.weir.lab.faults.slowness.Episode.Kind;
-import dev.weir.lab.firehose.Keying;
+import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.lab.faults.slowness.DisturbanceEpisode.Kind;
+import dev.weir.lab.firehose.KeyDistribution;
 import dev.weir.lab.firehose.WindowReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,15 +63,15 @@ class VerdictTest {
 
   @Test
   void aSlowBrokerMayCostOnlyItsFirstWindow() {
-    List<Episode> slow = List.of(episode(Kind.SLOW_BROKER, 23_000, 83_000, 4));
+    List<DisturbanceEpisode> slow = List.of(episode(Kind.SLOW_BROKER, 23_000, 83_000, 4));
     assertThat(failures(run(slow, 0, 10, n -> n == 3 ? LATE : SOUND))).isEmpty();
     assertThat(failures(run(slow, 0, 10, n -> n == 4 ? MISSING : SOUND))).hasSize(1);
   }
 
   @Test
   void aRollingRestartMayCostNothingAndDeathsOnlyFiniteBounds() {
-    List<Episode> roll = List.of(episode(Kind.ROLLING_RESTART, 23_000, 53_000, 4));
-    List<Episode> deaths = List.of(episode(Kind.TENTH_KILLED, 29_000, 35_000, 4));
+    List<DisturbanceEpisode> roll = List.of(episode(Kind.ROLLING_RESTART, 23_000, 53_000, 4));
+    List<DisturbanceEpisode> deaths = List.of(episode(Kind.TENTH_KILLED, 29_000, 35_000, 4));
     assertThat(failures(run(roll, 0, 10, n -> n == 3 ? MISSING : SOUND))).hasSize(1);
     assertThat(failures(run(deaths, 0, 10, n -> n == 3 ? MISSING : SOUND))).isEmpty();
     assertThat(failures(run(deaths, 0, 10, n -> n == 3 ? OPEN : SOUND))).hasSize(1);
@@ -79,7 +79,7 @@ class VerdictTest {
 
   @Test
   void theLadderMustSpanItsRangeAndNeverWidenWithMoreCpu() {
-    assertThat(Ladder.rungs(4, 16)).containsExactly(8, 6, 4, 3, 2, 1);
+    assertThat(ShrinkingClusterExperiment.rungs(4, 16)).containsExactly(8, 6, 4, 3, 2, 1);
     IntFunction<Look> widening = n -> new Look(500, 0, 0.001 * n);
     assertThat(failures(ladder(4, 8, widening))).isEmpty();
     assertThat(failures(ladder(4, 8, n -> new Look(500, 0, n < 6 ? 0.02 : 0.01)))).hasSize(1);
@@ -88,34 +88,36 @@ class VerdictTest {
   }
 
   /** A pause near every third close, of which the first few leave their window looking so. */
-  private static Run pauses(int count, int harmful, Look harmed) {
-    List<Episode> pauses =
+  private static RunRecord pauses(int count, int harmful, Look harmed) {
+    List<DisturbanceEpisode> pauses =
         IntStream.rangeClosed(1, count)
             .mapToObj(i -> episode(Kind.PAUSE, 30_000L * i - 2000, 30_000L * i - 1000, 4))
             .toList();
     return run(pauses, 0, 3 * count + 2, n -> n % 3 == 0 && n <= 3 * harmful ? harmed : SOUND);
   }
 
-  private static Run ladder(double exactCores, int mostReaders, IntFunction<Look> looks) {
-    List<Episode> rungs = new ArrayList<>();
-    for (int readers : Ladder.rungs(exactCores, mostReaders)) {
+  private static RunRecord ladder(double exactCores, int mostReaders, IntFunction<Look> looks) {
+    List<DisturbanceEpisode> rungs = new ArrayList<>();
+    for (int readers : ShrinkingClusterExperiment.rungs(exactCores, mostReaders)) {
       long startMs = 10_000 + 50_000L * rungs.size();
       rungs.add(episode(Kind.RUNG, startMs, startMs + 42_000, readers));
     }
     return run(rungs, exactCores, 5 * rungs.size() + 1, looks);
   }
 
-  private static Episode episode(Kind kind, long startMs, long endMs, int readers) {
-    return new Episode(kind, startMs, endMs, true, "made up", readers);
+  private static DisturbanceEpisode episode(Kind kind, long startMs, long endMs, int readers) {
+    return new DisturbanceEpisode(kind, startMs, endMs, true, "made up", readers);
   }
 
-  private static Run run(
-      List<Episode> episodes, double exactCores, int windows, IntFunction<Look> looks) {
+  private static RunRecord run(
+      List<DisturbanceEpisode> episodes, double exactCores, int windows, IntFunction<Look> looks) {
     CoreTime.Use use = new CoreTime.Use(0.5, 0);
     List<WindowReport> reports =
         IntStream.rangeClosed(1, windows).mapToObj(n -> report(n, looks.apply(n))).toList();
-    Run run = new Run(1, Keying.SPREAD, RATE, exactCores, use, use, episodes, reports, List.of());
-    return Json.read(Json.write(run), Run.class);
+    RunRecord run =
+        new RunRecord(
+            1, KeyDistribution.SPREAD, RATE, exactCores, use, use, episodes, reports, List.of());
+    return JsonRecords.read(JsonRecords.write(run), RunRecord.class);
   }
 
   private static WindowReport report(int number, Look look) {
@@ -135,7 +137,7 @@ class VerdictTest {
         List.of());
   }
 
-  private static List<String> failures(Run... runs) {
+  private static List<String> failures(RunRecord... runs) {
     Verdict verdict = new Verdict(List.of(runs), 200);
     List<String> failures = verdict.lines().stream().filter(l -> l.startsWith("FAIL")).toList();
     assertThat(verdict.passed()).isEqualTo(failures.isEmpty());

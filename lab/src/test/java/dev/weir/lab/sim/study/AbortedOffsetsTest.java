@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.PackedEvent;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.model.Truth;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,29 +29,30 @@ class AbortedOffsetsTest {
 
   @Test
   void aSmallAbortIsCoveredThoughNoneWasEverSeen() {
-    assertThat(held(Jobs.pacing(95), 50, 0)).isEqualTo(WINDOWS);
+    assertThat(held(SimulatedJobs.pacing(95), 50, 0)).isEqualTo(WINDOWS);
   }
 
   @Test
   void aLargeAbortIsCoveredOnceAnExactWindowHasHadOne() {
-    assertThat(held(Jobs.pacing(95), 2_000, 1)).isGreaterThanOrEqualTo(WINDOWS * 95 / 100);
+    assertThat(held(SimulatedJobs.pacing(95), 2_000, 1)).isGreaterThanOrEqualTo(WINDOWS * 95 / 100);
   }
 
   @Test
   void theWorstCaseCoversALargeAbortThoughNoneWasEverSeen() {
-    assertThat(held(Jobs.pacingForTheWorstCase(95), 2_000, 0)).isEqualTo(WINDOWS);
+    assertThat(held(SimulatedJobs.pacingForTheWorstCase(95), 2_000, 0)).isEqualTo(WINDOWS);
   }
 
   private int held(Job job, int aborted, int exactWindows) {
-    Pipeline pipeline = new Pipeline(job, 1, 1);
+    SamplingPipeline pipeline = new SamplingPipeline(job, 1, 1);
     int held = 0;
     for (int index = 0; index < exactWindows + WINDOWS; index++) {
       Population window = window(job, index, aborted);
       if (index < exactWindows) {
-        pipeline.run(window, Budget.EXACT);
+        pipeline.run(window, ReadBudget.EXACT);
         continue;
       }
-      var result = pipeline.run(window, Overload.keeping(0.05, false, window.offsets())).result();
+      var result =
+          pipeline.run(window, SkippingPattern.keeping(0.05, false, window.offsets())).result();
       Bound count = result.answers().get(0).rows().get(0).measures().get(IMPRESSIONS);
       double truth = (BATCHES - 1) * BATCH_EVENTS;
       assertThat(count.high() - count.low()).as("no sliver").isGreaterThan(1);
@@ -64,16 +65,16 @@ class AbortedOffsetsTest {
   }
 
   private Population window(Job job, int index, int aborted) {
-    long windowMs = Jobs.START_MS + index * Jobs.WINDOW_MS;
+    long windowMs = SimulatedJobs.START_MS + index * SimulatedJobs.WINDOW_MS;
     int abortedBatch = random.nextInt(BATCHES);
-    List<EventBlock> log = new ArrayList<>();
+    List<PackedBatch> log = new ArrayList<>();
     Truth truth = new Truth();
     long offset = (long) index << Integer.SIZE;
     for (int batch = 0; batch < BATCHES; batch++) {
       long[] events = new long[batch == abortedBatch ? aborted : BATCH_EVENTS];
-      Arrays.fill(events, Packed.withCost(0, 2_000));
-      long timeMs = windowMs + batch * Jobs.WINDOW_MS / BATCHES;
-      EventBlock block = new EventBlock(offset, timeMs, events, batch == abortedBatch);
+      Arrays.fill(events, PackedEvent.withCost(0, 2_000));
+      long timeMs = windowMs + batch * SimulatedJobs.WINDOW_MS / BATCHES;
+      PackedBatch block = new PackedBatch(offset, timeMs, events, batch == abortedBatch);
       offset = block.nextOffset();
       log.add(block);
       truth.add(block);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Scenario;
@@ -19,12 +19,13 @@ class FloodTest {
   /** A twentieth of the spend is the flood's own, and no table has room for that. */
   @Test
   void aFloodOfPassingCampaignsLeavesTheLastingOnesTheirRows() {
-    Job job = Jobs.pacing(95);
+    Job job = SimulatedJobs.pacing(95);
     Load load = new Load(40_000, 1, 10, 8);
     Traffic traffic = new Traffic(load, Bursts.step(0, 10_000, 5), Set.of(Scenario.FLOOD), 1);
     Population window = Population.of(new Producers(traffic), 0, job);
 
-    Result result = new Pipeline(job, load.partitions(), 1).run(window, Budget.ON_TARGET).result();
+    Result result =
+        new SamplingPipeline(job, load.partitions(), 1).run(window, ReadBudget.ON_TARGET).result();
 
     Query query = job.queries().get(0);
     double spend =

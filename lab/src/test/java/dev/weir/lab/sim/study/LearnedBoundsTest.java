@@ -3,22 +3,22 @@ package dev.weir.lab.sim.study;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.weir.core.control.Plans;
+import dev.weir.core.control.SamplePlans;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Decision;
-import dev.weir.core.merge.Edges;
-import dev.weir.core.merge.Ledger;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.Scanner;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedDecoder;
+import dev.weir.lab.sim.model.PackedEvent;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -45,9 +45,9 @@ class LearnedBoundsTest {
   }
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private Layout layout = new Layout(Jobs.pacing(95));
-  private Merger merger = merger(Ledger.startingAt(Jobs.START_MS));
-  private long windowMs = Jobs.START_MS;
+  private CompiledJob layout = new CompiledJob(SimulatedJobs.pacing(95));
+  private Merger merger = merger(PublicationLedger.startingAt(SimulatedJobs.START_MS));
+  private long windowMs = SimulatedJobs.START_MS;
   private long sent;
 
   @Test
@@ -106,12 +106,14 @@ class LearnedBoundsTest {
     publish();
     assertThat(merger.ledger().outliers().residuals()).isNotEmpty();
 
-    merger = merger(Ledger.parse(merger.ledger().toBytes()).orElseThrow());
+    merger = merger(PublicationLedger.parse(merger.ledger().toBytes()).orElseThrow());
     Merger.Draft after = skipPlainWindow();
 
     assertThat(spend(after.result(), 0).high()).isGreaterThan(2 * before.high());
-    Decision recorded = Decision.parse(merger.decide(after, 0).toBytes()).orElseThrow();
-    assertThat(Answering.result(layout, recorded.windowMs(), 0, after.sums(), recorded.doubts()))
+    MergeDecision recorded = MergeDecision.parse(merger.decide(after, 0).toBytes()).orElseThrow();
+    assertThat(
+            ResultBuilder.result(
+                layout, recorded.windowMs(), 0, after.sums(), recorded.priorEvidence()))
         .isEqualTo(after.result());
   }
 
@@ -126,9 +128,9 @@ class LearnedBoundsTest {
 
   @Test
   void theStrataOfAGroupAreAddedBlockByBlock() {
-    use(Jobs.byCampaign(95));
+    use(SimulatedJobs.byCampaign(95));
     // Each region's share of a block varies widely, but together they always fill it.
-    read(0, block -> Packed.withGroup(event(0, PRICE), 0, block * block % 7), block -> 0.2);
+    read(0, block -> PackedEvent.withGroup(event(0, PRICE), 0, block * block % 7), block -> 0.2);
     Bound spend = spend(publish().result(), 0);
 
     // A block's worth is sent with 15 significant bits.
@@ -138,7 +140,7 @@ class LearnedBoundsTest {
 
   @Test
   void aJobMayAskForTheWorstCase() {
-    use(Jobs.pacingForTheWorstCase(95));
+    use(SimulatedJobs.pacingForTheWorstCase(95));
     Result result = skipPlainWindow().result();
 
     assertThat(spend(result, 0).high()).isGreaterThan(10 * BLOCK_EVENTS * 1e6);
@@ -166,11 +168,11 @@ class LearnedBoundsTest {
   }
 
   private void use(Job job) {
-    layout = new Layout(job);
-    merger = merger(Ledger.startingAt(Jobs.START_MS));
+    layout = new CompiledJob(job);
+    merger = merger(PublicationLedger.startingAt(SimulatedJobs.START_MS));
   }
 
-  private Merger merger(Ledger ledger) {
+  private Merger merger(PublicationLedger ledger) {
     return new Merger(layout, new Merger.Settings(0, false, 1000, 1 << 30), ledger, 1, 0);
   }
 
@@ -179,36 +181,38 @@ class LearnedBoundsTest {
   }
 
   private static long event(int campaign, long cost) {
-    return Packed.withGroup(Packed.withCost(0, cost), campaign, 0);
+    return PackedEvent.withGroup(PackedEvent.withCost(0, cost), campaign, 0);
   }
 
   /**
    * Reads with a reader of its own, in ranges of four blocks. A keep of 0 leaves the rest unread.
    */
   private void read(int partition, Events events, IntToDoubleFunction keep) {
-    List<EventBlock> blocks = new ArrayList<>();
+    List<PackedBatch> blocks = new ArrayList<>();
     for (int block = 0; block < BLOCKS; block++) {
       int number = block;
       long[] packed = new long[BLOCK_EVENTS];
       Arrays.setAll(packed, event -> events.next(number));
-      blocks.add(new EventBlock((long) block * BLOCK_EVENTS, windowMs + block, packed, false));
+      blocks.add(new PackedBatch((long) block * BLOCK_EVENTS, windowMs + block, packed, false));
     }
     var setup =
-        new Scanner.Setup(layout, new PackedDecoder(layout.job()), windowMs, 1, (p, o, why) -> {});
+        new BatchScanner.Setup(
+            layout, new PackedDecoder(layout.job()), windowMs, 1, (p, o, why) -> {});
     var window = new Population(windowMs, Collections.nCopies(partition + 1, blocks), null);
-    Pipeline.Budgets budgets =
-        (p, ms) -> new Budget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);
-    new ScriptedReader(setup, new Pipeline.Shape(2, ROUNDS, PARTIALS), partition, 1000)
-        .read(window, budgets, new Plans(layout, 1))
+    SamplingPipeline.Budgets budgets =
+        (p, ms) ->
+            new ReadBudget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);
+    new ScriptedReader(setup, new SamplingPipeline.Shape(2, ROUNDS, PARTIALS), partition, 1000)
+        .read(window, budgets, new SamplePlans(layout, 1))
         .forEach(each -> merger.accept(Partial.parse(each.toBytes()).orElseThrow(), sent++, 0));
     merger.inputHas(partition + 1);
-    merger.hear(windowMs, Map.of(partition, new Edges(0, EVENTS, 0, true)));
+    merger.hear(windowMs, Map.of(partition, new LeaderWindowOffsets(0, EVENTS, 0, true)));
   }
 
   private Merger.Draft publish() {
     Merger.Draft draft = merger.draft(windowMs);
     merger.settle(merger.ledgerWith(windowMs), 0);
-    windowMs += Jobs.WINDOW_MS;
+    windowMs += SimulatedJobs.WINDOW_MS;
     return draft;
   }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Jobs;
 import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.traffic.Bursts;
 import dev.weir.lab.traffic.Load;
 import dev.weir.lab.traffic.Traffic;
@@ -19,13 +19,13 @@ class LuckTest {
   /** Desktops have a quarter of a group's rows, which is a few too few for the target. */
   @Test
   void aPartOfABreakdownThatMeetsItsTargetOnlyByLuckIsFlagged() {
-    Job job = Jobs.breakdown(95, 30);
+    Job job = SimulatedJobs.breakdown(95, 30);
     Load load = new Load(40_000, 10, 0, 1);
     Producers producers = new Producers(new Traffic(load, Bursts.NONE, Set.of(), 1));
-    Pipeline pipeline = new Pipeline(job, load.partitions(), 1);
+    SamplingPipeline pipeline = new SamplingPipeline(job, load.partitions(), 1);
     List<Result.Row> onTarget = new ArrayList<>();
     for (int index = 0; index < 5; index++) {
-      Result result = pipeline.run(Population.of(producers, index, job), Budget.EXACT).result();
+      Result result = pipeline.run(Population.of(producers, index, job), ReadBudget.EXACT).result();
       Result.Answer answer = result.answers().get(1);
       answer.rows().stream()
           .filter(row -> row.measures().stream().allMatch(b -> b.isWithin(answer.query().target())))

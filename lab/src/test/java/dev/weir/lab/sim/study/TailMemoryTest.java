@@ -2,15 +2,15 @@ package dev.weir.lab.sim.study;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Layout;
-import dev.weir.core.merge.Answering;
-import dev.weir.core.merge.Decision;
 import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
-import dev.weir.lab.sim.model.EventBlock;
-import dev.weir.lab.sim.model.Jobs;
-import dev.weir.lab.sim.model.Packed;
+import dev.weir.core.merge.ResultBuilder;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.PackedEvent;
+import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.model.Truth;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,19 +21,19 @@ import org.junit.jupiter.api.Test;
 /** What bounds over skipped ranges owe to large events that were seen in earlier windows. */
 class TailMemoryTest {
 
-  private static final Job JOB = Jobs.sizes(95);
+  private static final Job JOB = SimulatedJobs.sizes(95);
   private static final int BATCHES = 50;
   private static final int BATCH_EVENTS = 200;
   private static final int CAMPAIGNS = 10;
   private static final long PRICE = 100;
   private static final long LARGE = 1_000_000;
 
-  private final Pipeline pipeline = new Pipeline(JOB, 1, 1);
+  private final SamplingPipeline pipeline = new SamplingPipeline(JOB, 1, 1);
   private int windows;
 
   @Test
   void aLargeEventInAnExactWindowIsAllowedForInTheFirstThatSkips() {
-    pipeline.run(window(TailMemoryTest::oneLarge), Budget.EXACT);
+    pipeline.run(window(TailMemoryTest::oneLarge), ReadBudget.EXACT);
 
     assertThat(above(skip(event -> PRICE), 0)).isGreaterThan(LARGE);
   }
@@ -42,9 +42,9 @@ class TailMemoryTest {
   void soIsOneThatOnlyARecountHasSeen() {
     assertThat(above(skip(event -> PRICE), 0)).isLessThan(LARGE / 10.0);
     Merger.Draft recount =
-        new Pipeline(JOB, 1, 1).run(window(TailMemoryTest::oneLarge), Budget.EXACT);
+        new SamplingPipeline(JOB, 1, 1).run(window(TailMemoryTest::oneLarge), ReadBudget.EXACT);
 
-    pipeline.hear(LargestEvents.of(new Layout(JOB), recount.sums()));
+    pipeline.hear(LargestEvents.of(new CompiledJob(JOB), recount.sums()));
 
     assertThat(above(skip(event -> PRICE), 0)).isGreaterThan(LARGE);
     assertThat(above(skip(event -> PRICE), 0)).as("it is in the ledger now").isGreaterThan(LARGE);
@@ -52,12 +52,12 @@ class TailMemoryTest {
 
   @Test
   void theDecisionRecordsAllThatWasLearned() {
-    pipeline.run(window(TailMemoryTest::oneLarge), Budget.EXACT);
+    pipeline.run(window(TailMemoryTest::oneLarge), ReadBudget.EXACT);
     Merger.Draft draft = skip(event -> PRICE);
 
-    Decision made = draft.decision();
+    MergeDecision made = draft.decision();
     byte[] bytes =
-        new Decision(
+        new MergeDecision(
                 made.windowMs(),
                 0,
                 made.method(),
@@ -65,13 +65,15 @@ class TailMemoryTest {
                 made.used(),
                 made.partials(),
                 made.room(),
-                made.doubts(),
+                made.priorEvidence(),
                 made.past(),
                 List.of(false, false))
             .toBytes();
-    var doubts = Decision.parse(bytes).orElseThrow().doubts();
+    var priorEvidence = MergeDecision.parse(bytes).orElseThrow().priorEvidence();
 
-    assertThat(Answering.result(new Layout(JOB), made.windowMs(), 0, draft.sums(), doubts))
+    assertThat(
+            ResultBuilder.result(
+                new CompiledJob(JOB), made.windowMs(), 0, draft.sums(), priorEvidence))
         .isEqualTo(draft.result());
   }
 
@@ -79,7 +81,7 @@ class TailMemoryTest {
   void cheapGroupsOweNothingToOneWhoseEventsAreAllDear() {
     IntToLongFunction oneDear = event -> event % CAMPAIGNS == 1 ? LARGE : PRICE;
     for (int calm = 0; calm < 6; calm++) {
-      pipeline.run(window(oneDear), Budget.EXACT);
+      pipeline.run(window(oneDear), ReadBudget.EXACT);
     }
 
     assertThat(above(skip(oneDear), 0)).isLessThan(LARGE / 10.0);
@@ -88,7 +90,7 @@ class TailMemoryTest {
   @Test
   void aGroupWhoseLargeEventsAreRegularSoonStopsWideningTheOthers() {
     for (int calm = 0; calm < 60; calm++) {
-      pipeline.run(window(TailMemoryTest::oneLarge), Budget.EXACT);
+      pipeline.run(window(TailMemoryTest::oneLarge), ReadBudget.EXACT);
     }
     Merger.Draft draft = skip(event -> PRICE);
 
@@ -103,7 +105,7 @@ class TailMemoryTest {
 
   private Merger.Draft skip(IntToLongFunction costs) {
     Population window = window(costs);
-    return pipeline.run(window, Overload.keeping(0.1, false, window.offsets()));
+    return pipeline.run(window, SkippingPattern.keeping(0.1, false, window.offsets()));
   }
 
   private static double above(Merger.Draft draft, int campaign) {
@@ -115,15 +117,17 @@ class TailMemoryTest {
   }
 
   private Population window(IntToLongFunction costs) {
-    long windowMs = Jobs.START_MS + windows++ * Jobs.WINDOW_MS;
-    List<EventBlock> log = new ArrayList<>();
+    long windowMs = SimulatedJobs.START_MS + windows++ * SimulatedJobs.WINDOW_MS;
+    List<PackedBatch> log = new ArrayList<>();
     for (int first = 0; first < BATCHES * BATCH_EVENTS; first += BATCH_EVENTS) {
       long[] events =
           IntStream.range(first, first + BATCH_EVENTS)
               .mapToLong(
-                  n -> Packed.withGroup(Packed.withCost(0, costs.applyAsLong(n)), n % CAMPAIGNS, 0))
+                  n ->
+                      PackedEvent.withGroup(
+                          PackedEvent.withCost(0, costs.applyAsLong(n)), n % CAMPAIGNS, 0))
               .toArray();
-      log.add(new EventBlock(first, windowMs, events, false));
+      log.add(new PackedBatch(first, windowMs, events, false));
     }
     return new Population(windowMs, List.of(log), new Truth().answers(JOB));
   }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class AuditTest {
 
-  record Lie(String name, Breach breach, Consumer<Run> tell) {
+  record Lie(String name, ContractBreach breach, Consumer<Run> tell) {
     @Override
     public String toString() {
       return name;
@@ -44,18 +44,18 @@ class AuditTest {
     return Stream.of(
         new Lie(
             "a recount of one shard only",
-            Breach.WRONG_RECOUNT,
+            ContractBreach.WRONG_RECOUNT,
             run -> run.recounts.add(run.first())),
         new Lie(
             "a recount's window record twice",
-            Breach.REPEATED_RECOUNT,
+            ContractBreach.REPEATED_RECOUNT,
             run -> {
               run.recounts.addAll(run.commits.subList(0, 2));
               run.recounts.add(new Commit(10_000, List.of(second(run))));
             }),
         new Lie(
             "an estimate that is never recounted",
-            Breach.LOST_RECOUNT,
+            ContractBreach.LOST_RECOUNT,
             run -> {
               skew(run.first().row(), 1, 0.005);
               run.recountsFromMs = OptionalLong.of(0);
@@ -64,49 +64,58 @@ class AuditTest {
 
   private static Stream<Lie> liesOfShape() {
     return Stream.of(
-        new Lie("a window skipped", Breach.NO_RESULT, run -> run.commits.subList(2, 4).clear()),
-        new Lie("a shard skipped", Breach.NO_RESULT, run -> run.commits.remove(11)),
+        new Lie(
+            "a window skipped", ContractBreach.NO_RESULT, run -> run.commits.subList(2, 4).clear()),
+        new Lie("a shard skipped", ContractBreach.NO_RESULT, run -> run.commits.remove(11)),
         new Lie(
             "a window record twice",
-            Breach.REPEATED_RESULT,
+            ContractBreach.REPEATED_RESULT,
             run -> run.commits.add(new Commit(10_000, List.of(run.commits.get(1).closing())))),
-        new Lie("another number of shards", Breach.SHARDS, run -> second(run).put("shards", 3)),
-        new Lie("a row too few", Breach.ROW_COUNT, run -> bump(run.first().closing(), "rows", 1)),
+        new Lie(
+            "another number of shards", ContractBreach.SHARDS, run -> second(run).put("shards", 3)),
+        new Lie(
+            "a row too few",
+            ContractBreach.ROW_COUNT,
+            run -> bump(run.first().closing(), "rows", 1)),
         new Lie(
             "a group in two shards",
-            Breach.REPEATED_GROUP,
+            ContractBreach.REPEATED_GROUP,
             run -> {
               run.commits.get(1).records.add(0, run.first().row().deepCopy().put("shard", 1));
               bump(second(run), "rows", 1);
             }),
         new Lie(
             "a row ahead of its window record",
-            Breach.NOT_ATOMIC,
+            ContractBreach.NOT_ATOMIC,
             run -> run.commits.add(new Commit(10_000, List.of(run.first().records.remove(0))))),
-        new Lie("no confidence", Breach.MALFORMED, run -> stray(run).remove("confidence")),
-        new Lie("a window off the epoch", Breach.MALFORMED, r -> stray(r).put("window_start", 1)),
-        new Lie("no input left", Breach.NOTHING_CHECKED, run -> run.intactFromMs = 60_000),
-        new Lie("a lost event", Breach.LOST_EVENT, run -> run.acks = new AckTally(9, 1, 0)));
+        new Lie("no confidence", ContractBreach.MALFORMED, run -> stray(run).remove("confidence")),
+        new Lie(
+            "a window off the epoch",
+            ContractBreach.MALFORMED,
+            r -> stray(r).put("window_start", 1)),
+        new Lie("no input left", ContractBreach.NOTHING_CHECKED, run -> run.intactFromMs = 60_000),
+        new Lie(
+            "a lost event", ContractBreach.LOST_EVENT, run -> run.acks = new AckTally(9, 1, 0)));
   }
 
   private static Stream<Lie> liesOfValue() {
     return Stream.of(
         new Lie(
             "an exact sum off by one",
-            Breach.EXACT_IS_WRONG,
+            ContractBreach.EXACT_IS_WRONG,
             run -> estimate(run.first().row(), "spend", value(run.first().row(), "spend") + 1, 0)),
         new Lie(
             "an exact ratio off in its fourth digit",
-            Breach.EXACT_IS_WRONG,
+            ContractBreach.EXACT_IS_WRONG,
             run -> estimate(run.first().row(), "ctr", 0.2501, 0)),
         new Lie(
             "a ratio called undefined",
-            Breach.EXACT_IS_WRONG,
+            ContractBreach.EXACT_IS_WRONG,
             run ->
                 bound(run.first().row(), "ctr").putNull("estimate").putNull("low").putNull("high")),
         new Lie(
             "an invented group",
-            Breach.EXACT_IS_WRONG,
+            ContractBreach.EXACT_IS_WRONG,
             run -> {
               ObjectNode row = run.first().row().deepCopy();
               row.withObject("/group").put("region", "atlantis");
@@ -115,107 +124,134 @@ class AuditTest {
             }),
         new Lie(
             "an estimate outside its bound",
-            Breach.ESTIMATE_OUTSIDE_BOUND,
+            ContractBreach.ESTIMATE_OUTSIDE_BOUND,
             run -> bound(run.first().row(), "spend").put("estimate", 1)),
         new Lie(
             "a bound on a row that is called exact",
-            Breach.BASIS,
+            ContractBreach.BASIS,
             run -> skew(run.first().row().put("basis", "exact"), 1, 0.001)),
-        new Lie("an unknown basis", Breach.MALFORMED, run -> stray(run).put("basis", "guessed")),
+        new Lie(
+            "an unknown basis",
+            ContractBreach.MALFORMED,
+            run -> stray(run).put("basis", "guessed")),
         new Lie(
             "extrapolated bounds that miss in every window",
-            Breach.COVERAGE,
+            ContractBreach.COVERAGE,
             run -> run.rows().forEach(r -> skew(r.put("basis", "extrapolated"), 1.02, 0.009))),
-        new Lie("a group left out", Breach.UNLISTED, run -> dropRow(run.first())),
+        new Lie("a group left out", ContractBreach.UNLISTED, run -> dropRow(run.first())),
         new Lie(
             "unlisted bounds that are always too low",
-            Breach.COVERAGE,
+            ContractBreach.COVERAGE,
             run -> run.commits.forEach(commit -> allowUnlisted(dropRow(commit), 10))),
-        new Lie("bounds half as wide as the noise needs", Breach.COVERAGE, r -> sample(r, 0.98)),
+        new Lie(
+            "bounds half as wide as the noise needs",
+            ContractBreach.COVERAGE,
+            r -> sample(r, 0.98)),
         new Lie(
             "a lost partial scaled up in one window",
-            Breach.COVERAGE,
+            ContractBreach.COVERAGE,
             run -> run.rows().limit(100).forEach(row -> skew(row, 1.02, 0.009))),
         new Lie(
             "flagged bounds that are wide and still wrong",
-            Breach.COVERAGE,
+            ContractBreach.COVERAGE,
             run -> run.rows().forEach(row -> skew(flag(row, "accuracy"), 0.5, 0.2))),
         new Lie(
             "open bounds whose floor is too high",
-            Breach.COVERAGE,
+            ContractBreach.COVERAGE,
             run -> run.rows().forEach(r -> skew(flag(r, "accuracy"), 2, 0.1).putNull("high"))));
   }
 
   private static Stream<Lie> liesOfCount() {
     return Stream.of(
         new Lie(
-            "an event too many", Breach.EVENT_COUNT, r -> bump(r.first().closing(), "events", 1)),
+            "an event too many",
+            ContractBreach.EVENT_COUNT,
+            r -> bump(r.first().closing(), "events", 1)),
         new Lie(
-            "an event too few", Breach.EVENT_COUNT, r -> bump(r.first().closing(), "events", -1)),
+            "an event too few",
+            ContractBreach.EVENT_COUNT,
+            r -> bump(r.first().closing(), "events", -1)),
         new Lie(
             "events that were deleted unread",
-            Breach.UNFLAGGED_LOSS,
+            ContractBreach.UNFLAGGED_LOSS,
             run -> {
               run.intactFromMs = 10_000;
               run.truth.get(0L).addAcknowledged(501);
             }),
         new Lie(
             "records with a producer's stamp passed over",
-            Breach.UNFLAGGED_STAMPS,
+            ContractBreach.UNFLAGGED_STAMPS,
             run -> run.truth.get(0L).noteUnplacedBy(10_000)),
         new Lie(
             "a record placed by its producer's stamp",
-            Breach.EVENT_COUNT,
+            ContractBreach.EVENT_COUNT,
             run -> {
               run.truth.get(0L).noteUnplaced();
               bump(run.first().closing(), "events", 1);
             }),
-        new Lie("events in shard 1", Breach.EVENT_COUNT, run -> second(run).put("events", 500)),
+        new Lie(
+            "events in shard 1", ContractBreach.EVENT_COUNT, run -> second(run).put("events", 500)),
         new Lie(
             "more decoded than there were",
-            Breach.EVENT_COUNT,
+            ContractBreach.EVENT_COUNT,
             run -> bump(run.first().closing(), "events_decoded", 1)),
         new Lie(
             "invented invalid events",
-            Breach.EVENT_COUNT,
+            ContractBreach.EVENT_COUNT,
             run -> flag(second(run), "invalid_input").put("events_invalid", 1)),
         new Lie(
             "an invalid event decoded and not counted",
-            Breach.EVENT_COUNT,
+            ContractBreach.EVENT_COUNT,
             run -> bump(addInvalid(run), "events_decoded", 1)));
   }
 
   private static Stream<Lie> liesOfFlag() {
     return Stream.of(
-        new Lie("less confidence", Breach.CONFIDENCE, r -> r.first().row().put("confidence", 0.5)),
-        new Lie("no reason", Breach.DEGRADED_FLAG, run -> run.first().row().put("degraded", true)),
+        new Lie(
+            "less confidence",
+            ContractBreach.CONFIDENCE,
+            r -> r.first().row().put("confidence", 0.5)),
+        new Lie(
+            "no reason",
+            ContractBreach.DEGRADED_FLAG,
+            run -> run.first().row().put("degraded", true)),
         new Lie(
             "a reason but not degraded",
-            Breach.DEGRADED_FLAG,
+            ContractBreach.DEGRADED_FLAG,
             run -> flag(second(run), "accuracy").put("degraded", false)),
-        new Lie("a wide bound", Breach.UNFLAGGED_WIDTH, run -> skew(run.first().row(), 1, 0.0101)),
+        new Lie(
+            "a wide bound",
+            ContractBreach.UNFLAGGED_WIDTH,
+            run -> skew(run.first().row(), 1, 0.0101)),
         new Lie(
             "an open bound",
-            Breach.UNFLAGGED_WIDTH,
+            ContractBreach.UNFLAGGED_WIDTH,
             run -> bound(run.first().row(), "spend").putNull("high")),
-        new Lie("missing events", Breach.MISSING_FLAG, run -> second(run).put("events_missing", 3)),
+        new Lie(
+            "missing events",
+            ContractBreach.MISSING_FLAG,
+            run -> second(run).put("events_missing", 3)),
         new Lie(
             "missing events flagged on the window alone",
-            Breach.MISSING_FLAG,
+            ContractBreach.MISSING_FLAG,
             run -> flag(second(run), "missing_input").putNull("events_missing")),
         new Lie(
             "tight bounds over missing input, though it is flagged",
-            Breach.TIGHT_OVER_MISSING,
+            ContractBreach.TIGHT_OVER_MISSING,
             run -> {
               run.first().records.forEach(record -> flag(record, "missing_input"));
               run.first().closing().putNull("events_missing");
             }),
         new Lie(
             "invalid events",
-            Breach.UNFLAGGED_INVALID,
+            ContractBreach.UNFLAGGED_INVALID,
             run -> addInvalid(run).put("events_invalid", 1)),
-        new Lie("written late", Breach.UNMARKED_LATE, run -> run.first().appendedMs = 2_001),
-        new Lie("late with unmarked rows", Breach.UNMARKED_ROW, r -> second(r).put("late", true)));
+        new Lie(
+            "written late", ContractBreach.UNMARKED_LATE, run -> run.first().appendedMs = 2_001),
+        new Lie(
+            "late with unmarked rows",
+            ContractBreach.UNMARKED_ROW,
+            r -> second(r).put("late", true)));
   }
 
   @ParameterizedTest
@@ -229,9 +265,9 @@ class AuditTest {
 
   @Test
   void everyBreachHasALieThatProvesIt() {
-    Stream<Breach> ofTotals = TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach);
+    Stream<ContractBreach> ofTotals = TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach);
 
-    assertThat(Stream.concat(lies().map(Lie::breach), ofTotals)).contains(Breach.values());
+    assertThat(Stream.concat(lies().map(Lie::breach), ofTotals)).contains(ContractBreach.values());
   }
 
   @Test
@@ -266,7 +302,7 @@ class AuditTest {
         .satisfies(slice -> assertThat(slice.covered()).isCloseTo(5 / 6.0, within(1e-9)));
 
     run.rows().forEach(row -> row.put("basis", "sampled"));
-    assertThat(run.audit().breaches()).containsExactly(Breach.COVERAGE);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreach.COVERAGE);
   }
 
   @Test
@@ -309,12 +345,12 @@ class AuditTest {
     run.truth.get(0L).addAcknowledged(500);
     run.truth.get(10_000L).addAcknowledged(1_100);
     assertThat(run.audit().violations())
-        .filteredOn(violation -> violation.breach() == Breach.UNFLAGGED_LOSS)
+        .filteredOn(violation -> violation.breach() == ContractBreach.UNFLAGGED_LOSS)
         .singleElement()
         .satisfies(violation -> assertThat(violation.count()).isOne());
 
     admitMissingInput(run.commits.get(2));
-    assertThat(run.audit().breaches()).containsExactly(Breach.LOST_EVENT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreach.LOST_EVENT);
   }
 
   @Test
@@ -357,7 +393,7 @@ class AuditTest {
     assertThat(run.audit().windowsExpired()).isEqualTo(2);
 
     run.commits.remove(0);
-    assertThat(run.audit().breaches()).containsExactly(Breach.NO_RESULT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreach.NO_RESULT);
   }
 
   @Test
@@ -367,7 +403,8 @@ class AuditTest {
     assertThat(run.audit(Audit.Scope.VALUES).violations()).isEmpty();
 
     skew(run.first().row(), 2, 0);
-    assertThat(run.audit(Audit.Scope.VALUES).breaches()).containsExactly(Breach.EXACT_IS_WRONG);
+    assertThat(run.audit(Audit.Scope.VALUES).breaches())
+        .containsExactly(ContractBreach.EXACT_IS_WRONG);
   }
 
   /** Adds normal noise to every spend, with arms of {@code z} standard deviations. */

@@ -18,7 +18,10 @@ class BillAuditTest {
         wrongBill("a bill that is short by one", csv -> csv.replace(",3000,", ",2999,")),
         wrongBill("a bill without a group", csv -> csv.replaceFirst(".*\"c7\".*\n", "")),
         wrongBill("a group that is billed twice", csv -> csv.replaceFirst(".*\"c7\".*\n", "$0$0")),
-        new Lie("a needless refusal", Breach.REFUSED_BILL, run -> refuse(run, "a name is long")));
+        new Lie(
+            "a needless refusal",
+            ContractBreach.REFUSED_BILL,
+            run -> refuse(run, "a name is long")));
   }
 
   @Test
@@ -37,20 +40,22 @@ class BillAuditTest {
 
     refuse(run, "the log has lost some of its input");
     run.first().closing().putArray("reasons").add("missing_input");
-    assertThat(run.audit().breaches()).doesNotContain(Breach.REFUSED_BILL);
+    assertThat(run.audit().breaches()).doesNotContain(ContractBreach.REFUSED_BILL);
   }
 
   @Test
   void windowsUpToOneWhoseTruthIsUnknownAreNotBilled() {
     run.bill = csv -> new Printed(true, csv, "");
-    run.truth.get(2 * Run.JOB.windowMs()).noteUnplaced();
+    run.truth.get(2 * Run.JOB.windowLengthMs()).noteUnplaced();
 
     assertThat(run.audit().bills().get(0).windows()).isEqualTo(Run.WINDOWS - 3);
   }
 
   private static Lie wrongBill(String name, UnaryOperator<String> edit) {
     return new Lie(
-        name, Breach.WRONG_BILL, run -> run.bill = csv -> new Printed(true, edit.apply(csv), ""));
+        name,
+        ContractBreach.WRONG_BILL,
+        run -> run.bill = csv -> new Printed(true, edit.apply(csv), ""));
   }
 
   private static void refuse(Run run, String why) {

@@ -2,13 +2,13 @@ package dev.weir.lab.verify.audit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.Json;
+import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.lab.verify.ExactResults;
 import dev.weir.lab.verify.GatewayTotals;
 import dev.weir.lab.verify.truth.AckTally;
-import dev.weir.lab.verify.truth.Census;
+import dev.weir.lab.verify.truth.InputCensus;
 import dev.weir.lab.verify.truth.ParsedEvent;
-import dev.weir.lab.verify.truth.Span;
+import dev.weir.lab.verify.truth.WindowRange;
 import dev.weir.lab.verify.truth.WindowTruth;
 import dev.weir.query.JobFile;
 import java.time.Instant;
@@ -68,11 +68,11 @@ final class Run {
   /** What the command makes of the right CSV; null if it is not run. */
   Function<String, BillAudit.Printed> bill;
 
-  private final Span span = new Span(0, WINDOWS * JOB.windowMs());
+  private final WindowRange span = new WindowRange(0, WINDOWS * JOB.windowLengthMs());
 
   Run() {
     ExactResults results = new ExactResults(JOB, 2);
-    for (long start : span.windows(JOB.windowMs())) {
+    for (long start : span.windows(JOB.windowLengthMs())) {
       WindowTruth window = new WindowTruth();
       for (int i = 0; i < 5 * CAMPAIGNS; i++) {
         String type = i % 5 == 0 ? "click" : "impression";
@@ -80,7 +80,7 @@ final class Run {
       }
       truth.put(start, window);
       for (int shard = 0; shard < 2; shard++) {
-        commits.add(new Commit(start + JOB.windowMs(), results.shard(start, shard, window)));
+        commits.add(new Commit(start + JOB.windowLengthMs(), results.shard(start, shard, window)));
       }
     }
   }
@@ -105,15 +105,15 @@ final class Run {
     if (judgesTotals) {
       audit.judgeTotals(gateway()::sources);
     }
-    Census census = new Census(Set.of(0), span, intactFromMs, truth, acks);
+    InputCensus census = new InputCensus(Set.of(0), span, intactFromMs, truth, acks);
     Report report = audit.report(census, span, recountsFromMs);
     return bill == null
         ? report
         : new BillAudit(JOB, census, (query, over) -> bill.apply(rightBill(over))).addTo(report);
   }
 
-  private static String rightBill(Span over) {
-    long windows = over.windows(JOB.windowMs()).length;
+  private static String rightBill(WindowRange over) {
+    long windows = over.windows(JOB.windowLengthMs()).length;
     String range = Instant.ofEpochMilli(over.fromMs()) + "," + Instant.ofEpochMilli(over.toMs());
     StringBuilder csv = new StringBuilder("header\n");
     for (int i = 0; i < CAMPAIGNS; i++) {
@@ -130,20 +130,20 @@ final class Run {
     for (Commit commit : Stream.concat(commits.stream(), recounts.stream()).toList()) {
       for (ObjectNode record : commit.records) {
         int shard = record.path("shard").asInt();
-        byte[] value = Json.write(record);
+        byte[] value = JsonRecords.write(record);
         gateway.add(recounts.contains(commit), shard, offset++, value);
       }
     }
     return gateway;
   }
 
-  private static void deliver(List<Commit> commits, Consumer<Delivery> sink) {
+  private static void deliver(List<Commit> commits, Consumer<ResultDelivery> sink) {
     ResultParser parser = new ResultParser(JOB);
     for (Commit commit : commits) {
       for (ObjectNode record : commit.records) {
         sink.accept(
-            new Delivery(
-                parser.parse(Json.write(record)),
+            new ResultDelivery(
+                parser.parse(JsonRecords.write(record)),
                 commits.indexOf(commit),
                 commit.windowEndMs + commit.appendedMs,
                 commit.windowEndMs + commit.committedMs));

@@ -45,14 +45,14 @@ class TotalsAuditTest {
   }
 
   /** A wrong total, and anything else that must be wrong for there to be one. */
-  record Lie(Breach breach, List<Breach> causes, Consumer<Run> tell) {}
+  record Lie(ContractBreach breach, List<ContractBreach> causes, Consumer<Run> tell) {}
 
   static Stream<Lie> lies() {
     return Stream.of(
-        new Lie(Breach.TOTALS_COVERAGE, List.of(), run -> leaveOutARowOfEachShard(run, 1)),
+        new Lie(ContractBreach.TOTALS_COVERAGE, List.of(), run -> leaveOutARowOfEachShard(run, 1)),
         new Lie(
-            Breach.WRONG_TOTAL,
-            List.of(Breach.WRONG_RECOUNT),
+            ContractBreach.WRONG_TOTAL,
+            List.of(ContractBreach.WRONG_RECOUNT),
             run -> {
               leaveOutARowOfEachShard(run, 10_000);
               run.recounts.addAll(new Run().commits.subList(0, 2));
@@ -73,7 +73,7 @@ class TotalsAuditTest {
   @Test
   void aWindowWhoseInputIsGoneIsLeftOutOfTheTotals() {
     claimTwoClicks(run.first());
-    run.intactFromMs = Run.JOB.windowMs();
+    run.intactFromMs = Run.JOB.windowLengthMs();
 
     assertThat(run.audit().breaches()).isEmpty();
     assertThat(run.audit().totals().exact()).isPositive();

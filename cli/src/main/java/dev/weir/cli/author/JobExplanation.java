@@ -1,0 +1,122 @@
+package dev.weir.cli.author;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.signed.SignedAnswer;
+import dev.weir.query.Decoders;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Says in words what a job will do under load, from the layout that its nodes would use. */
+public final class JobExplanation {
+
+  private final Job job;
+  private final CompiledJob layout;
+  private final List<String> lines = new ArrayList<>();
+
+  private JobExplanation(Job job) {
+    this.job = job;
+    layout = new CompiledJob(job);
+  }
+
+  public static String of(Job job) {
+    JobExplanation explanation = new JobExplanation(job);
+    explanation.describeJob();
+    explanation.layout.outputs().forEach(explanation::describeQuery);
+    return String.join("\n", explanation.lines);
+  }
+
+  private void describeJob() {
+    lines.add(
+        "The job reads topic %s in windows of %s s."
+            .formatted(job.topic(), seconds(job.windowLengthMs())));
+    lines.add("Every measure is exact while nodes have the CPU to decode every event.");
+    String source = job.keySeparator().isPresent() ? "the record's key" : "the event's value";
+    lines.add(
+        job.strata().isEmpty()
+            ? "With less, events are sampled as one stratum."
+            : "With less, events are sampled within strata of %s, read from %s."
+                .formatted(names(job.strata()), source));
+    if (!Decoders.hasCheapPeek(job)) {
+      lines.add(
+          "This job must decode an event to learn its stratum or size, so sampling saves little.");
+    }
+    lines.add(
+        "With less still, ranges of offsets are skipped at random and every measure is extrapolated.");
+    lines.add(
+        job.bounds() == Job.Bounds.WORST_CASE
+            ? "Bounds then assume nothing of what was skipped."
+            : "Bounds then assume that what was skipped resembles what was read.");
+  }
+
+  private void describeQuery(CompiledJob.Output output) {
+    Query query = SignedAnswer.stated(job, output.query());
+    lines.add("");
+    lines.add(
+        "Query %s, %s: within %s%% at %s%% confidence, %s s after each window."
+            .formatted(
+                query.name(),
+                query.groupBy().isEmpty() ? "as one group" : "by " + names(query.groupBy()),
+                percent(query.target()),
+                percent(query.confidence()),
+                seconds(job.deadlineMs())));
+    if (output.breakdown()) {
+      List<Integer> outside = new ArrayList<>(query.groupBy());
+      outside.removeAll(job.strata());
+      lines.add(
+          ("  It groups by %s, outside the stratum, so its bounds are wider. Beyond %d such groups"
+                  + " in a stratum it is sampled at any load.")
+              .formatted(names(outside), job.labelsPerStratum()));
+    }
+    for (Measure measure : query.measures()) {
+      if (job.isSigned(measure)) {
+        lines.add(
+            ("  %s: %s may be negative, so its two signs are sampled and bounded apart. It has no"
+                    + " totals in the API. A min of 0, if true, avoids that and costs less.")
+                .formatted(measure.name(), job.fields().get(measure.numerator().field()).name()));
+      } else if (measure.denominator().isEmpty()) {
+        lines.add("  %s: %s".formatted(measure.name(), describe(measure.numerator(), output)));
+      } else {
+        lines.add(
+            "  %s: a ratio, bounded from the bounds of its two parts.".formatted(measure.name()));
+        lines.add("    above: " + describe(measure.numerator(), output));
+        lines.add("    below: " + describe(measure.denominator().get(), output));
+      }
+    }
+  }
+
+  private String describe(Aggregate aggregate, CompiledJob.Output output) {
+    CompiledJob.Source source = output.sources().get(output.sourceOf().get(aggregate));
+    if (aggregate.field() == Aggregate.COUNT) {
+      return job.keySeparator().isPresent() && layout.terms().get(source.term()).knownFromKey()
+          ? "a count, taken from the keys, so exact until ranges are skipped."
+          : "a count, estimated from the events that are decoded.";
+    }
+    Field field = job.fields().get(aggregate.field());
+    return "a sum of %s, %s. %s"
+        .formatted(
+            field.name(),
+            job.peek() ? "sampled in proportion to its size" : "sampled with equal probability",
+            field.hasMax()
+                ? "A lost event adds at most " + field.literal("" + field.max()) + "."
+                : "It has no max, so lost input leaves no useful upper bound.");
+  }
+
+  private String names(List<Integer> fields) {
+    return fields.stream().map(f -> job.fields().get(f).name()).collect(Collectors.joining(", "));
+  }
+
+  private static String seconds(long ms) {
+    return BigDecimal.valueOf(ms, 3).stripTrailingZeros().toPlainString();
+  }
+
+  private static String percent(double share) {
+    return BigDecimal.valueOf(share).movePointRight(2).stripTrailingZeros().toPlainString();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.weir.cli.watch;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Gathers results, which arrive shard by shard and in any order, into whole windows. */
+public final class WindowSummarizer {
+
+  /** A reader that joins between two shards of a window never sees that window whole. */
+  private static final int MAX_OPEN = 10_000;
+
+  private record Key(String query, long windowStart) {}
+
+  private final Map<Key, Tally> open = new LinkedHashMap<>();
+
+  /** Returns the window that this result completes, if it does. */
+  public Optional<WindowSummary> add(Result result) {
+    Key key = new Key(result.query(), result.windowStart());
+    Tally tally = open.computeIfAbsent(key, absent -> new Tally());
+    if (open.size() > MAX_OPEN) {
+      open.remove(open.keySet().iterator().next());
+    }
+    if (result.isRow()) {
+      tally.addRow(result);
+      return Optional.empty();
+    }
+    tally.addShard(result);
+    if (tally.shards.cardinality() < result.json().path("shards").asInt()) {
+      return Optional.empty();
+    }
+    open.remove(key);
+    return tally.firstArms.size() == tally.rows
+        ? Optional.of(tally.summary(result))
+        : Optional.empty();
+  }
+
+  private static final class Tally {
+    private final BitSet shards = new BitSet();
+    private final Set<String> reasons = new TreeSet<>();
+    private final List<Double> firstArms = new ArrayList<>();
+    private long events;
+    private long eventsDecoded;
+    private int rows;
+
+    private int rowsDegraded;
+    private double widestArm;
+    private boolean late;
+    private long appendedMs;
+
+    void addRow(Result row) {
+      firstArms.add(row.firstArm());
+      rowsDegraded += row.reasons().isEmpty() ? 0 : 1;
+      reasons.addAll(row.reasons());
+      widestArm = Math.max(widestArm, row.widestArm());
+    }
+
+    void addShard(Result window) {
+      shards.set(window.json().path("shard").asInt());
+      events += window.json().path("events").asLong();
+      eventsDecoded += window.json().path("events_decoded").asLong();
+      rows += window.json().path("rows").asInt();
+      reasons.addAll(window.reasons());
+      late |= window.isLate();
+      appendedMs = Math.max(appendedMs, window.appendedMs());
+    }
+
+    WindowSummary summary(Result window) {
+      double medianArm =
+          firstArms.stream().sorted().skip(firstArms.size() / 2).findFirst().orElse(0.0);
+      return new WindowSummary(
+          window.query(),
+          window.windowStart(),
+          window.windowEnd(),
+          events,
+          eventsDecoded,
+          rows,
+          rowsDegraded,
+          Double.isFinite(medianArm) ? medianArm : null,
+          Double.isFinite(widestArm) ? widestArm : null,
+          List.copyOf(reasons),
+          late,
+          appendedMs - window.windowEnd());
+    }
+  }
+}

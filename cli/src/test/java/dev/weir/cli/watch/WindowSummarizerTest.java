@@ -1,0 +1,80 @@
+package dev.weir.cli.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class WindowSummarizerTest {
+
+  private final WindowSummarizer summaries = new WindowSummarizer();
+
+  @Test
+  void aWindowIsSummedUpOnlyWhenEveryShardHasArrived() {
+    summaries.add(row(0, "a", 100, 99, 100.5));
+    assertThat(summaries.add(window(0, 0, 1, 10_300))).isEmpty();
+    assertThat(summaries.add(window(10_000, 1, 0, 20_100))).isEmpty();
+
+    WindowSummary summary = summaries.add(window(0, 1, 0, 10_200)).orElseThrow();
+
+    assertThat(summary)
+        .isEqualTo(
+            new WindowSummary("q", 0, 10_000, 1000, 250, 1, 0, 0.01, 0.01, List.of(), false, 300));
+    assertThat(summary.line()).contains("1,000", "25%", "+/-1.00%", "0.30 s", "estimated");
+  }
+
+  @Test
+  void aWindowWhoseFirstRowsWereMissedIsNotSummedUp() {
+    summaries.add(row(0, "a", 5, 5, 5));
+    summaries.add(window(0, 0, 2, 10_100));
+
+    assertThat(summaries.add(window(0, 1, 0, 10_100))).isEmpty();
+  }
+
+  @Test
+  void anOpenBoundIsNeverShownAsExact() {
+    Result open = row(0, "a", 5, 5, null);
+    summaries.add(open);
+    summaries.add(window(0, 0, 1, 10_100));
+
+    assertThat(summaries.add(window(0, 1, 0, 10_100)).orElseThrow().line())
+        .contains("open")
+        .doesNotContain("exact");
+    assertThat(open.line()).endsWith("spend 5 [5, open]");
+  }
+
+  @Test
+  void aGroupsNameCannotSteerTheTerminal() {
+    assertThat(row(0, "\\u001b[2Jx", 1, 1, 1).line()).contains("?[2Jx");
+  }
+
+  @Test
+  void rowsAreFilteredByTheirGroup() {
+    assertThat(row(0, "a", 1, 1, 1).matches(Map.of("campaign", "a"))).isTrue();
+    assertThat(row(0, "b", 1, 1, 1).matches(Map.of("campaign", "a"))).isFalse();
+  }
+
+  private static Result row(long start, String group, Number estimate, Number low, Number high) {
+    return result(
+        """
+        {"kind":"row","query":"q","window_start":%s,"shard":0,"group":{"campaign":"%s"},"reasons":[],
+         "measures":{"spend":{"estimate":%s,"low":%s,"high":%s}}}"""
+            .formatted(start, group, estimate, low, high),
+        0);
+  }
+
+  private static Result window(long start, int shard, int rows, long appendedMs) {
+    return result(
+        """
+        {"kind":"window","query":"q","window_start":%s,"window_end":%s,"shard":%s,"shards":2,
+         "rows":%s,"events":%s,"events_decoded":125,"reasons":[]}"""
+            .formatted(start, start + 10_000, shard, rows, shard == 0 ? 1000 : 0),
+        appendedMs);
+  }
+
+  private static Result result(String json, long appendedMs) {
+    return Result.parse(json.getBytes(StandardCharsets.UTF_8), appendedMs).orElseThrow();
+  }
+}

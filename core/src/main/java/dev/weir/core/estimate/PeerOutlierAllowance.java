@@ -1,0 +1,142 @@
+package dev.weir.core.estimate;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What groups of about the same size say of each other's skipped blocks, for one sum in one window.
+ *
+ * <p>A group's own sample cannot show an outlier that was skipped. But each outlier that some group
+ * did see stands for 1/q − 1 that others did not, which is the argument of Good and Turing. So each
+ * pool of groups gets a floor under its phantom allowance: the least that would cover nearly all of
+ * them, if those unseen outliers were dealt out at random.
+ */
+public final class PeerOutlierAllowance {
+
+  /** The share of the stated miss rate that unseen outliers may take. */
+  private static final double SHARE_OF_MISSES = 0.3;
+
+  /** Sizes are classed by powers of 4, and a pool is a class with its two neighbours. */
+  private static final int CLASS_BITS = 2;
+
+  private static final double STEP = Math.sqrt(2);
+
+  /** New groups are kept apart, since they are often brief and so more clumped than the rest. */
+  private record SizeClass(int number, boolean isNew) {}
+
+  private record Outlier(double residual, double allowance, double standsFor) {}
+
+  /** The groups of one class. */
+  private static final class Members {
+    /** For each, the allowance that it would have without its highest block. */
+    final List<Double> allowances = new ArrayList<>();
+
+    final List<Outlier> outliers = new ArrayList<>();
+  }
+
+  private record Floor(double allowance, double largestOutlier) {}
+
+  private final ConfidenceConstants confidence;
+  private final double allowedShare;
+
+  /**
+   * Outliers are taken to be this much more common than they seem, since some groups have more than
+   * others. It is 2 at 95%, and about 4 at 99%.
+   */
+  private final double unevenness;
+
+  private final Map<SizeClass, Members> classes = new HashMap<>();
+  private final Map<SizeClass, Floor> floors = new HashMap<>();
+
+  public PeerOutlierAllowance(double statedConfidence) {
+    confidence = ConfidenceConstants.stated(statedConfidence);
+    allowedShare = SHARE_OF_MISSES * (1 - statedConfidence);
+    unevenness = confidence.phantoms() * confidence.phantoms() / 6;
+  }
+
+  /**
+   * Adds a group. Call for all groups before asking for any floor.
+   *
+   * @param remembered its largest residual in earlier windows
+   */
+  public void add(SkippedSumEstimate group, double estimate, boolean isNew, double remembered) {
+    if (group.exposure() == 0) {
+      return;
+    }
+    Members members = classes.computeIfAbsent(classOf(group, estimate, isNew), c -> new Members());
+    members.allowances.add(allowance(group, group.highestOfTheRest(remembered)));
+    if (group.hasOutlier(remembered)) {
+      members.outliers.add(
+          new Outlier(
+              group.highest(), allowance(group, group.highest()), group.highestStandsFor()));
+    }
+  }
+
+  /** The reach that a group must allow for, because of what its peers saw. */
+  public double reach(SkippedSumEstimate group, double estimate, boolean isNew) {
+    Floor floor = floors.computeIfAbsent(classOf(group, estimate, isNew), this::floor);
+    return Math.min(
+        floor.allowance() / confidence.phantoms(), group.exposure() * floor.largestOutlier());
+  }
+
+  private double allowance(SkippedSumEstimate group, double residual) {
+    return confidence.phantoms() * group.exposure() * residual;
+  }
+
+  /** Without the highest block, so that a group's class does not depend on its having seen one. */
+  private static SizeClass classOf(SkippedSumEstimate group, double estimate, boolean isNew) {
+    double size = estimate - group.highestAmount();
+    return new SizeClass(Math.getExponent(Math.max(1, size)) / CLASS_BITS, isNew);
+  }
+
+  private Floor floor(SizeClass centre) {
+    Members pool = new Members();
+    for (int number = centre.number() - 1; number <= centre.number() + 1; number++) {
+      Members members = classes.getOrDefault(new SizeClass(number, centre.isNew()), new Members());
+      pool.allowances.addAll(members.allowances);
+      pool.outliers.addAll(members.outliers);
+    }
+    if (pool.outliers.isEmpty()) {
+      return new Floor(0, 0);
+    }
+    pool.outliers.sort(Comparator.comparingDouble(Outlier::residual).reversed());
+    double[] allowances = pool.allowances.stream().mapToDouble(a -> a).sorted().toArray();
+    double floor = allowances[0];
+    for (int raised = 0; ; floor *= STEP) {
+      while (raised < allowances.length && allowances[raised] <= floor) {
+        raised++;
+      }
+      if (needed(pool.outliers, floor, raised) <= floor) {
+        return new Floor(floor, pool.outliers.get(0).residual());
+      }
+    }
+  }
+
+  /**
+   * What the groups that rest on a floor need for the outliers that would exceed it: the mean and
+   * spread of a compound Poisson sum, and one outlier as large as all but the rarest. Those rarest
+   * are the misses that are allowed, so they count for no more than the floor.
+   *
+   * @param outliers the largest first
+   */
+  private double needed(List<Outlier> outliers, double floor, int groups) {
+    double larger = 0;
+    double single = 0;
+    double mean = 0;
+    double variance = 0;
+    for (Outlier outlier : outliers) {
+      if (outlier.allowance() > floor) {
+        double perGroup = outlier.standsFor() / Math.max(1, groups);
+        larger += perGroup;
+        single = single == 0 && larger > allowedShare ? outlier.residual() : single;
+        double size = single == 0 ? Math.min(outlier.residual(), floor) : outlier.residual();
+        mean += unevenness * perGroup * size;
+        variance += unevenness * perGroup * size * size;
+      }
+    }
+    return mean + Math.sqrt(confidence.z() * confidence.z() * variance + single * single);
+  }
+}

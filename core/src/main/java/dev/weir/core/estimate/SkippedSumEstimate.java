@@ -1,0 +1,243 @@
+package dev.weir.core.estimate;
+
+/**
+ * What skipped offsets are taken to add to one sum of one group, and what the opened blocks show of
+ * the error in that. Each {@link BlockVarianceEstimator} in which the group was seen adds to it.
+ *
+ * <p>As in a {@link RatioEstimator}, an arm has a variance and an allowance for phantoms. Here a
+ * phantom is a skipped block that is as far from the average as the furthest that was opened. Its
+ * <i>reach</i> is that residual times the {@linkplain BlockVarianceEstimator#exposure exposure} of
+ * the partitions where it could be.
+ */
+public final class SkippedSumEstimate {
+
+  /** A block this many times further above the average than any other is an outlier. */
+  private static final double OUTLIER = 4;
+
+  /** A group's mean event is drawn towards the typical one as if it had so many of those. */
+  private static final double TYPICAL_EVENTS = 2;
+
+  /** What the dispersion of many other groups is worth to a thin sample, in degrees of freedom. */
+  private static final double BORROWED_DEGREES = 8;
+
+  private double amount;
+  private double thinAmount;
+
+  private double variance;
+
+  /** ΣV²/ν over partitions, for the Welch-Satterthwaite degrees of freedom. */
+  private double unsteadiness;
+
+  // If events came independently and were all worth μ, the variance would be μ·linear − quadratic.
+  private double linear;
+  private double quadratic;
+
+  // The two largest residuals, and of the first one's block, how many it stands for and its worth.
+  private double highest;
+  private double secondHighest;
+  private double highestStandsFor;
+  private double highestWorth;
+
+  /** The largest of the negative residuals, as a positive number. */
+  private double lowest;
+
+  private double reachAbove;
+  private double reachBelow;
+  private double eventWorth;
+  private double exposure;
+
+  /** The dispersion that other groups show; 0 if it is not relied on. */
+  private double borrowedDispersion;
+
+  void add(double more, double itsVariance, double degreesOfFreedom) {
+    amount += more;
+    variance += itsVariance;
+    unsteadiness += itsVariance * itsVariance / degreesOfFreedom;
+  }
+
+  void addThin(double more, double itsVariance, double degreesOfFreedom) {
+    add(more, itsVariance, degreesOfFreedom);
+    thinAmount += more;
+  }
+
+  void addCountingNoise(double linearPart, double quadraticPart) {
+    linear += linearPart;
+    quadratic += quadraticPart;
+  }
+
+  /** A block whose residual is no larger than this need not be added. Few are larger. */
+  double leastNotable(double partitionExposure) {
+    return Math.min(secondHighest, reachAbove / partitionExposure);
+  }
+
+  /** The residual is that of a block as long as those that stand for most skipped offsets. */
+  void addBlock(double worth, double residual, double standsFor, double partitionExposure) {
+    if (residual * partitionExposure > reachAbove) {
+      reachAbove = residual * partitionExposure;
+    }
+    if (residual > highest) {
+      secondHighest = highest;
+      highest = residual;
+      highestStandsFor = standsFor;
+      highestWorth = worth;
+    } else if (residual > secondHighest) {
+      secondHighest = residual;
+    }
+  }
+
+  void addLowest(double shortfall, double partitionExposure) {
+    lowest = Math.max(lowest, shortfall);
+    reachBelow = Math.max(reachBelow, shortfall * partitionExposure);
+  }
+
+  /**
+   * Says what the group's events are like, once every partition has been added.
+   *
+   * @param value what the events that were read are worth
+   * @param typical the mean event of all groups
+   */
+  public void describeEvents(double value, double events, double typical) {
+    double ordinary = Math.max(0, value - highestWorth);
+    eventWorth = Math.max(1, (ordinary + TYPICAL_EVENTS * typical) / (events + TYPICAL_EVENTS));
+  }
+
+  /**
+   * Lets a variance that rests on a few blocks lean on other groups', as in empirical Bayes. It is
+   * then at least what their dispersion implies, and needs less of Student's correction.
+   */
+  public void borrow(double dispersion) {
+    borrowedDispersion = unsteadiness * BORROWED_DEGREES > variance * variance ? dispersion : 0;
+  }
+
+  /** Allows for blocks of any size that was seen, in partitions with such an exposure. */
+  public void allowForBlocks(double partitionExposure) {
+    exposure = Math.max(exposure, partitionExposure);
+    reachAbove = Math.max(reachAbove, highest * partitionExposure);
+    reachBelow = Math.max(reachBelow, lowest * partitionExposure);
+  }
+
+  /** Allows for runs of some length, in partitions with such an exposure. */
+  public void allowForRuns(double events, double partitionExposure) {
+    exposure = Math.max(exposure, partitionExposure);
+    reachAbove = Math.max(reachAbove, events * eventWorth * partitionExposure);
+  }
+
+  /** Allows for a number of events, wherever they may be. */
+  public void allowForUpTo(double events, ConfidenceConstants confidence) {
+    reachAbove = Math.max(reachAbove, events * eventWorth / confidence.phantoms());
+  }
+
+  /** Noise from decoding can make blocks' estimates negative, but nothing skipped is. */
+  public double amount() {
+    return Math.max(0, amount);
+  }
+
+  /** The variance over what independent events would cause, which runs of n raise about n times. */
+  public double dispersion() {
+    return variance / (eventWorth * linear);
+  }
+
+  /** The part of the amount that rests on a thin sample. */
+  public double thinAmount() {
+    return thinAmount;
+  }
+
+  /**
+   * The amount and its arms.
+   *
+   * @param reach of the phantom on the upper arm
+   */
+  public ErrorMargins arms(ConfidenceConstants confidence, double reach) {
+    double raised = variance(confidence);
+    // A sum of a few things is skewed, and needs a little more above than the two parts give.
+    double skew = Math.max(0, reachAbove - reachBelow) / 2;
+    return new ErrorMargins(
+        amount(), confidence.arm(raised, reachBelow), confidence.arm(raised, reach) + skew);
+  }
+
+  /**
+   * The variance, raised about as Student's t is for few degrees of freedom. It is never below what
+   * the mere number of events would cause.
+   */
+  private double variance(ConfidenceConstants confidence) {
+    return Math.max(
+        variance * studentFactor(confidence),
+        Math.max(1, borrowedDispersion) * (eventWorth * linear - quadratic));
+  }
+
+  private double studentFactor(ConfidenceConstants confidence) {
+    double perDegree = variance == 0 ? 0 : unsteadiness / (variance * variance);
+    if (borrowedDispersion > 0) {
+      perDegree /= 1 + BORROWED_DEGREES * perDegree;
+    }
+    double excess = (confidence.z() * confidence.z() + 1) / 4 * perDegree;
+    double student = 1 + excess + excess * excess;
+    return student * student;
+  }
+
+  /**
+   * The variance of this sum less a mean times the count of its events, raised as for the sum. What
+   * is left is how values differ from that mean, and not how many of them there are.
+   */
+  public double varianceAbout(
+      double mean, SkippedSumEstimate count, double covariance, ConfidenceConstants confidence) {
+    double left = variance - 2 * mean * covariance + mean * mean * count.variance;
+    return Math.max(0, left) * studentFactor(confidence);
+  }
+
+  /** The variance that the blocks show. */
+  public double variance() {
+    return variance;
+  }
+
+  /** The reach of the phantom that the group's own blocks in this window suggest. */
+  public double reach() {
+    return reachAbove;
+  }
+
+  /** The highest of the partitions where the group could be; 0 if those were read in full. */
+  public double exposure() {
+    return exposure;
+  }
+
+  /** The group's mean event, drawn towards the typical one if it has few. */
+  public double eventWorth() {
+    return eventWorth;
+  }
+
+  /** What the block with the largest residual is worth. */
+  public double highestWorth() {
+    return highestWorth;
+  }
+
+  /** The largest residual. */
+  public double highest() {
+    return highest;
+  }
+
+  /** What the block with the largest residual adds to the estimate. */
+  double highestAmount() {
+    return highestWorth * (1 + highestStandsFor);
+  }
+
+  /** How many skipped blocks the one with the largest residual stands for. */
+  double highestStandsFor() {
+    return highestStandsFor;
+  }
+
+  /** The largest residual that would be known had the largest one's block been skipped. */
+  double highestOfTheRest(double remembered) {
+    double ofChance = Math.sqrt(eventWorth * Math.max(eventWorth, highestWorth - highest));
+    return Math.max(Math.max(secondHighest, ofChance), remembered);
+  }
+
+  /** Whether a residual is no larger than this window's ordinary ones. */
+  public boolean isOrdinary(double residual) {
+    return residual <= highestOfTheRest(0);
+  }
+
+  /** Whether nothing else that is known of the group foretold its highest block. */
+  public boolean hasOutlier(double remembered) {
+    return highest > OUTLIER * highestOfTheRest(remembered);
+  }
+}

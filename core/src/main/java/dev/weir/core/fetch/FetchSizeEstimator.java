@@ -1,0 +1,58 @@
+package dev.weir.core.fetch;
+
+import dev.weir.core.sample.EventBatch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How many bytes to ask for, to get a range of offsets. A fetch is limited in bytes, and a batch
+ * that the limit cuts short is of no use, so this learns the size of each partition's batches.
+ */
+final class FetchSizeEstimator {
+
+  /** On average a range begins half way into a batch, and ends half way into another. */
+  private static final double SPARE_BATCHES = 1.5;
+
+  private static final double LEAST_BATCH_BYTES = 4 << 10;
+
+  /** The weight of what was known before each fetch. */
+  private static final double KEPT = 0.75;
+
+  private record Sizes(double offsetBytes, double batchBytes) {
+    static final Sizes UNKNOWN = new Sizes(0, 256 << 10);
+  }
+
+  private final Map<Integer, Sizes> byPartition = new HashMap<>();
+
+  /** What so many offsets take in the log. */
+  double bytesOf(int partition, long offsets) {
+    return (double) offsets * byPartition.getOrDefault(partition, Sizes.UNKNOWN).offsetBytes();
+  }
+
+  /** What to ask for, to get all of them. */
+  int bytesFor(int partition, long offsets) {
+    double batchBytes = byPartition.getOrDefault(partition, Sizes.UNKNOWN).batchBytes();
+    return (int) (bytesOf(partition, offsets) + SPARE_BATCHES * batchBytes);
+  }
+
+  /**
+   * Learns from a fetch. One that was too short for any batch is soon made good, since a cursor
+   * that gets nothing comes to be first in a request, where a broker always sends a whole batch.
+   *
+   * @return the bytes in the batches
+   */
+  double learn(int partition, List<? extends EventBatch> batches) {
+    if (batches.isEmpty()) {
+      return 0;
+    }
+    Sizes old = byPartition.getOrDefault(partition, Sizes.UNKNOWN);
+    double bytes = batches.stream().mapToInt(EventBatch::bytes).sum();
+    double largest = batches.stream().mapToInt(EventBatch::bytes).max().orElseThrow();
+    long offsets = batches.get(batches.size() - 1).nextOffset() - batches.get(0).baseOffset();
+    double batchBytes =
+        Math.max(LEAST_BATCH_BYTES, largest + KEPT * Math.max(0, old.batchBytes() - largest));
+    byPartition.put(partition, new Sizes(bytes / (double) offsets, batchBytes));
+    return bytes;
+  }
+}

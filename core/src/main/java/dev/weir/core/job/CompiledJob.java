@@ -1,0 +1,204 @@
+package dev.weir.core.job;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A job compiled into the few sums that readers keep for each stratum, and the way from those sums
+ * back to each query's aggregates.
+ *
+ * <p>A <i>channel</i> is something that has a size: channel 0 is the count, whose size is always 1,
+ * and each summed field is another. A <i>term</i> is a channel's value times a condition that needs
+ * a decode. Conditions on stratum fields cost readers nothing, since the merger applies them to
+ * whole strata. So the pacing job's four measures need two terms: the count and the cost.
+ */
+public final class CompiledJob {
+
+  /**
+   * One sum that readers keep.
+   *
+   * @param knownFromKey true only of term 0, the plain count, which a key settles without a decode
+   */
+  public record Term(int channel, Condition residual, boolean knownFromKey) {}
+
+  /**
+   * Where an aggregate comes from: a term, added over the strata that pass a condition.
+   *
+   * @param division for a breakdown query, the index in {@link #divisions()} of its rows
+   */
+  public record Source(int term, int channel, Condition strata, int division) {}
+
+  /** A term that a breakdown divides by fields outside the stratum. Each has its own rows. */
+  public record Division(int term, List<Integer> fields) {}
+
+  /**
+   * A query and its distinct sources. Source 0 counts its events, and so says if a group exists.
+   */
+  public record Output(
+      Query query, boolean breakdown, List<Source> sources, Map<Aggregate, Integer> sourceOf) {
+
+    /** The sources that some measure adds or divides. */
+    public int[] measuredSources() {
+      return query.measures().stream()
+          .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+          .mapToInt(sourceOf::get)
+          .distinct()
+          .toArray();
+    }
+  }
+
+  private final Job job;
+  private final List<Integer> summedFields;
+  private final List<Term> terms = new ArrayList<>();
+  private final List<Division> divisions = new ArrayList<>();
+  private final List<Output> outputs;
+  private final List<Integer> shardFields;
+
+  public CompiledJob(Job job) {
+    this.job = job;
+    summedFields = job.summedFields();
+    for (int channel = 0; channel < channels(); channel++) {
+      terms.add(new Term(channel, Condition.ALWAYS, channel == 0));
+    }
+    outputs = job.queries().stream().map(query -> compile(SignedPart.split(job, query))).toList();
+    shardFields =
+        job.strata().stream()
+            .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))
+            .toList();
+  }
+
+  private Output compile(Query query) {
+    List<Aggregate> aggregates = new ArrayList<>(List.of(Aggregate.count(Condition.ALWAYS)));
+    for (Measure measure : query.measures()) {
+      aggregates.add(measure.numerator());
+      measure.denominator().ifPresent(aggregates::add);
+      valuesIn(measure.numerator()).ifPresent(aggregates::add);
+    }
+    List<Source> sources = new ArrayList<>();
+    Map<Aggregate, Integer> sourceOf = new HashMap<>();
+    for (Aggregate aggregate : aggregates) {
+      sourceOf.put(aggregate, intern(sources, source(query, aggregate)));
+    }
+    return new Output(query, job.isBreakdown(query), sources, sourceOf);
+  }
+
+  /**
+   * The count of the values that go into a sum, which is null if there are none. Empty for a count,
+   * and for a sum to which every event of a group adds a value. An invalid event adds 0 to the sum
+   * of a required field.
+   */
+  public Optional<Aggregate> valuesIn(Aggregate sum) {
+    if (sum.field() == Aggregate.COUNT) {
+      return Optional.empty();
+    }
+    List<Condition> parts = new ArrayList<>(conjuncts(sum.filter()).toList());
+    if (job.fields().get(sum.field()).optional()) {
+      parts.add(new Condition.Present(sum.field(), false));
+    }
+    return parts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Aggregate.count(new Condition.All(parts)));
+  }
+
+  /** Whether a measure divides a sum by the count of the very events that it adds up. */
+  public static boolean isAverage(Measure measure) {
+    Aggregate sum = measure.numerator();
+    return sum.field() != Aggregate.COUNT
+        && measure
+            .denominator()
+            .filter(count -> count.field() == Aggregate.COUNT)
+            .filter(count -> tests(count, sum.field()).equals(tests(sum, sum.field())))
+            .isPresent();
+  }
+
+  /** The parts of an aggregate's filter, but for a test that a field has a value. */
+  private static List<Condition> tests(Aggregate aggregate, int field) {
+    Condition present = new Condition.Present(field, false);
+    return conjuncts(aggregate.filter()).filter(part -> !part.equals(present)).toList();
+  }
+
+  private Source source(Query query, Aggregate aggregate) {
+    int channel = summedFields.indexOf(aggregate.field()) + 1;
+    List<Condition> onStrata = new ArrayList<>();
+    List<Condition> onEvents = new ArrayList<>();
+    conjuncts(new Condition.All(List.of(query.where(), aggregate.filter())))
+        .forEach(part -> (part.readsOnly(job.strata()) ? onStrata : onEvents).add(part));
+    Condition strata = new Condition.All(onStrata);
+    Condition residual = new Condition.All(onEvents);
+    if (job.isBreakdown(query)) {
+      int term = intern(terms, new Term(channel, residual, false));
+      List<Integer> outside = new ArrayList<>(query.groupBy());
+      outside.removeAll(job.strata());
+      return new Source(term, channel, strata, intern(divisions, new Division(term, outside)));
+    }
+    Term term = new Term(channel, residual, channel == 0 && onEvents.isEmpty());
+    return new Source(intern(terms, term), channel, strata, -1);
+  }
+
+  private static Stream<Condition> conjuncts(Condition condition) {
+    return condition instanceof Condition.All all
+        ? all.parts().stream().flatMap(CompiledJob::conjuncts)
+        : Stream.of(condition);
+  }
+
+  private static <T> int intern(List<T> list, T value) {
+    if (!list.contains(value)) {
+      list.add(value);
+    }
+    return list.indexOf(value);
+  }
+
+  public Job job() {
+    return job;
+  }
+
+  public int channels() {
+    return summedFields.size() + 1;
+  }
+
+  /** The field behind a channel other than the count. */
+  public int fieldOf(int channel) {
+    return summedFields.get(channel - 1);
+  }
+
+  /** The most that one event can add to a channel. */
+  public double cap(int channel) {
+    return channel == 0 ? 1 : (double) job.fields().get(fieldOf(channel)).max();
+  }
+
+  /** Term {@code c} is the whole of channel {@code c}; terms with conditions come after those. */
+  public List<Term> terms() {
+    return terms;
+  }
+
+  public List<Output> outputs() {
+    return outputs;
+  }
+
+  /** Whether the events of a stratum must be sampled for some count even when they have keys. */
+  public boolean countsNeedDecodes() {
+    return terms.stream().anyMatch(term -> term.channel() == 0 && !term.knownFromKey());
+  }
+
+  public List<Division> divisions() {
+    return divisions;
+  }
+
+  /** Hashes the fields by which every query groups, so that no group is split between shards. */
+  public int shardOf(Stratum stratum, int shards) {
+    if (shards == 1 || shardFields.isEmpty()) {
+      return 0;
+    }
+    Event event = new Event(job.fields().size());
+    stratum.copyTo(job, event);
+    HashStream64 hash = Hashing.komihash5_0().hashStream();
+    shardFields.forEach(field -> hash.putString(event.text(field)));
+    return Math.floorMod(hash.getAsLong(), shards);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.weir.core.job;
+
+/**
+ * How the time between a window's end and its deadline is shared out. With a 2 s deadline:
+ *
+ * <pre>
+ *   0.7 s  readers have shed whatever it takes to be done
+ *   1.0 s  a reader that is not done sends what it has
+ *   1.3 s  cutoff: the publisher stops waiting, and publishes with whatever is missing
+ *   1.55 s readers give the window up, and turn to the next
+ *   1.9 s  a commit requested after this is marked late; up to 0.3 s sooner if Kafka is slow
+ * </pre>
+ */
+public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
+
+  /** The stated margin: a commit takes time, and nobody knows beforehand how much. */
+  public static final long LATE_MARGIN_MS = 100;
+
+  private static final long SETTLING_IN_MS = 4000;
+  private static final long SHORTEST_ROUND_MS = 100;
+  private static final long LONGEST_ROUND_MS = 500;
+
+  public DeadlineSchedule(Job job) {
+    this(job.windowLengthMs(), job.deadlineMs());
+  }
+
+  /** The start of the window that a time is in. */
+  public long windowOf(long timeMs) {
+    return timeMs - Math.floorMod(timeMs, windowLengthMs);
+  }
+
+  public long endMs(long window) {
+    return window + windowLengthMs;
+  }
+
+  /** How far behind the log a reader may be when a window ends. */
+  public long readerLagMs() {
+    return deadlineMs * 7 / 20;
+  }
+
+  /** About how long a reader that is behind takes to visit each of its partitions once. */
+  public long roundMs() {
+    long wantedMs = Math.max(SHORTEST_ROUND_MS, Math.min(LONGEST_ROUND_MS, windowLengthMs / 50));
+    return Math.max(1, Math.min(wantedMs, deadlineMs / 10));
+  }
+
+  /** When a reader sends what it has of a window, finished or not. */
+  public long sendByMs(long window) {
+    return endMs(window) + deadlineMs / 2;
+  }
+
+  public long cutoffMs(long window) {
+    return endMs(window) + deadlineMs * 13 / 20;
+  }
+
+  public long abandonMs(long window) {
+    return endMs(window) + deadlineMs * 31 / 40;
+  }
+
+  /** Whether a commit requested now is late for the most urgent query. */
+  public boolean isLate(long window, long nowMs) {
+    return isLate(window, deadlineMs, nowMs);
+  }
+
+  public boolean isLate(long window, long queryDeadlineMs, long nowMs) {
+    return nowMs > endMs(window) + queryDeadlineMs - LATE_MARGIN_MS;
+  }
+
+  /**
+   * When a reader may let go of a partition that was given to another just now. Near a close it
+   * sees the window out first, since nobody reads the partition while it changes hands.
+   */
+  public long handoverMs(long nowMs) {
+    long window = liveWindow(nowMs);
+    return endMs(window) - nowMs < SETTLING_IN_MS ? abandonMs(window) : nowMs;
+  }
+
+  /** How long before a close a successor should have its partitions, to catch up with them. */
+  public long settlingInMs() {
+    return Math.min(SETTLING_IN_MS, windowLengthMs * 2 / 5);
+  }
+
+  /** The oldest window that could still be published on time. */
+  public long liveWindow(long nowMs) {
+    return Math.floorDiv(nowMs - (abandonMs(0) - windowLengthMs), windowLengthMs) * windowLengthMs;
+  }
+}

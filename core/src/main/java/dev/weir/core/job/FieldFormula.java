@@ -1,0 +1,21 @@
+package dev.weir.core.job;
+
+import java.util.List;
+
+/**
+ * Computes a field from other fields of the same event. It is a pure function, which any thread may
+ * call. A value is a {@code String}, a {@code Long} of {@linkplain Field units}, or null.
+ */
+public interface FieldFormula {
+
+  /** The fields that it reads, all of which come before its own. */
+  List<Integer> inputs();
+
+  /**
+   * The value for one event.
+   *
+   * @param fields the event's values by field; only the inputs need be set
+   * @throws RuntimeException if it has no value, as after a division by zero
+   */
+  Object evaluate(Object[] fields);
+}

@@ -1,0 +1,56 @@
+package dev.weir.core.job;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+
+/**
+ * A positive constant, kept as a fraction in lowest terms. A tenth has no exact double, so
+ * multiplying by one would give 600457.7000000001 where dividing by ten gives 600457.7.
+ */
+public record RationalFactor(BigInteger numerator, BigInteger denominator) {
+
+  public static final RationalFactor ONE = new RationalFactor(BigInteger.ONE, BigInteger.ONE);
+
+  /** Doubles hold every whole number below this. */
+  private static final double EXACT_BELOW = 0x1p53;
+
+  public RationalFactor {
+    BigInteger common = numerator.gcd(denominator);
+    numerator = numerator.divide(common);
+    denominator = denominator.divide(common);
+  }
+
+  public static RationalFactor of(BigDecimal constant) {
+    BigDecimal plain = constant.setScale(Math.max(0, constant.scale()));
+    return new RationalFactor(plain.unscaledValue(), BigInteger.TEN.pow(plain.scale()));
+  }
+
+  public RationalFactor times(RationalFactor other) {
+    return new RationalFactor(
+        numerator.multiply(other.numerator), denominator.multiply(other.denominator));
+  }
+
+  public RationalFactor inverse() {
+    return new RationalFactor(denominator, numerator);
+  }
+
+  /** This constant times {@code top / bottom}. For whole numbers it is rounded only once. */
+  public double apply(double top, double bottom) {
+    double above = top * numerator.doubleValue();
+    double below = bottom * denominator.doubleValue();
+    if (above < EXACT_BELOW && below < EXACT_BELOW) {
+      return above / below;
+    }
+    if (!Double.isFinite(top) || !Double.isFinite(bottom) || bottom == 0) {
+      return top / bottom;
+    }
+    return apply(new BigDecimal(top), new BigDecimal(bottom)).doubleValue();
+  }
+
+  /** The same to 34 digits. */
+  public BigDecimal apply(BigDecimal top, BigDecimal bottom) {
+    return top.multiply(new BigDecimal(numerator))
+        .divide(bottom.multiply(new BigDecimal(denominator)), MathContext.DECIMAL128);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Partials of one window, no two of which share an offset or disagree about an edge. */
+final class DisjointPartials {
+
+  private record Claim(Partial partial, OffsetSpan span) {}
+
+  private final Set<Integer> lossy;
+  private final Set<Partial> partials = new LinkedHashSet<>();
+  private final Map<Integer, List<OffsetSpan>> spans = new HashMap<>();
+  private long offsets;
+  private long skipped;
+  private long edges;
+
+  /** In the lossy partitions, edges mean nothing, and only offsets can clash. */
+  DisjointPartials(Set<Integer> lossy) {
+    this.lossy = lossy;
+  }
+
+  /** The partials that clash with some other. */
+  static Set<Partial> contested(List<Partial> partials, Set<Integer> lossy) {
+    Map<Integer, List<Claim>> claims = new HashMap<>();
+    Set<Partial> contested = new HashSet<>();
+    for (Partial partial : partials) {
+      for (OffsetSpan span : partial.spans()) {
+        List<Claim> earlier = claims.computeIfAbsent(span.partition(), p -> new ArrayList<>());
+        for (Claim claim : earlier) {
+          if (clash(claim.span(), span, lossy)) {
+            contested.add(claim.partial());
+            contested.add(partial);
+          }
+        }
+        earlier.add(new Claim(partial, span));
+      }
+    }
+    return contested;
+  }
+
+  private static boolean clash(OffsetSpan one, OffsetSpan other, Set<Integer> lossy) {
+    return Math.max(one.from(), other.from()) < Math.min(one.to(), other.to())
+        || ((excludes(one, other) || excludes(other, one)) && !lossy.contains(one.partition()));
+  }
+
+  private static boolean excludes(OffsetSpan edge, OffsetSpan other) {
+    return (edge.opens() && other.from() < edge.from())
+        || (edge.closes() && other.to() > edge.to());
+  }
+
+  /** Adds a partial if it fits, and says whether it did. */
+  boolean add(Partial partial) {
+    for (OffsetSpan span : partial.spans()) {
+      for (OffsetSpan taken : spansOf(span.partition())) {
+        if (clash(taken, span, lossy)) {
+          return false;
+        }
+      }
+    }
+    partials.add(partial);
+    skipped += partial.counts().unopened().events();
+    for (OffsetSpan span : partial.spans()) {
+      spans.computeIfAbsent(span.partition(), p -> new ArrayList<>()).add(span);
+      offsets += span.length();
+      edges += (span.opens() ? 1 : 0) + (span.closes() ? 1 : 0);
+    }
+    return true;
+  }
+
+  boolean has(Partial partial) {
+    return partials.contains(partial);
+  }
+
+  private List<OffsetSpan> spansOf(int partition) {
+    return spans.getOrDefault(partition, List.of());
+  }
+
+  long offsets() {
+    return offsets;
+  }
+
+  long offsetsRead() {
+    return offsets - skipped;
+  }
+
+  long edges() {
+    return edges;
+  }
+
+  WindowExtent extent(int partition) {
+    long first = Long.MAX_VALUE;
+    long to = 0;
+    boolean opened = false;
+    boolean closed = false;
+    for (OffsetSpan span : spansOf(partition)) {
+      first = Math.min(first, span.from());
+      to = Math.max(to, span.to());
+      opened |= span.opens();
+      closed |= span.closes();
+    }
+    return new WindowExtent(opened ? first : WindowExtent.UNKNOWN_START, to, closed);
+  }
+
+  /** The first offset of a partition that any span has, or the largest there is if none. */
+  long firstOffset(int partition) {
+    return spansOf(partition).stream().mapToLong(OffsetSpan::from).min().orElse(Long.MAX_VALUE);
+  }
+
+  boolean isWhole(int partition) {
+    WindowExtent extent = extent(partition);
+    long covered = 0;
+    for (OffsetSpan span : spansOf(partition)) {
+      covered += span.length();
+    }
+    return extent.isBounded() && covered == extent.to() - extent.from();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.TailRateEstimator;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What earlier windows say of one query's groups, as far as bounds over skipped offsets use it.
+ * Groups are named by their places in this window, so that it is small enough to record.
+ *
+ * @param newGroups those that had no row in the window before
+ * @param outliers by {@link #place}, the residual of a block that was once an outlier
+ * @param spreads by {@link #place}, what a group's largest events add to the standard deviation of
+ *     each
+ * @param tails by source, how often groups have had events that nothing foretold
+ * @param emptyShare the highest share of a recent window's offsets that held no event
+ */
+public record GroupHistory(
+    BitSet newGroups,
+    SortedMap<Long, Float> outliers,
+    SortedMap<Long, Float> spreads,
+    SortedMap<Integer, TailRateEstimator> tails,
+    float emptyShare) {
+
+  static GroupHistory none() {
+    return new GroupHistory(new BitSet(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), 0);
+  }
+
+  static long place(int group, int source) {
+    return (long) source << Integer.SIZE | group;
+  }
+
+  double outlier(int group, int source) {
+    return outliers.isEmpty() ? 0 : outliers.getOrDefault(place(group, source), 0f);
+  }
+
+  double spread(int group, int source) {
+    return spreads.isEmpty() ? 0 : spreads.getOrDefault(place(group, source), 0f);
+  }
+
+  void write(WireWriter out) {
+    out.bytes(newGroups.toByteArray());
+    write(outliers, out);
+    write(spreads, out);
+    out.number(tails.size());
+    tails.forEach((source, rates) -> rates.write(out.number(source)));
+    out.shortReal(emptyShare);
+  }
+
+  private static void write(SortedMap<Long, Float> byPlace, WireWriter out) {
+    out.number(byPlace.size());
+    byPlace.forEach((place, value) -> out.number(place).shortReal(value));
+  }
+
+  static GroupHistory read(WireReader in) {
+    return new GroupHistory(
+        BitSet.valueOf(in.bytes()), byPlace(in), byPlace(in), tails(in), in.shortReal());
+  }
+
+  private static SortedMap<Long, Float> byPlace(WireReader in) {
+    SortedMap<Long, Float> byPlace = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      byPlace.put(in.number(), in.shortReal());
+    }
+    return byPlace;
+  }
+
+  private static SortedMap<Integer, TailRateEstimator> tails(WireReader in) {
+    SortedMap<Integer, TailRateEstimator> bySource = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      bySource.put(in.integer(), TailRateEstimator.read(in));
+    }
+    return bySource;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.weir.core.merge;
+
+import java.util.Collection;
+import java.util.stream.IntStream;
+
+/**
+ * Judges from one window whether keys are hashed, so that each stratum lives in one partition, or
+ * spread. An event outside its stratum's home partition is a <i>stray</i>.
+ */
+final class KeyPartitioningDetector {
+
+  static final int NONE = -1;
+
+  /** A stratum has a home if no more of its events are strays. The same makes a topic hashed. */
+  private static final double MOST_STRAYS = 0.1;
+
+  /** A lack of strays shows something only if spread keys would have caused this many. */
+  private static final int TELLING_STRAYS = 30;
+
+  private final OffsetCoverage coverage;
+  private final boolean hasOnePartition;
+
+  /** False if nearly nothing was read outside one of several partitions. */
+  private final boolean canTell;
+
+  private final boolean areKeysHashed;
+
+  KeyPartitioningDetector(Collection<StratumSums> strata, OffsetCoverage coverage) {
+    this.coverage = coverage;
+    long[] offsets = coverage.offsets();
+    int[] busy = IntStream.range(0, offsets.length).filter(p -> offsets[p] > 0).toArray();
+    long mostRead = IntStream.of(busy).mapToLong(coverage::read).max().orElse(0);
+    long mostCovered = IntStream.of(busy).mapToLong(coverage::covered).max().orElse(0);
+    hasOnePartition = busy.length == 1;
+    canTell = hasOnePartition || coverage.read() - mostRead >= TELLING_STRAYS;
+    double events = 0;
+    double strays = 0;
+    for (StratumSums stratum : strata) {
+      if (stratum.events() > 1) {
+        events += stratum.estimatedEvents();
+        strays += strays(stratum);
+      }
+    }
+    double ifSpread = hasOnePartition ? 1 : 1 - (double) mostCovered / (double) coverage.covered();
+    areKeysHashed = strays < MOST_STRAYS * ifSpread * events;
+  }
+
+  boolean areKeysHashed() {
+    return areKeysHashed;
+  }
+
+  /** A stratum's strays among the offsets that were read or skipped. */
+  double strays(StratumSums stratum) {
+    if (!canTell || stratum.events() == 0) {
+      return stratum.estimatedEvents();
+    }
+    // Its own partition may have been read far more fully than those where it strayed.
+    long coveredElsewhere = coverage.covered() - coverage.covered(stratum.home());
+    double each = (double) coveredElsewhere / Math.max(1, readElsewhere(stratum));
+    return Math.min(stratum.estimatedEvents(), each * (stratum.events() - stratum.eventsAtHome()));
+  }
+
+  private double readElsewhere(StratumSums stratum) {
+    return (double) (coverage.read() - coverage.read(stratum.home()));
+  }
+
+  /** The partition in which a stratum lives, or {@link #NONE}. */
+  int of(StratumSums stratum) {
+    boolean isShown =
+        stratum.events() > 0
+            && (areKeysHashed
+                || stratum.events() * readElsewhere(stratum)
+                    >= TELLING_STRAYS * (double) coverage.read());
+    return isShown && strays(stratum) <= MOST_STRAYS * stratum.estimatedEvents()
+        ? stratum.home()
+        : NONE;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.weir.core.merge;
+
+import java.util.Set;
+
+/**
+ * Where a window lies in one partition, as the partition's leader told a merger.
+ *
+ * @param from its first offset, or {@link WindowExtent#UNKNOWN_START} if that was not asked for
+ * @param to the offset after its last
+ * @param logStart the first offset that the log still holds
+ * @param isStable whether no transaction that began before {@code to} is still open
+ */
+public record LeaderWindowOffsets(long from, long to, long logStart, boolean isStable) {
+
+  /**
+   * What a merger needs to know of a window that its readers have not finished.
+   *
+   * @param lackingStart those of the partitions whose first offset is not known either
+   */
+  public record Request(long windowMs, Set<Integer> partitions, Set<Integer> lackingStart) {}
+}

@@ -1,0 +1,150 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * What a merger chose for one result. With the readers' sampling records and the input log, it
+ * gives the same result again.
+ *
+ * @param method the {@link #METHOD} that made the result. Of a decision by another, only the
+ *     window, the shard, the input's id and each partition's extent and loss can be read.
+ * @param inputId Kafka's id for the topic that the extents are in; empty if that is not known
+ * @param used for each partition, where the window lies in it
+ * @param partials the ids of those that were added, in the order of adding
+ * @param room how many strata the merger had room for
+ * @param past what earlier windows stood in for
+ * @param late for each query, whether its answer is marked late
+ */
+public record MergeDecision(
+    long windowMs,
+    int shard,
+    int method,
+    String inputId,
+    List<Used> used,
+    List<Long> partials,
+    int room,
+    PriorWindowEvidence priorEvidence,
+    PastStratumRates past,
+    List<Boolean> late) {
+
+  /**
+   * The version of the way from partials to a result. Raise it with any change that could move a
+   * digit, so that replay declines older windows instead of giving other rows for them.
+   */
+  public static final int METHOD = 16;
+
+  private static final int FIRST_METHOD_WITH_EXTENTS = 7;
+
+  /** Before there were methods, the room was written in that place, and it was at least this. */
+  private static final int LEAST_ROOM = 1000;
+
+  /**
+   * What a result knew of one partition.
+   *
+   * @param lossy whether an unknown number of its events were lost
+   * @param isSafe whether its leader said that the offsets which no partial covers are in the log,
+   *     and behind no open transaction
+   */
+  public record Used(int partition, boolean lossy, WindowExtent extent, boolean isSafe) {
+
+    Used asLossy() {
+      return new Used(partition, true, extent, false);
+    }
+
+    /** The offsets of a partition that lost input may be those of another log. */
+    WindowExtent trustedExtent() {
+      return lossy ? WindowExtent.UNKNOWN : extent;
+    }
+  }
+
+  MergeDecision withLate(List<Boolean> marks) {
+    return new MergeDecision(
+        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, marks);
+  }
+
+  public MergeDecision withInputId(String topicId) {
+    return new MergeDecision(
+        windowMs, shard, method, topicId, used, partials, room, priorEvidence, past, late);
+  }
+
+  public byte[] toBytes() {
+    // Bills are checked against this first part long after an upgrade, so it must never change.
+    WireWriter out = new WireWriter().number(windowMs).number(shard).number(method);
+    out.text(inputId).number(used.size());
+    used.forEach(each -> each.extent().write(out.number(each.partition()).flag(each.lossy())));
+
+    used.forEach(each -> out.flag(each.isSafe()));
+    out.list(partials, (id, to) -> to.word(id)).number(room);
+    priorEvidence.write(out);
+    past.write(out);
+    late.forEach(out::flag);
+    return out.seal();
+  }
+
+  public static Optional<MergeDecision> parse(byte[] bytes) {
+    return WireReader.parse(bytes, MergeDecision::read);
+  }
+
+  private static MergeDecision read(WireReader in) {
+    long windowMs = in.number();
+    int shard = in.integer();
+    int method = in.integer();
+    String inputId = "";
+    List<Used> extents = List.of();
+    if (method == FIRST_METHOD_WITH_EXTENTS) {
+      extents = readInterleavedExtents(in);
+    } else if (method > FIRST_METHOD_WITH_EXTENTS && method < LEAST_ROOM) {
+      inputId = Objects.requireNonNull(in.text());
+      extents = readExtents(in);
+    }
+    if (method != METHOD) {
+      PriorWindowEvidence none = new PriorWindowEvidence(false, List.of(), List.of());
+      return new MergeDecision(
+          windowMs,
+          shard,
+          method,
+          inputId,
+          extents,
+          List.of(),
+          0,
+          none,
+          PastStratumRates.NONE,
+          List.of());
+    }
+    List<Used> used = new ArrayList<>();
+    extents.forEach(e -> used.add(new Used(e.partition(), e.lossy(), e.extent(), in.flag())));
+    List<Long> partials = in.list(WireReader::word);
+    int room = in.integer();
+    PriorWindowEvidence priorEvidence = PriorWindowEvidence.read(in);
+    PastStratumRates past = PastStratumRates.read(in);
+    List<Boolean> late = new ArrayList<>();
+    priorEvidence.plannedTooSmall().forEach(query -> late.add(in.flag()));
+    return new MergeDecision(
+        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late);
+  }
+
+  private static List<Used> readExtents(WireReader in) {
+    List<Used> used = new ArrayList<>();
+    for (int partitions = in.count(); partitions > 0; partitions--) {
+      used.add(new Used(in.integer(), in.flag(), WindowExtent.read(in), false));
+    }
+    return used;
+  }
+
+  /** The layout of {@link #FIRST_METHOD_WITH_EXTENTS}, which had them among its spans. */
+  private static List<Used> readInterleavedExtents(WireReader in) {
+    in.integer(); // The room.
+    List<Used> used = new ArrayList<>();
+    for (int partitions = in.count(); partitions > 0; partitions--) {
+      int partition = in.integer();
+      in.list(WireReader::word); // The spans.
+      used.add(new Used(partition, in.flag(), WindowExtent.read(in), false));
+    }
+    return used;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.SampledRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * What became of a window's offsets in each partition. An offset is <i>covered</i> if a partial
+ * read or skipped it, and missing otherwise. A missing offset is <i>unread</i> if it has been
+ * counted and is known to be safe in the log.
+ */
+final class OffsetCoverage {
+
+  // By partition.
+  private final long[] covered;
+  private final long[] skipped;
+  private final long[] gaps;
+  private final long[] unread;
+
+  /** The place of the partial that has the partition's last covered offsets; negative if none. */
+  private final int[] lastPlace;
+
+  private final long[] lastLength;
+
+  private final long allCovered;
+  private final long allRead;
+  private final long allGaps;
+  private final long allUnread;
+  private boolean gapsAreAll = true;
+
+  /**
+   * Takes stock.
+   *
+   * @param learns whether any offset may count as unread; if not, each has its worst case
+   */
+  OffsetCoverage(List<Partial> partials, List<MergeDecision.Used> used, boolean learns) {
+    int partitions = used.stream().mapToInt(MergeDecision.Used::partition).max().orElse(-1) + 1;
+    for (Partial partial : partials) {
+      partitions = Math.max(partitions, partial.header().partitions());
+    }
+    covered = new long[partitions];
+    skipped = new long[partitions];
+    gaps = new long[partitions];
+    unread = new long[partitions];
+    lastPlace = new int[partitions];
+    lastLength = new long[partitions];
+    long[] first = addUp(partials);
+    for (MergeDecision.Used each : used) {
+      int p = each.partition();
+      WindowExtent extent = each.extent();
+      long from = extent.hasStart() ? extent.from() : first[p];
+      gaps[p] = from > extent.to() ? 0 : Math.max(0, extent.to() - from - covered[p]);
+      unread[p] = learns && each.isSafe() && !each.lossy() ? gaps[p] : 0;
+      gapsAreAll &= extent.isBounded() && !each.lossy();
+    }
+    allCovered = Arrays.stream(covered).sum();
+    allRead = allCovered - Arrays.stream(skipped).sum();
+    allGaps = Arrays.stream(gaps).sum();
+    allUnread = Arrays.stream(unread).sum();
+  }
+
+  /** Gives each partition's first offset in any span. */
+  private long[] addUp(List<Partial> partials) {
+    long[] first = new long[covered.length];
+    long[] last = new long[covered.length];
+    Arrays.fill(first, Long.MAX_VALUE);
+    Arrays.fill(lastPlace, -1);
+    for (int place = 0; place < partials.size(); place++) {
+      for (OffsetSpan span : partials.get(place).spans()) {
+        int p = span.partition();
+        covered[p] += span.length();
+        first[p] = Math.min(first[p], span.from());
+        if (span.length() > 0 && span.to() > last[p]) {
+          last[p] = span.to();
+          lastPlace[p] = place;
+          lastLength[p] = span.length();
+        }
+      }
+      for (SampledRange range : partials.get(place).ranges()) {
+        skipped[range.partition()] += range.skipped();
+      }
+    }
+    return first;
+  }
+
+  int partitions() {
+    return covered.length;
+  }
+
+  long covered(int partition) {
+    return covered[partition];
+  }
+
+  long covered() {
+    return allCovered;
+  }
+
+  long read(int partition) {
+    return covered[partition] - skipped[partition];
+  }
+
+  long read() {
+    return allRead;
+  }
+
+  long unread(int partition) {
+    return unread[partition];
+  }
+
+  long unread() {
+    return allUnread;
+  }
+
+  /** The offsets that are known to be in the window and are not covered. */
+  long gaps() {
+    return allGaps;
+  }
+
+  /** Empty if even their number is unknown. */
+  OptionalLong missing() {
+    return gapsAreAll ? OptionalLong.of(allGaps) : OptionalLong.empty();
+  }
+
+  int lastPlace(int partition) {
+    return lastPlace[partition];
+  }
+
+  /** How many of the partition's offsets that partial covers. */
+  long lastLength(int partition) {
+    return lastLength[partition];
+  }
+
+  /** The offsets that each partition is known to have. */
+  long[] offsets() {
+    long[] offsets = new long[covered.length];
+    Arrays.setAll(offsets, p -> covered[p] + gaps[p]);
+    return offsets;
+  }
+}

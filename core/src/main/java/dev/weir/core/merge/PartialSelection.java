@@ -1,0 +1,169 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The partials of one window that a result will use: as many offsets as can be had with none
+ * counted twice. A partial sums several partitions, so it is used whole or not at all.
+ *
+ * <p>Partials overlap after a takeover or a rescue, when the reader that was given up on turns out
+ * to have reported more. Choosing among them is set packing, but the cases are easy: one reader's
+ * partials never clash with each other, so it is enough to find a good order of the readers and to
+ * take what fits. The choice looks only at offsets, never at sums, so it cannot bias an estimate.
+ */
+public final class PartialSelection {
+
+  /** Offsets first, then known edges. Between equals, the sample that read more. */
+  private static final Comparator<DisjointPartials> BY_MERIT =
+      Comparator.comparingLong(DisjointPartials::offsets)
+          .thenComparingLong(DisjointPartials::edges)
+          .thenComparingLong(DisjointPartials::offsetsRead);
+
+  private final List<Partial> candidates;
+  private final Set<Integer> lossy = new HashSet<>();
+
+  /** For each partition whose log was cut back, the place of the last candidate that said so. */
+  private final Map<Integer, Integer> voidedAt = new HashMap<>();
+
+  private final DisjointPartials chosen;
+
+  private PartialSelection(List<Partial> candidates) {
+    this.candidates = candidates;
+    for (int place = 0; place < candidates.size(); place++) {
+      for (OffsetSpan span : candidates.get(place).spans()) {
+        if (span.lossy()) {
+          lossy.add(span.partition());
+        }
+        if (span.voidsWindow()) {
+          voidedAt.put(span.partition(), place);
+        }
+      }
+    }
+    chosen =
+        choose(
+            IntStream.range(0, candidates.size())
+                .filter(place -> !isWithdrawn(place))
+                .mapToObj(candidates::get)
+                .toList());
+  }
+
+  /** Chooses among one window's partials, which are in the order in which they were saved. */
+  public static PartialSelection of(List<Partial> candidates) {
+    return new PartialSelection(List.copyOf(candidates));
+  }
+
+  /** Whether a partial may have summed events that the log no longer holds. */
+  private boolean isWithdrawn(int place) {
+    Set<Integer> withOffsets = new HashSet<>();
+    for (OffsetSpan span :
+        voidedAt.isEmpty() ? List.<OffsetSpan>of() : candidates.get(place).spans()) {
+      Integer voided = voidedAt.get(span.partition());
+      if (voided != null && span.length() > 0) {
+        withOffsets.add(span.partition());
+        if (place < voided || !span.lossy()) {
+          return true;
+        }
+      } else if (span.voidsWindow() && withOffsets.contains(span.partition())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private DisjointPartials choose(List<Partial> usable) {
+    DisjointPartials all = new DisjointPartials(lossy);
+    if (usable.stream().allMatch(all::add)) {
+      return all;
+    }
+    Set<Partial> contested = DisjointPartials.contested(usable, lossy);
+    Map<Long, List<Partial>> bySource = new TreeMap<>();
+    DisjointPartials packing = new DisjointPartials(lossy);
+    for (Partial partial : usable) {
+      if (contested.contains(partial)) {
+        bySource.computeIfAbsent(partial.header().source(), s -> new ArrayList<>()).add(partial);
+      } else {
+        packing.add(partial);
+      }
+    }
+    bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(packing::add));
+    return packing;
+  }
+
+  /** Starts with the largest source first, and moves one to either end for as long as that pays. */
+  private List<List<Partial>> bestOrder(List<List<Partial>> sources) {
+    sources.sort(Comparator.comparing(source -> pack(List.of(source)), BY_MERIT.reversed()));
+    List<List<Partial>> order = sources;
+    DisjointPartials best = pack(order);
+    for (boolean improved = true; improved; ) {
+      improved = false;
+      for (List<Partial> source : sources) {
+        List<List<Partial>> moved = new ArrayList<>(order);
+        moved.remove(source);
+        moved.add(source.stream().allMatch(best::has) ? moved.size() : 0, source);
+        DisjointPartials tried = pack(moved);
+        if (BY_MERIT.compare(tried, best) > 0) {
+          order = moved;
+          best = tried;
+          improved = true;
+        }
+      }
+    }
+    return order;
+  }
+
+  private DisjointPartials pack(List<List<Partial>> sources) {
+    DisjointPartials packing = new DisjointPartials(lossy);
+    sources.forEach(source -> source.forEach(packing::add));
+    return packing;
+  }
+
+  /** The chosen partials, in the order in which they were saved. */
+  public List<Partial> partials() {
+    return candidates.stream().filter(chosen::has).toList();
+  }
+
+  /** Where a partition's window lies, as far as the chosen partials show. */
+  WindowExtent extent(int partition) {
+    return voidedAt.containsKey(partition) ? WindowExtent.UNKNOWN : chosen.extent(partition);
+  }
+
+  /** The first offset of a partition that they have, or the largest there is if none. */
+  long firstOffset(int partition) {
+    return chosen.firstOffset(partition);
+  }
+
+  /** Whether some reader found that input was gone, even in a partial that is not used. */
+  boolean isLossy(int partition) {
+    return lossy.contains(partition);
+  }
+
+  /** Whether the chosen partials reach from a partition's first offset to its last. */
+  boolean isWhole(int partition) {
+    return chosen.isWhole(partition);
+  }
+
+  /** Whether every partition's reader has reported all that it will. */
+  public boolean isFinished(int partitions) {
+    // Partials that are withdrawn for one partition's sake are not sent again for the others.
+    DisjointPartials reported = voidedAt.isEmpty() ? chosen : choose(candidates);
+    return IntStream.range(0, partitions)
+        .allMatch(p -> voidedAt.containsKey(p) || reported.isWhole(p));
+  }
+
+  /** Each partition as the readers alone describe it. */
+  public List<MergeDecision.Used> used(int partitions) {
+    return IntStream.range(0, partitions)
+        .mapToObj(p -> new MergeDecision.Used(p, isLossy(p), extent(p), false))
+        .toList();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What strata were worth for each offset in an earlier window. It stands in where a window has more
+ * unread offsets than covered ones, and the part of it that does is recorded for replay.
+ *
+ * @param offsetsRead by partition, how many offsets the rates rest on; empty if nothing is known
+ * @param areKeysHashed whether they were in that window
+ */
+public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, List<Rate> strata) {
+
+  public static final PastStratumRates NONE = new PastStratumRates(List.of(), false, List.of());
+
+  /** A decision must fit in one Kafka record. */
+  private static final int MOST_BYTES = 4 << 20;
+
+  /**
+   * One stratum's.
+   *
+   * @param home its partition, or {@link KeyPartitioningDetector#NONE} if the rates are for offsets
+   *     of all partitions
+   * @param perOffset by term
+   * @param largest by term, its largest event
+   */
+  public record Rate(Stratum stratum, int home, List<Float> perOffset, List<Float> largest) {
+
+    private void write(WireWriter out) {
+      out.bytes(stratum.name()).number(home + 1);
+      out.list(perOffset, (rate, to) -> to.shortReal(rate));
+      out.list(largest, (most, to) -> to.shortReal(most));
+    }
+
+    private static Rate read(WireReader in) {
+      return new Rate(
+          new Stratum(in.bytes()),
+          in.integer() - 1,
+          in.list(WireReader::shortReal),
+          in.list(WireReader::shortReal));
+    }
+  }
+
+  /** What is known once a window has been seen too. It replaces all that it covered enough of. */
+  static PastStratumRates of(CompiledJob layout, WindowSums sums) {
+    OffsetCoverage coverage = sums.coverage();
+    PastStratumRates kept = sums.past();
+    List<Rate> rates = new ArrayList<>(kept.strata);
+    int terms = layout.terms().size();
+    for (StratumSums stratum : sums.strata()) {
+      int home = sums.homes().of(stratum);
+      if (sums.pastRate(stratum) == null && !isMostlyUnread(coverage, home)) {
+        double offsets = (double) (home < 0 ? coverage.covered() : coverage.covered(home));
+        Float[] perOffset = new Float[terms];
+        Float[] largest = new Float[terms];
+        for (int term = 0; term < terms; term++) {
+          perOffset[term] = (float) (stratum.estimatedWorth(term) / Math.max(1, offsets));
+          largest[term] = (float) stratum.estimator(term).largest();
+        }
+        rates.add(new Rate(stratum.stratum(), home, List.of(perOffset), List.of(largest)));
+      }
+    }
+    List<Long> read =
+        IntStream.range(0, coverage.partitions())
+            .mapToObj(p -> isMostlyUnread(coverage, p) ? kept.offsetsRead(p) : coverage.read(p))
+            .toList();
+    return new PastStratumRates(read, sums.homes().areKeysHashed(), rates);
+  }
+
+  private static boolean isMostlyUnread(OffsetCoverage coverage, int home) {
+    return home == KeyPartitioningDetector.NONE
+        ? coverage.unread() > coverage.covered()
+        : home < coverage.partitions() && coverage.unread(home) > coverage.covered(home);
+  }
+
+  /** The part of it that a window needs. */
+  PastStratumRates neededBy(OffsetCoverage coverage) {
+    if (IntStream.range(0, coverage.partitions()).noneMatch(p -> isMostlyUnread(coverage, p))) {
+      return NONE;
+    }
+    List<Rate> needed = strata.stream().filter(r -> isMostlyUnread(coverage, r.home())).toList();
+    long bytes =
+        needed.stream().mapToLong(r -> r.stratum().name().length + 8L * r.largest().size()).sum();
+    return bytes > MOST_BYTES ? NONE : new PastStratumRates(offsetsRead, areKeysHashed, needed);
+  }
+
+  long offsetsRead(int partition) {
+    return partition < offsetsRead.size() ? offsetsRead.get(partition) : 0;
+  }
+
+  void write(WireWriter out) {
+    out.list(offsetsRead, (read, to) -> to.number(read)).flag(areKeysHashed);
+    out.list(strata, Rate::write);
+  }
+
+  static PastStratumRates read(WireReader in) {
+    return new PastStratumRates(in.list(WireReader::number), in.flag(), in.list(Rate::read));
+  }
+}

@@ -1,0 +1,50 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Reasons to flag or widen a result that come from earlier windows, and so must be recorded for
+ * replay.
+ *
+ * @param recentInvalid whether invalid events were seen lately
+ * @param plannedTooSmall for each query, the rows, by their places in its answer, whose sample
+ *     could meet the target only by luck
+ * @param histories for each query; empty if the window was read in full
+ */
+public record PriorWindowEvidence(
+    boolean recentInvalid, List<BitSet> plannedTooSmall, List<GroupHistory> histories) {
+
+  /** What a merger has that knows of no earlier window. */
+  public static PriorWindowEvidence none(CompiledJob layout) {
+    int queries = layout.outputs().size();
+    GroupHistory blank = GroupHistory.none();
+    return new PriorWindowEvidence(
+        false, Collections.nCopies(queries, new BitSet()), Collections.nCopies(queries, blank));
+  }
+
+  void write(WireWriter out) {
+    out.flag(recentInvalid).number(plannedTooSmall.size());
+    plannedTooSmall.forEach(groups -> out.bytes(groups.toByteArray()));
+    out.number(histories.size());
+    histories.forEach(history -> history.write(out));
+  }
+
+  static PriorWindowEvidence read(WireReader in) {
+    boolean recentInvalid = in.flag();
+    List<BitSet> groups = new ArrayList<>();
+    for (int left = in.integer(); left > 0; left--) {
+      groups.add(BitSet.valueOf(in.bytes()));
+    }
+    List<GroupHistory> histories = new ArrayList<>();
+    for (int left = in.integer(); left > 0; left--) {
+      histories.add(GroupHistory.read(in));
+    }
+    return new PriorWindowEvidence(recentInvalid, groups, histories);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Which windows a shard has published. A new one is written in the same transaction as each result,
+ * and says everything, so only the last matters. Immutable.
+ *
+ * @param published runs of published windows, from a start to the first start not in the run. The
+ *     first run begins at 0. There is more than one only while a backlog is being worked off.
+ * @param resumeOffset no partial before this offset is of a window that is still unpublished
+ * @param outliers what those windows taught the bounds on later ones
+ * @param boundaries where the runs end in the input
+ */
+public record PublicationLedger(
+    NavigableMap<Long, Long> published,
+    long resumeOffset,
+    OutlierMemory outliers,
+    PublishedEndOffsets boundaries) {
+
+  /**
+   * Written second, where ledgers without a version had the start of the first run. That is always
+   * 0, so those ledgers read as version 0.
+   */
+  private static final int VERSION = 0;
+
+  public static PublicationLedger startingAt(long firstWindowMs) {
+    return new PublicationLedger(
+        new TreeMap<>(Map.of(0L, firstWindowMs)), 0, OutlierMemory.EMPTY, PublishedEndOffsets.NONE);
+  }
+
+  public boolean has(long windowMs) {
+    Map.Entry<Long, Long> run = published.floorEntry(windowMs);
+    return run == null || windowMs < run.getValue();
+  }
+
+  /** The oldest window that is not published. */
+  public long settledBeforeMs() {
+    return published.firstEntry().getValue();
+  }
+
+  /** Grows with each window published, and so says which of two ledgers is the later. */
+  public long windowsMs() {
+    return published.entrySet().stream().mapToLong(run -> run.getValue() - run.getKey()).sum();
+  }
+
+  public PublicationLedger plus(long windowMs, long windowEndMs, long newResumeOffset) {
+    NavigableMap<Long, Long> runs = new TreeMap<>(published);
+    Long endOfNext = runs.remove(windowEndMs);
+    Map.Entry<Long, Long> before = runs.floorEntry(windowMs);
+    long start = before.getValue() == windowMs ? before.getKey() : windowMs;
+    runs.put(start, endOfNext != null ? endOfNext : windowEndMs);
+    return new PublicationLedger(runs, newResumeOffset, outliers, boundaries);
+  }
+
+  PublicationLedger remembering(OutlierMemory learned) {
+    return new PublicationLedger(published, resumeOffset, learned, boundaries);
+  }
+
+  /** Notes the extents of a window that it has, by partition. */
+  PublicationLedger reaching(long windowEndMs, List<WindowExtent> extents) {
+    return new PublicationLedger(
+        published,
+        resumeOffset,
+        outliers,
+        boundaries.plus(windowEndMs, extents, published.values()));
+  }
+
+  /** This one, for windows that may begin at any offset. */
+  public PublicationLedger withoutBoundaries() {
+    return new PublicationLedger(published, resumeOffset, outliers, PublishedEndOffsets.NONE);
+  }
+
+  /** This one with every window before a time, and these later ones. */
+  public PublicationLedger including(long beforeMs, List<Long> windowsMs, long windowLengthMs) {
+    NavigableMap<Long, Long> runs = new TreeMap<>(published.tailMap(beforeMs, false));
+    runs.put(0L, Math.max(beforeMs, published.floorEntry(beforeMs).getValue()));
+    PublicationLedger all = new PublicationLedger(runs, resumeOffset, outliers, boundaries);
+    for (long windowMs : windowsMs) {
+      all = all.has(windowMs) ? all : all.plus(windowMs, windowMs + windowLengthMs, resumeOffset);
+    }
+    return all;
+  }
+
+  public byte[] toBytes() {
+    WireWriter out =
+        new WireWriter().number(published.size()).number(VERSION).number(settledBeforeMs());
+    published.tailMap(0L, false).forEach((start, end) -> out.number(start).number(end));
+    out.number(resumeOffset);
+    outliers.write(out);
+    boundaries.write(out);
+    return out.seal();
+  }
+
+  /** Empty if it is corrupt. It may have been the latest, so an earlier one will not do instead. */
+  public static Optional<PublicationLedger> parse(byte[] bytes) {
+    return WireReader.parse(bytes, PublicationLedger::read);
+  }
+
+  private static PublicationLedger read(WireReader in) {
+    int count = in.integer();
+    if (count < 1 || in.number() != VERSION) {
+      return null;
+    }
+    NavigableMap<Long, Long> runs = new TreeMap<>(Map.of(0L, in.number()));
+    for (int left = count - 1; left > 0; left--) {
+      runs.put(in.number(), in.number());
+    }
+    long resumeOffset = in.number();
+    OutlierMemory outliers = hasMore(in) ? OutlierMemory.read(in) : OutlierMemory.EMPTY;
+    PublishedEndOffsets boundaries =
+        hasMore(in) ? PublishedEndOffsets.read(in) : PublishedEndOffsets.NONE;
+    return in.last(new PublicationLedger(runs, resumeOffset, outliers, boundaries));
+  }
+
+  /** Whether more than the checksum is left. Earlier versions wrote fewer parts. */
+  private static boolean hasMore(WireReader in) {
+    return in.remaining() > Integer.BYTES;
+  }
+}

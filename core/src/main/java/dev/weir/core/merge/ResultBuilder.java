@@ -1,0 +1,307 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.SkippedEvents;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.RationalFactor;
+import dev.weir.core.merge.Result.Reason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Turns a window's sums into one query's rows, bounds and flags. */
+public final class ResultBuilder {
+
+  /** A row's bound on one of the query's sources, over the offsets that partials cover. */
+  private interface Sampled {
+    Bound bound(int source, ConfidenceConstants confidence);
+
+    /** A bound on a measure's ratio, if it has a better one than its sums' bounds would give. */
+    default Optional<Bound> ratio(Formula formula) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * A measure by its sources.
+   *
+   * @param values counts the values in the top; negative if that cannot be null
+   * @param bottom negative if it is no ratio
+   */
+  private record Formula(int measure, int top, int values, int bottom, RationalFactor scale) {}
+
+  private final CompiledJob layout;
+  private final CompiledJob.Output output;
+  private final Query query;
+  private final WindowSums sums;
+  private final SkippedEvents unopened;
+  private final ConfidenceConstants alone;
+  private final ConfidenceConstants paired;
+  private final Set<Reason> ofWindow;
+  private final Set<Reason> ofRowOffTarget;
+  private final Formula[] formulas;
+
+  /** Null if no offset is unread. */
+  private UnreadInputBounds unread;
+
+  // By source.
+  private final double[] caps;
+  private final double[] worstCases;
+
+  private final List<Result.Row> rows = new ArrayList<>();
+  private boolean anyRowOffTarget;
+
+  private ResultBuilder(
+      CompiledJob layout, CompiledJob.Output output, WindowSums sums, Set<Reason> ofWindow) {
+    this.layout = layout;
+    this.output = output;
+    this.sums = sums;
+    this.ofWindow = ofWindow;
+    query = output.query();
+    unopened = sums.unopened();
+    alone = ConfidenceConstants.stated(query.confidence());
+    paired = ConfidenceConstants.statedForPair(query.confidence());
+    ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
+    ofRowOffTarget.addAll(ofWindow);
+    formulas = query.measures().stream().map(m -> formula(layout, m)).toArray(Formula[]::new);
+    caps = output.sources().stream().mapToDouble(s -> layout.cap(s.channel())).toArray();
+    worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
+  }
+
+  private Formula formula(CompiledJob layout, Measure measure) {
+    return new Formula(
+        query.measures().indexOf(measure),
+        output.sourceOf().get(measure.numerator()),
+        layout.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
+        measure.denominator().map(output.sourceOf()::get).orElse(-1),
+        measure.factor());
+  }
+
+  public static Result result(
+      CompiledJob layout,
+      long windowMs,
+      int shard,
+      WindowSums sums,
+      PriorWindowEvidence priorEvidence) {
+    Set<Reason> reasons = EnumSet.noneOf(Reason.class);
+    if (sums.missing().orElse(1) > 0) {
+      reasons.add(Reason.MISSING_INPUT);
+    }
+    boolean sampled = sums.counts().decoded() < sums.counts().events();
+    if (sums.counts().invalid() > 0 || (sampled && priorEvidence.recentInvalid())) {
+      reasons.add(Reason.INVALID_INPUT);
+    }
+    List<Result.Answer> answers = new ArrayList<>();
+    for (CompiledJob.Output output : layout.outputs()) {
+      answers.add(
+          new ResultBuilder(layout, output, sums, reasons).answer(priorEvidence, answers.size()));
+    }
+    return new Result(
+        windowMs,
+        shard,
+        sums.events(),
+        sums.counts().decoded(),
+        sums.unopened().events(),
+        sums.missing(),
+        sums.coverage().unread(),
+        sums.invalidHere(),
+        answers);
+  }
+
+  private Result.Answer answer(PriorWindowEvidence priorEvidence, int number) {
+    BitSet tooSmall = priorEvidence.plannedTooSmall().get(number);
+    if (sums.coverage().unread() > 0) {
+      unread = new UnreadInputBounds(layout, output, sums, priorEvidence.histories().get(number));
+    }
+    Optional<SkippedRangeBounds> skipped = Optional.empty();
+    if (sums.skipsAny()) {
+      skipped =
+          Optional.of(
+              new SkippedRangeBounds(layout, output, sums, priorEvidence.histories().get(number)));
+      addRows(skipped.get(), tooSmall);
+    } else if (output.breakdown()) {
+      sums.breakdown(output).parts().forEach(part -> addRow(part, part::bound, tooSmall));
+    } else {
+      for (GroupSums group : sums.groups(output)) {
+        addRow(group, (source, sure) -> group.estimator(source).bound(sure), tooSmall);
+      }
+    }
+    boolean offTarget = anyRowOffTarget || (!output.breakdown() && unseen(0) > 0);
+    Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
+    for (Measure measure : query.measures()) {
+      if (measure.denominator().isEmpty()) {
+        int source = output.sourceOf().get(measure.numerator());
+        unlisted.put(measure.name(), unlisted(source, measure.factor(), skipped));
+      }
+    }
+    return new Result.Answer(query, rows, unlisted, offTarget ? ofRowOffTarget : ofWindow);
+  }
+
+  private void addRows(SkippedRangeBounds skipped, BitSet tooSmall) {
+    if (output.breakdown()) {
+      for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
+        addRow(part, (source, sure) -> part.bound(source, sure, skipped), tooSmall);
+      }
+    } else {
+      sums.groups(output).forEach(g -> addRow(g, new Extrapolated(g, skipped), tooSmall));
+    }
+  }
+
+  private Result.Unlisted unlisted(
+      int source, RationalFactor scale, Optional<SkippedRangeBounds> skipped) {
+    double together = unseen(source);
+    double each = together;
+    if (output.breakdown()) {
+      together += sums.breakdown(output).unassigned(source);
+      each += sums.breakdown(output).largestUnlisted(source);
+    }
+    double likely = together;
+    if (skipped.isPresent() && !output.breakdown() && !hasUnflaggedWorstCase(source)) {
+      likely = Math.min(together, skipped.get().unlisted(source, alone) + unaccounted(source));
+    }
+    return new Result.Unlisted(
+        scale.apply(together, 1), scale.apply(each, 1), scale.apply(likely, 1));
+  }
+
+  /** Totals take {@code likely} to be a matter of luck alone, unless the window lacks input. */
+  private boolean hasUnflaggedWorstCase(int source) {
+    return worstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
+  }
+
+  /** For all unlisted groups at once. It is a worst case, but for the unread offsets. */
+  private double unseen(int source) {
+    return unopened.events() * caps[source] + unaccounted(source);
+  }
+
+  private double unaccounted(int source) {
+    return worstCases[source] + (unread == null ? 0 : unread.unlisted(source));
+  }
+
+  private void addRow(GroupSums group, Sampled covered, BitSet tooSmall) {
+    addRow(group.key(), unread == null ? covered : new WithUnread(group, covered), tooSmall);
+  }
+
+  private void addRow(BreakdownEstimator.Part part, Sampled covered, BitSet tooSmall) {
+    Sampled all =
+        (source, sure) -> unread.ofPart(covered.bound(source, sure), part.group(), source);
+    addRow(part.key(), unread == null ? covered : all, tooSmall);
+  }
+
+  private void addRow(List<String> key, Sampled sampled, BitSet plannedTooSmall) {
+    Bound[] bounds = new Bound[formulas.length];
+    boolean onTarget = !plannedTooSmall.get(rows.size());
+    for (int i = 0; i < bounds.length; i++) {
+      bounds[i] = bound(formulas[i], sampled);
+      onTarget &= bounds[i].isWithin(query.target());
+    }
+    anyRowOffTarget |= !onTarget;
+    Set<Reason> reasons = onTarget ? ofWindow : ofRowOffTarget;
+    rows.add(new Result.Row(key, Arrays.asList(bounds), basis(bounds), reasons));
+  }
+
+  private Result.Basis basis(Bound[] bounds) {
+    if (unopened.events() > 0 || ofWindow.contains(Reason.MISSING_INPUT)) {
+      return Result.Basis.EXTRAPOLATED;
+    }
+    for (Bound bound : bounds) {
+      if (!bound.isExact()) {
+        return Result.Basis.SAMPLED;
+      }
+    }
+    return Result.Basis.EXACT;
+  }
+
+  private Bound bound(Formula formula, Sampled sampled) {
+    Optional<Bound> ratio = formula.bottom() < 0 ? Optional.empty() : sampled.ratio(formula);
+    if (ratio.isPresent()) {
+      return ratio.get().times(formula.scale());
+    }
+    Bound top = sampled.bound(formula.top(), alone);
+    if (formula.bottom() < 0) {
+      return numerator(top, formula, sampled).times(formula.scale());
+    }
+    Bound bottom = sampled.bound(formula.bottom(), alone);
+    if (!top.isExact() && !bottom.isExact()) {
+      top = sampled.bound(formula.top(), paired);
+      bottom = sampled.bound(formula.bottom(), paired);
+    }
+    return numerator(top, formula, sampled)
+        .over(widened(bottom, formula.bottom()), formula.scale());
+  }
+
+  private Bound numerator(Bound top, Formula formula, Sampled sampled) {
+    Bound sum = widened(top, formula.top());
+    return formula.values() < 0 || sum.high() > 0
+        ? sum
+        : sum.ofValues(widened(sampled.bound(formula.values(), alone), formula.values()));
+  }
+
+  /** Allows for what sampling does not know of. */
+  private Bound widened(Bound sampled, int source) {
+    return sampled.allowingForRounding().plusAtMost(worstCases[source]);
+  }
+
+  /** Adds the unread offsets to those that partials cover. */
+  private final class WithUnread implements Sampled {
+    private final GroupSums group;
+    private final Sampled covered;
+
+    WithUnread(GroupSums group, Sampled covered) {
+      this.group = group;
+      this.covered = covered;
+    }
+
+    @Override
+    public Bound bound(int source, ConfidenceConstants confidence) {
+      return unread.ofGroup(covered.bound(source, confidence), group, source);
+    }
+
+    @Override
+    public Optional<Bound> ratio(Formula formula) {
+      int top = formula.top();
+      int bottom = formula.bottom();
+      return covered
+          .ratio(formula)
+          .map(
+              ratio ->
+                  unread.ofRatio(
+                      ratio,
+                      group,
+                      top,
+                      covered.bound(top, alone),
+                      bottom,
+                      covered.bound(bottom, alone)));
+    }
+  }
+
+  private final class Extrapolated implements Sampled {
+    private final GroupSums group;
+    private final SkippedRangeBounds skipped;
+
+    Extrapolated(GroupSums group, SkippedRangeBounds skipped) {
+      this.group = group;
+      this.skipped = skipped;
+    }
+
+    @Override
+    public Bound bound(int source, ConfidenceConstants confidence) {
+      return skipped.bound(group, source, confidence);
+    }
+
+    @Override
+    public Optional<Bound> ratio(Formula formula) {
+      return worstCases[formula.top()] > 0 || worstCases[formula.bottom()] > 0
+          ? Optional.empty()
+          : skipped.ratio(group, formula.measure(), formula.top(), formula.bottom(), alone);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.BlockVarianceEstimator;
+import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.SampledRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A window's sampled ranges, arranged into {@link BlockVarianceEstimator} in two ways, with all
+ * their slots in a row. A stratum that lives in one partition is judged by that partition's ranges.
+ * Any other is judged reader by reader, each block being all the ranges that the reader drew at one
+ * time.
+ */
+final class SampledBlockLayout {
+
+  static final int NONE = -1;
+
+  /**
+   * One block of one partial.
+   *
+   * @param slots where its slot is to be noted, by the block's number
+   * @param position orders the partials of a series
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Shared, to be filled in.
+  private record Entry(
+      int[] slots, int number, long position, BlockVarianceEstimator.Block block) {}
+
+  private final List<BlockVarianceEstimator> series = new ArrayList<>();
+
+  /** By series; {@link #NONE} for a reader's. */
+  private final List<Integer> partitions = new ArrayList<>();
+
+  private final Map<Integer, Integer> seriesOfPartition = new HashMap<>();
+
+  // By the partial's place in the window's sums.
+  private final int[][] readerSlots;
+  private final List<Map<Integer, int[]>> partitionSlots = new ArrayList<>();
+
+  private final int[] owners;
+  private final double exposure;
+
+  SampledBlockLayout(List<Partial> partials) {
+    readerSlots = new int[partials.size()][];
+    Map<Long, List<Entry>> byReader = new TreeMap<>();
+    Map<Integer, List<Entry>> byPartition = new TreeMap<>();
+    for (int place = 0; place < partials.size(); place++) {
+      partitionSlots.add(new HashMap<>());
+      enter(partials.get(place), place, byReader, byPartition);
+    }
+    double usualLength = meanLength(byReader.values().stream().flatMap(List::stream).toList());
+    byReader.values().forEach(entries -> addSeries(entries, NONE, usualLength));
+    exposure =
+        series.stream().mapToDouble(each -> each.exposure() * each.skipped()).sum()
+            / series.stream().mapToDouble(BlockVarianceEstimator::skipped).sum();
+    byPartition.forEach((partition, entries) -> addSeries(entries, partition, meanLength(entries)));
+    owners = new int[slots()];
+    for (int number = 0; number < series.size(); number++) {
+      Arrays.fill(owners, get(number).firstSlot(), get(number).endSlot(), number);
+    }
+  }
+
+  private void enter(
+      Partial partial,
+      int place,
+      Map<Long, List<Entry>> byReader,
+      Map<Integer, List<Entry>> byPartition) {
+    int blocks = partial.ranges().stream().mapToInt(SampledRange::block).max().orElse(-1) + 1;
+    readerSlots[place] = noSlots(blocks);
+    Map<Integer, Long> starts = new HashMap<>();
+    for (OffsetSpan span : partial.spans()) {
+      starts.putIfAbsent(span.partition(), span.from());
+    }
+    for (SampledRange range : partial.ranges()) {
+      var block = BlockVarianceEstimator.Block.ofRange(range.read(), range.skipped());
+      int partition = range.partition();
+      int[] ofPartition =
+          partitionSlots.get(place).computeIfAbsent(partition, p -> noSlots(blocks));
+      append(
+          byReader.computeIfAbsent(partial.header().source(), source -> new ArrayList<>()),
+          new Entry(readerSlots[place], range.block(), place, block));
+      append(
+          byPartition.computeIfAbsent(partition, p -> new ArrayList<>()),
+          new Entry(ofPartition, range.block(), starts.getOrDefault(partition, 0L), block));
+    }
+  }
+
+  private static int[] noSlots(int blocks) {
+    int[] slots = new int[blocks];
+    Arrays.fill(slots, NONE);
+    return slots;
+  }
+
+  /** Ranges come in the order of their blocks, so those of one block are together. */
+  private static void append(List<Entry> entries, Entry next) {
+    Entry last = entries.isEmpty() ? null : entries.get(entries.size() - 1);
+    if (last != null && last.slots() == next.slots() && last.number() == next.number()) {
+      entries.set(
+          entries.size() - 1,
+          new Entry(last.slots(), last.number(), last.position(), last.block().plus(next.block())));
+    } else {
+      entries.add(next);
+    }
+  }
+
+  private static double meanLength(List<Entry> entries) {
+    return BlockVarianceEstimator.meanLength(entries.stream().map(Entry::block).toList());
+  }
+
+  private void addSeries(List<Entry> entries, int partition, double usualLength) {
+    entries.sort(Comparator.comparingLong(Entry::position));
+    int firstSlot = slots();
+    for (int i = 0; i < entries.size(); i++) {
+      entries.get(i).slots()[entries.get(i).number()] = firstSlot + i;
+    }
+    if (partition != NONE) {
+      seriesOfPartition.put(partition, series.size());
+    }
+    partitions.add(partition);
+    series.add(
+        new BlockVarianceEstimator(
+            entries.stream().map(Entry::block).toList(), firstSlot, usualLength));
+  }
+
+  int size() {
+    return series.size();
+  }
+
+  BlockVarianceEstimator get(int number) {
+    return series.get(number);
+  }
+
+  int slots() {
+    return series.isEmpty() ? 0 : series.get(series.size() - 1).endSlot();
+  }
+
+  /** The number of the series to which a slot belongs. */
+  int ownerOf(int slot) {
+    return owners[slot];
+  }
+
+  /** The partition of a series, or {@link #NONE} if it is a reader's. */
+  int partitionOf(int number) {
+    return partitions.get(number);
+  }
+
+  /** The number of a partition's series, or {@link #NONE} if it skipped nothing. */
+  int seriesOf(int partition) {
+    return seriesOfPartition.getOrDefault(partition, NONE);
+  }
+
+  /** For each block of a partial, its slot in the series of the reader. */
+  int[] readerSlots(int place) {
+    return readerSlots[place];
+  }
+
+  /** The same in a partition's, or {@link #NONE} for a block without a range of it. May be null. */
+  int[] partitionSlots(int place, int partition) {
+    return partitionSlots.get(place).get(partition);
+  }
+
+  /**
+   * The {@linkplain BlockVarianceEstimator#exposure exposure}, on average over the skipped offsets.
+   */
+  double exposure() {
+    return exposure;
+  }
+}

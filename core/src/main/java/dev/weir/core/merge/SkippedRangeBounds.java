@@ -1,0 +1,262 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.ErrorMargins;
+import dev.weir.core.estimate.PeerOutlierAllowance;
+import dev.weir.core.estimate.RatioEstimator;
+import dev.weir.core.estimate.SkippedSumEstimate;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The bounds of one query's groups in a window that skipped some offsets.
+ *
+ * <p>They differ from other bounds in their phantom: the skipped block that is far dearer than the
+ * estimate takes it to be. A learned phantom is the largest that the group's own blocks, its past
+ * or its {@link PeerOutlierAllowance} suggest. A worst-case one is a whole block of the group's
+ * events at the cap.
+ */
+final class SkippedRangeBounds {
+
+  private static final double NEARLY_ALL = 0.99;
+
+  /** Even if none was seen, this share of the skipped offsets may hold no event. */
+  private static final double UNSEEN_EMPTY_SHARE = 0.0035;
+
+  /** The skipped offsets may be emptier than those read by this many times the most lately seen. */
+  private static final double EMPTY_SHARE_MARGIN = 2;
+
+  /** An average allows for unseen events that are this many times the mean above it. */
+  private static final double LEAST_EXCESS = 2;
+
+  private final boolean learned;
+  private final CompiledJob.Output output;
+
+  /** By measure. */
+  private final boolean[] averages;
+
+  /** The share of what skipped offsets are taken to be worth that aborts may have taken away. */
+  private final double abortedShare;
+
+  /** The offsets in one phantom block, in the worst case. */
+  private final double worstReach;
+
+  // By source.
+  private final double[] mostSkipped;
+  private final double[] unlistedReaches;
+  private final double[] runLengths;
+
+  // By source and group: of a phantom block, and of one large event.
+  private final double[][] reaches;
+  private final double[][] tailReaches;
+
+  SkippedRangeBounds(
+      CompiledJob layout, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
+    learned = layout.job().bounds() == Job.Bounds.LEARNED;
+    this.output = output;
+    averages = new boolean[output.query().measures().size()];
+    for (int measure = 0; measure < averages.length; measure++) {
+      averages[measure] = CompiledJob.isAverage(output.query().measures().get(measure));
+    }
+    abortedShare =
+        UNSEEN_EMPTY_SHARE
+            + EMPTY_SHARE_MARGIN * Math.max(0, history.emptyShare() - sums.emptyShare());
+    worstReach = sums.unopened().reach();
+    List<GroupSums> groups = sums.groups(output);
+    mostSkipped = new double[output.sources().size()];
+    unlistedReaches = new double[mostSkipped.length];
+    runLengths = new double[mostSkipped.length];
+    reaches = new double[mostSkipped.length][groups.size()];
+    tailReaches = new double[mostSkipped.length][groups.size()];
+    for (int source = 0; source < mostSkipped.length; source++) {
+      double cap = layout.cap(output.sources().get(source).channel());
+      mostSkipped[source] = sums.unopened().events() * cap;
+      if (learned) {
+        runLengths[source] = SkippedRangeExtrapolator.runLength(groups, source);
+        TailAllowance tail = new TailAllowance(history, source, output.query().confidence());
+        learnReaches(
+            groups, source, history, new PeerOutlierAllowance(output.query().confidence()));
+        learnTailReaches(groups, source, tail);
+        unlistedReaches[source] = unlistedReach(groups, source, sums.samples().exposure(), tail);
+      } else {
+        unlistedReaches[source] = worstReach * cap;
+        Arrays.fill(reaches[source], worstReach * cap);
+      }
+    }
+  }
+
+  private void learnReaches(
+      List<GroupSums> groups, int source, GroupHistory history, PeerOutlierAllowance peers) {
+    for (GroupSums group : groups) {
+      boolean isNew = history.newGroups().get(group.number());
+      double remembered = history.outlier(group.number(), source);
+      peers.add(group.extrapolation(source), group.estimate(source), isNew, remembered);
+    }
+    for (GroupSums group : groups) {
+      SkippedSumEstimate skipped = group.extrapolation(source);
+      boolean isNew = history.newGroups().get(group.number());
+      double ofPast = skipped.exposure() * history.outlier(group.number(), source);
+      double ofPeers = peers.reach(skipped, group.estimate(source), isNew);
+      reaches[source][group.number()] = Math.max(skipped.reach(), Math.max(ofPast, ofPeers));
+    }
+  }
+
+  /** A group has as many more events as were extrapolated, and perhaps a few that none showed. */
+  private void learnTailReaches(List<GroupSums> groups, int source, TailAllowance tail) {
+    double phantoms = ConfidenceConstants.stated(output.query().confidence()).phantoms();
+    for (GroupSums group : groups) {
+      double unseen = group.skippedEvents(source) + group.extrapolation(source).exposure();
+      if (unseen > 0) {
+        tailReaches[source][group.number()] =
+            tail.of(group, group.events(source), unseen) / phantoms;
+      }
+    }
+  }
+
+  /**
+   * A group without a row may be in the partition that was read least. Its blocks are taken to be
+   * like a run of an average group's events, or like the average group that nearly had no row,
+   * whose worth was in a single block. With no group at all, nothing is known.
+   */
+  private double unlistedReach(
+      List<GroupSums> groups, int source, double meanExposure, TailAllowance tail) {
+    if (groups.isEmpty()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double exposure = meanExposure;
+    double eventWorth = 0;
+    double lone = 0;
+    int loners = 0;
+    for (GroupSums group : groups) {
+      SkippedSumEstimate skipped = group.extrapolation(source);
+      exposure = Math.max(exposure, skipped.exposure());
+      eventWorth += skipped.eventWorth() / groups.size();
+      if (skipped.highestWorth() > NEARLY_ALL * group.estimator(source).scannedEstimate()) {
+        lone += skipped.highestWorth();
+        loners++;
+      }
+    }
+    double run = eventWorth * runLengths[source];
+    double phantoms = ConfidenceConstants.stated(output.query().confidence()).phantoms();
+    return Math.max(
+        exposure * Math.max(run, lone / Math.max(1, loners)), tail.ofAnyGroup(exposure) / phantoms);
+  }
+
+  /** What a total must allow for the groups that were skipped altogether. */
+  double unlisted(int source, ConfidenceConstants confidence) {
+    return confidence.arm(0, unlistedReaches[source]);
+  }
+
+  /** What one phantom block is worth to a group. */
+  double reach(GroupSums group, int source) {
+    return Math.max(reaches[source][group.number()], tailReaches[source][group.number()]);
+  }
+
+  /** The error of the extrapolation, together with that of decoding only some events. */
+  ErrorMargins arms(GroupSums group, int source, ConfidenceConstants confidence) {
+    SkippedSumEstimate skipped = group.extrapolation(source);
+    ErrorMargins ofBlocks = skipped.arms(confidence, reach(group, source));
+    double below =
+        Math.max(ofBlocks.below(), ofEmptyOffsets(skipped, confidence))
+            + (learned ? 0 : skipped.thinAmount());
+    return ofDecoding(group, source, confidence)
+        .plus(new ErrorMargins(skipped.amount(), below, ofBlocks.above()));
+  }
+
+  private static ErrorMargins ofDecoding(
+      GroupSums group, int source, ConfidenceConstants confidence) {
+    return group.estimator(source).arms(confidence, group.scale(source));
+  }
+
+  /**
+   * Skipped offsets are extrapolated as events, but some may be aborted records or markers. If a
+   * group fills every offset that was read, its blocks all agree, and only this is left of its
+   * lower arm. In the worst case whole blocks are empty.
+   */
+  private double ofEmptyOffsets(SkippedSumEstimate skipped, ConfidenceConstants confidence) {
+    double offsets = learned ? skipped.exposure() : worstReach;
+    double ofPhantoms = confidence.arm(0, offsets * skipped.eventWorth());
+    return Math.min(skipped.amount(), Math.max(abortedShare * skipped.amount(), ofPhantoms));
+  }
+
+  Bound bound(GroupSums group, int source, ConfidenceConstants confidence) {
+    Bound bound = possible(arms(group, source, confidence), group, source);
+    return learned ? bound.withStandardError(standardError(group, source, confidence)) : bound;
+  }
+
+  /** It is rounded up, to keep results short. */
+  private static double standardError(GroupSums group, int source, ConfidenceConstants confidence) {
+    ErrorMargins decoded = ofDecoding(group, source, confidence);
+    double ofDecoding = Math.max(decoded.below(), decoded.above()) / confidence.z();
+    double error = Math.sqrt(group.extrapolation(source).variance() + ofDecoding * ofDecoding);
+    return error < 100 ? Math.ceil(8 * error) / 8 : Math.ceil(error);
+  }
+
+  private Bound possible(ErrorMargins arms, GroupSums group, int source) {
+    RatioEstimator estimator = group.estimator(source);
+    return arms.within(estimator.decodedValue(), estimator.most() + mostSkipped[source]);
+  }
+
+  /**
+   * The ratio of two sources, from their arms before those are cut: cut arms cover tiny groups far
+   * too seldom. Empty for a worst case, or if the denominator may be 0.
+   */
+  Optional<Bound> ratio(
+      GroupSums group, int measure, int top, int bottom, ConfidenceConstants confidence) {
+    ErrorMargins ofTop = arms(group, top, confidence);
+    ErrorMargins ofBottom = arms(group, bottom, confidence);
+    Bound numerator = possible(ofTop, group, top);
+    Bound denominator = possible(ofBottom, group, bottom);
+    if (!learned || denominator.low() == 0) {
+      return Optional.empty();
+    }
+    double covariance = confidence.z() * confidence.z() * group.covariance(measure);
+    ErrorMargins arms =
+        averages[measure]
+            ? average(group, measure, top, bottom, confidence)
+            : ofTop.over(ofBottom, covariance, denominator.low());
+    Bound widest = numerator.over(denominator);
+    return Optional.of(arms.within(widest.low(), widest.high()));
+  }
+
+  /**
+   * Unseen events add to both parts of an average, so only their distance from the mean can move
+   * it. A phantom is a run of events at the group's extremes, and it adds to the count as well.
+   */
+  private ErrorMargins average(
+      GroupSums group, int measure, int top, int bottom, ConfidenceConstants confidence) {
+    SkippedSumEstimate sum = group.extrapolation(top);
+    SkippedSumEstimate count = group.extrapolation(bottom);
+    double events = group.estimate(bottom);
+    double mean = group.estimate(top) / events;
+    double variance = sum.varianceAbout(mean, count, group.covariance(measure), confidence);
+    double ofValues = sum.variance() == 0 ? 1 : Math.min(1, Math.sqrt(variance / sum.variance()));
+
+    double run = count.amount() > 0 ? Math.max(runLengths[bottom], count.dispersion()) : 1;
+    double unseen = Math.max(run * count.exposure(), count.exposure() == 0 ? count.reach() : 0);
+    double diluted = unseen * events / (events + confidence.phantoms() * unseen);
+    double excess =
+        Math.max(
+            group.estimator(top).largest() - mean, LEAST_EXCESS * Math.max(mean, sum.eventWorth()));
+    // An outlier of the past or of peers is taken to be a dear event, unless counts had them too.
+    double ofSum = reaches[top][group.number()];
+    boolean isDear = ofSum > sum.reach() && reaches[bottom][group.number()] <= count.reach();
+    double ofBlock = isDear ? ofSum : ofValues * ofSum;
+    double reachAbove =
+        Math.max(Math.max(diluted * excess, ofBlock), tailReaches[top][group.number()]);
+
+    // As with a sum, a few large values skew it.
+    double above = confidence.arm(variance, reachAbove) + Math.max(diluted * excess, ofBlock) / 2;
+    ErrorMargins ofBlocks = new ErrorMargins(0, confidence.arm(variance, diluted * mean), above);
+    ErrorMargins ofCount = ofDecoding(group, bottom, confidence);
+    ErrorMargins all =
+        ofBlocks
+            .plus(ofDecoding(group, top, confidence))
+            .plus(new ErrorMargins(0, mean * ofCount.above(), mean * ofCount.below()));
+    return new ErrorMargins(mean, all.below() / events, all.above() / events);
+  }
+}

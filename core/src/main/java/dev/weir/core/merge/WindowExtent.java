@@ -1,0 +1,48 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+
+/**
+ * What live reading found out about where a window lies in one partition.
+ *
+ * @param from its first offset, or {@link #UNKNOWN_START}
+ * @param to an offset that it is known to reach
+ * @param closed whether it is proven to end there
+ */
+public record WindowExtent(long from, long to, boolean closed) {
+
+  public static final long UNKNOWN_START = -1;
+  public static final WindowExtent UNKNOWN = new WindowExtent(UNKNOWN_START, 0, false);
+
+  /** That of every window before a partition was added. */
+  public static final WindowExtent BEFORE_FIRST_OFFSET = new WindowExtent(0, 0, true);
+
+  public boolean hasStart() {
+    return from != UNKNOWN_START;
+  }
+
+  /** Whether both of its ends are known. */
+  public boolean isBounded() {
+    return hasStart() && closed;
+  }
+
+  /** False if the next window is known to begin elsewhere than where this one ends. */
+  public boolean adjoins(WindowExtent next) {
+    return next.from == UNKNOWN_START || (closed ? next.from == to : next.from >= to);
+  }
+
+  /** What two mergers know of the same window between them. */
+  public WindowExtent with(WindowExtent other) {
+    return new WindowExtent(
+        Math.max(from, other.from), Math.max(to, other.to), closed || other.closed);
+  }
+
+  public void write(WireWriter out) {
+    out.number(from + 1).number(to).flag(closed);
+  }
+
+  public static WindowExtent read(WireReader in) {
+    return new WindowExtent(in.number() - 1, in.number(), in.flag());
+  }
+}

@@ -1,0 +1,353 @@
+package dev.weir.core.read;
+
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.EventBatch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Cursors that are read at one {@link LoadShedder} and reported together, in one partial for each
+ * window. So a close costs readers times groups, however many partitions there are.
+ *
+ * <p>A partial is sent when the last cursor closes its window, at a fixed time after the close
+ * whatever it holds, and every few seconds in between. Each one is also a checkpoint, so more of
+ * them leave less to read again after a crash.
+ */
+public final class CursorGroup {
+
+  /**
+   * What to fetch for a cursor.
+   *
+   * @param offsets about how many are wanted
+   * @param lastEpoch the leader epoch of the record before the first, if it is known
+   */
+  public record Fetch(long offset, long offsets, int lastEpoch, boolean isInArc) {}
+
+  /** A cursor that has heard nothing for this long waits for a broker. */
+  static final long SILENT_MS = 500;
+
+  private static final long SHORTEST_PERIOD_MS = 1000;
+
+  /** Mergers wait for a late window only while they hear of it this often. */
+  private static final long LONGEST_PERIOD_MS = 4000;
+
+  /** A merger holds a window's partials until its close. */
+  private static final int MOST_PER_WINDOW = 60;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final DeadlineSchedule schedule;
+  private final ScannerPool scanners;
+  private final LoadShedder pace;
+  private final boolean maySkip;
+  private final List<PartitionCursor> cursors = new ArrayList<>();
+  private final Set<PartitionCursor> members = new HashSet<>();
+  private final List<Runnable> awaitingDrain = new ArrayList<>();
+  private final OpenPartials partials;
+  private final long periodMs;
+
+  private List<PartitionCursor> ready = List.of();
+  private long tickedMs;
+  private long sentMs;
+  private long deliveredMs;
+
+  /** Since when it has been waiting for open arcs to end, so as to send. */
+  private long drainingSinceMs = NEVER;
+
+  /**
+   * Starts with no cursors.
+   *
+   * @param maySkip false if it must read and decode everything, however late that makes it
+   */
+  CursorGroup(
+      DeadlineSchedule schedule,
+      ScannerPool scanners,
+      LoadShedder pace,
+      boolean maySkip,
+      LongSupplier ids,
+      OpenPartials.Sink sink) {
+    this.schedule = schedule;
+    this.scanners = scanners;
+    this.pace = pace;
+    this.maySkip = maySkip;
+    partials = new OpenPartials(scanners, cursors, ids, sink);
+    periodMs = Math.max(SHORTEST_PERIOD_MS, schedule.windowLengthMs() / MOST_PER_WINDOW);
+  }
+
+  void add(PartitionCursor cursor) {
+    cursor.reportTo(partials);
+    cursors.add(cursor);
+    members.add(cursor);
+  }
+
+  /** Sends all that has been read if any cursor is to go, and gives those that went. */
+  List<PartitionCursor> remove(Predicate<PartitionCursor> goes) {
+    List<PartitionCursor> going = cursors.stream().filter(goes).toList();
+    if (going.stream().anyMatch(cursor -> !cursor.isSpent())) {
+      partials.sendAll();
+    }
+    going.forEach(members::remove);
+    cursors.retainAll(members);
+    return going;
+  }
+
+  List<PartitionCursor> cursors() {
+    return Collections.unmodifiableList(cursors);
+  }
+
+  /** Whether an answer from the log that was asked for this cursor is still of use. */
+  public boolean owns(PartitionCursor cursor) {
+    return members.contains(cursor);
+  }
+
+  /** The cursors to fetch for, as {@link Reader#schedule} last chose them. */
+  public List<PartitionCursor> ready() {
+    return ready;
+  }
+
+  /**
+   * Chooses the cursors to fetch for. Newer windows wait while an older one has a backlog, and a
+   * partition has one cursor at a time.
+   */
+  void choose(Predicate<PartitionCursor> mayRead, double longestRoundMs, long nowMs) {
+    Set<Integer> partitions = new HashSet<>();
+    List<PartitionCursor> chosen = new ArrayList<>();
+    long oldestMs = Long.MAX_VALUE;
+    for (PartitionCursor cursor : cursors) {
+      if (!cursor.isDone()
+          && partitions.add(cursor.partition())
+          && !cursor.isParked(nowMs)
+          && mayRead.test(cursor)) {
+        chosen.add(cursor);
+        if (cursor.backlog() > 0 && !isSilent(cursor, nowMs)) {
+          oldestMs = Math.min(oldestMs, cursor.windowMs());
+        }
+      }
+    }
+    long newestMs = oldestMs;
+    chosen.removeIf(cursor -> cursor.windowMs() > newestMs);
+    if (chosen.size() < ready.size()) {
+      ready.stream().filter(cursor -> !chosen.contains(cursor)).forEach(pace::holdBack);
+    }
+    ready = chosen;
+    if (!ready.isEmpty()) {
+      pace.share(ready, scanners.allocation.areKeysHashed(), longestRoundMs, nowMs);
+    }
+  }
+
+  private static boolean isSilent(PartitionCursor cursor, long nowMs) {
+    return nowMs - cursor.arrivals.heardMs() > SILENT_MS;
+  }
+
+  double eventsPerSecond() {
+    return cursors.stream().mapToDouble(PartitionCursor::eventsPerSecond).sum();
+  }
+
+  public boolean decodesAll() {
+    return pace.decodesAll();
+  }
+
+  boolean isSkipping(long nowMs) {
+    return pace.isSkipping(nowMs);
+  }
+
+  /** How long a round of fetches should take now. */
+  public double roundMs() {
+    return pace.roundMs();
+  }
+
+  /** How many offsets a cursor gets in one round. */
+  public long quota(PartitionCursor cursor) {
+    return (long) pace.quota(cursor);
+  }
+
+  /** Whether a cursor may have to skip, for which it must know where its window ends so far. */
+  public boolean isBehind(PartitionCursor cursor, long nowMs) {
+    return maySkip && cursor.isLocated() && pace.isBehind(cursor, nowMs);
+  }
+
+  /**
+   * Says what to fetch for a cursor now, if anything.
+   *
+   * @param ahead the last batch that has been fetched for it and not yet scanned, or null
+   * @param fit the share of its quota that its connection can carry in a round
+   */
+  public Optional<Fetch> next(PartitionCursor cursor, EventBatch ahead, double fit, long nowMs) {
+    if (cursor.arc() == null) {
+      LoadShedder.Turn turn = maySkip ? pace.plan(cursor, fit, nowMs) : null;
+      if (turn == null || !turn.skips()) {
+        long offsets = turn == null ? quota(cursor) : turn.length();
+        return ahead != null && (offsets == 1 || pace.isSkipping(nowMs))
+            ? Optional.empty()
+            : Optional.of(stream(cursor, ahead, offsets, nowMs));
+      } else if (ahead == null && drainingSinceMs == NEVER) {
+        cursor.beginArc(turn.range(), turn.length());
+      }
+    }
+    CircularSample arc = cursor.arc();
+    if (arc == null || ahead != null || (drainingSinceMs != NEVER && arc.read() == 0)) {
+      return Optional.empty();
+    }
+    pace.beginTurn(cursor, nowMs);
+    return Optional.of(
+        new Fetch(arc.next(), arc.pieceEnd() - arc.next(), EventBatch.UNKNOWN_EPOCH, true));
+  }
+
+  private Fetch stream(PartitionCursor cursor, EventBatch ahead, long offsets, long nowMs) {
+    pace.beginTurn(cursor, nowMs);
+    return ahead == null
+        ? new Fetch(cursor.position(), offsets, cursor.lastEpoch(), false)
+        : new Fetch(ahead.nextOffset(), offsets, ahead.leaderEpoch(), false);
+  }
+
+  /** Whether a cursor's next batch is the one at an offset, in an arc or not. */
+  public boolean awaits(PartitionCursor cursor, long offset, boolean isInArc) {
+    CircularSample arc = cursor.arc();
+    return owns(cursor)
+        && isInArc == (arc != null)
+        && offset == (isInArc ? arc.next() : cursor.position());
+  }
+
+  /**
+   * Reads the batch that a cursor {@link #awaits}.
+   *
+   * @return false if the batches after it are of no use
+   */
+  public boolean take(PartitionCursor cursor, EventBatch batch, long nowMs) {
+    deliveredMs = nowMs;
+    cursor.arrivals.sawBlock(batch);
+    if (cursor.arc() != null) {
+      return cursor.takeInArc(batch, decodesAll(), nowMs);
+    } else if (waitsAtClose(cursor, batch, nowMs)) {
+      cursor.closeBefore(batch, nowMs);
+      return false;
+    }
+    boolean taken =
+        cursor.take(
+            BatchSlice.of(batch, cursor.position(), batch.nextOffset()), decodesAll(), nowMs);
+    if (partials.areTooMany()) {
+      partials.sendAll();
+    }
+    return taken;
+  }
+
+  /**
+   * Whether a batch is only to close its cursor's window, and be fetched again. A window's start is
+   * its dearest part, so a busy reader does not begin one before it has sent the last.
+   */
+  private boolean waitsAtClose(PartitionCursor cursor, EventBatch batch, long nowMs) {
+    return batch.timestampMs() >= cursor.windowEndMs()
+        && !decodesAll()
+        && batch.isSound()
+        && batch.baseOffset() == cursor.position()
+        && nowMs < schedule.cutoffMs(cursor.windowMs());
+  }
+
+  /** When a batch was last read. */
+  long deliveredMs() {
+    return deliveredMs;
+  }
+
+  /** Sends the windows that have closed, and whatever else has been waiting for arcs to end. */
+  public void sendDue(long nowMs) {
+    partials.sendClosed();
+    if (isDrained(nowMs) || partials.areTooMany()) {
+      partials.sendAll();
+      sentMs = nowMs;
+      drainingSinceMs = NEVER;
+      runAwaitingDrain();
+    }
+  }
+
+  /** It waits two rounds for arcs to end, and five for one that has barely begun. */
+  private boolean isDrained(long nowMs) {
+    if (drainingSinceMs == NEVER) {
+      return false;
+    }
+    long rounds = (nowMs - drainingSinceMs) / schedule.roundMs();
+    return rounds >= 5
+        || cursors.stream()
+            .map(PartitionCursor::arc)
+            .noneMatch(arc -> arc != null && (rounds < 2 ? arc.read() > 0 : arc.isBarelyBegun()));
+  }
+
+  /** Runs something once the open arcs have ended. One that is cut short is a thin sample. */
+  void whenDrained(Runnable action) {
+    awaitingDrain.add(action);
+    drainingSinceMs = Math.min(drainingSinceMs, tickedMs);
+  }
+
+  void runAwaitingDrain() {
+    while (!awaitingDrain.isEmpty()) {
+      awaitingDrain.remove(0).run();
+    }
+  }
+
+  /** Sends all that has been read. */
+  void sendAll() {
+    partials.sendAll();
+  }
+
+  void tick(long nowMs) {
+    if (maySkip && !ready.isEmpty()) {
+      pace.chooseDecoding(ready, eventsPerSecond() / 1e3, nowMs);
+    }
+    if (tickedMs == 0) {
+      tickedMs = sentMs = nowMs;
+    }
+    for (PartitionCursor cursor : cursors) {
+      long sendByMs = schedule.sendByMs(cursor.windowMs());
+      if (tickedMs < sendByMs && sendByMs <= nowMs && !cursor.isDone()) {
+        partials.sendBefore(cursor.windowEndMs());
+        break;
+      }
+    }
+    if (drainingSinceMs == NEVER && isCheckpointDue(nowMs)) {
+      drainingSinceMs = nowMs;
+      remindIfStuck(ready, nowMs);
+    }
+    tickedMs = nowMs;
+    sendDue(nowMs);
+  }
+
+  /**
+   * Periods are whole seconds, so that reader threads send together and share requests. A leader
+   * that has fallen silent may come back without some of what was read, and only a partial can tell
+   * a later recount that the window had reached so far.
+   */
+  private boolean isCheckpointDue(long nowMs) {
+    boolean isPeriodOver = nowMs / periodMs != tickedMs / periodMs;
+    boolean isOld =
+        Math.abs(nowMs - sentMs) >= Math.max(periodMs, LONGEST_PERIOD_MS) - Reader.TICK_MS;
+    long windowMs = ready.stream().mapToLong(PartitionCursor::windowMs).min().orElse(0);
+    boolean isAboutToSend = isClosing(nowMs) && nowMs < schedule.sendByMs(windowMs);
+    // Reservoirs are sized anew only in a new partial.
+    boolean resizes = !decodesAll() && scanners.sizedWithoutPlan;
+    return (isPeriodOver && !isAboutToSend && (isOld || resizes || partials.isAnyWorthSending()))
+        || (nowMs - sentMs > schedule.roundMs() && partials.isAnyFull())
+        || ready.stream()
+            .anyMatch(c -> c.hasUnreportedOffsets() && isSilent(c, nowMs - Reader.TICK_MS));
+  }
+
+  private boolean isClosing(long nowMs) {
+    return ready.stream().anyMatch(cursor -> cursor.windowEndMs() <= nowMs + Reader.TICK_MS);
+  }
+
+  /** A reader that never sheds may wait for an open transaction, and mergers must wait with it. */
+  private void remindIfStuck(Collection<PartitionCursor> waiting, long nowMs) {
+    for (PartitionCursor cursor : waiting) {
+      boolean isStuck = cursor.isLocated() && cursor.backlog() == 0 && !isSilent(cursor, nowMs);
+      if (!maySkip && isStuck && nowMs >= schedule.sendByMs(cursor.windowMs())) {
+        cursor.remind();
+      }
+    }
+  }
+}

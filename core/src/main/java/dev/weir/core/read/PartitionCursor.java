@@ -1,0 +1,448 @@
+package dev.weir.core.read;
+
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
+
+/**
+ * A place in one partition, and the window that it is in. It does no I/O: the host asks the log
+ * what the cursor needs to know, and reports back.
+ *
+ * <p>A cursor moves in two ways. It takes the batch at its position, or it passes a whole range of
+ * offsets by reading an {@link CircularSample} of them. A window closes only on proof: a record
+ * that a broker stamped at or after its end, or {@link #provenEnd}.
+ */
+public final class PartitionCursor {
+
+  /** What a search by time found: the offsets before {@code until} are in no later window. */
+  private record Searched(long windowMs, long until, boolean isWindowEnd, boolean isProof) {
+    static final Searched NOTHING = new Searched(-1, 0, false, false);
+  }
+
+  /** A wild timestamp closes windows no faster than the clock does, beyond this. */
+  private static final long MOST_AHEAD_MS = 60_000;
+
+  final PartitionArrivals arrivals = new PartitionArrivals();
+  final LoadShedder.History pace = new LoadShedder.History();
+
+  private final int partition;
+  private final long windowLengthMs;
+  private OpenPartials partials;
+
+  private long windowMs;
+  private long untilMs = Long.MAX_VALUE;
+  private long position;
+  private CircularSample arc;
+  private Checkpoint reported;
+
+  // Which log the position is in, and the epoch of its present leader.
+  private String topicId;
+  private int lastEpoch;
+  private int leaderEpoch = EventBatch.UNKNOWN_EPOCH;
+
+  /** Whether the present leader has confirmed that its log leads up to the position. */
+  private boolean isConfirmed;
+
+  // The span in hand.
+  private long from;
+  private int epochBeforeFrom;
+  private boolean opens;
+  private boolean lossy;
+
+  /** Windows that start at or before this may have lost events that nobody counted. */
+  private long blindUntilMs = -1;
+
+  /** Where the log was last cut back to. Blocks before that say nothing of when the loss ended. */
+  private long cutAt;
+
+  /** Whether the last window was closed at this one's start, so no older batch should follow. */
+  private boolean startWasProven;
+
+  private long readToMs;
+  private Searched searched = Searched.NOTHING;
+  private long parkedUntilMs;
+
+  PartitionCursor(int partition, long windowLengthMs, Checkpoint at) {
+    this.partition = partition;
+    this.windowLengthMs = windowLengthMs;
+    startAt(at);
+  }
+
+  /** Says where its events and spans go from now on. Its span in hand must be empty. */
+  void reportTo(OpenPartials newPartials) {
+    partials = newPartials;
+  }
+
+  /** Ends the span in hand, and carries on elsewhere. */
+  void moveTo(Checkpoint at) {
+    endSpan();
+    startAt(at);
+  }
+
+  private void startAt(Checkpoint at) {
+    windowMs = at.windowMs();
+    position = at.offset();
+    topicId = at.topicId();
+    lastEpoch = at.lastEpoch();
+    startWasProven = isLocated() && at.opens();
+    isConfirmed = false;
+    searched = Searched.NOTHING;
+    arc = null;
+    reported = at;
+    beginSpan(at.opens());
+  }
+
+  public int partition() {
+    return partition;
+  }
+
+  public long windowMs() {
+    return windowMs;
+  }
+
+  public long windowEndMs() {
+    return windowMs + windowLengthMs;
+  }
+
+  /** The first offset that it has not passed, once it is located. */
+  public long position() {
+    return position;
+  }
+
+  /** The topic that its position is in; empty until it {@link #follows} one. */
+  public String topicId() {
+    return topicId;
+  }
+
+  /** The leader epoch of the record before its position, or {@link EventBatch#UNKNOWN_EPOCH}. */
+  public int lastEpoch() {
+    return lastEpoch;
+  }
+
+  /** The timestamp of the last batch that it read. */
+  public long readToMs() {
+    return readToMs;
+  }
+
+  public boolean isLocated() {
+    return position != Checkpoint.UNLOCATED;
+  }
+
+  /** The offsets that were visible when it last heard from the log, and are not passed. */
+  public long backlog() {
+    return isLocated() ? Math.max(0, arrivals.visibleEnd() - position) : 0;
+  }
+
+  public double eventsPerSecond() {
+    return arrivals.eventsPerSecond();
+  }
+
+  /** Notes how far the log could be read at a time. */
+  public void sawEnd(long offset, long timeMs) {
+    arrivals.sawEnd(offset, timeMs);
+  }
+
+  /**
+   * Tells it which topic has the input's name now. Call it before asking the log anything.
+   *
+   * @return false if that is a new topic, in which its offsets mean nothing; it then starts again
+   */
+  public boolean follows(String currentTopicId, int currentLeaderEpoch, long nowMs) {
+    boolean same = topicId.isEmpty() || topicId.equals(currentTopicId);
+    if (!same) {
+      truncated(0, nowMs);
+    }
+    if (currentLeaderEpoch != leaderEpoch) {
+      searched = Searched.NOTHING; // A new leader may not have all that the last one had.
+      isConfirmed = false;
+      endArc();
+    }
+    topicId = currentTopicId;
+    leaderEpoch = currentLeaderEpoch;
+    return same;
+  }
+
+  /**
+   * Gives an unlocated cursor its place.
+   *
+   * @param offset the first stamped at or after the window's start, or any earlier one
+   * @param logStart the first offset that the log still holds
+   */
+  public void located(long offset, long logStart, long nowMs) {
+    position = Math.max(offset, logStart);
+    if (logStart > 0 && offset <= logStart) {
+      blindUntilMs = nowMs; // What came just before is gone, and may have been in this window.
+    }
+    beginSpan(true);
+  }
+
+  /**
+   * Reads the batch at its position.
+   *
+   * @return false if it was not taken, and neither will any after it be
+   */
+  boolean take(EventBatch batch, boolean decodesAll, long nowMs) {
+    isConfirmed = true;
+    if (batch.baseOffset() > position || !batch.isSound()) {
+      // Compaction has left a gap, or no broker has said when these events came.
+      goBlind(nowMs);
+    }
+    if (batch.isSound() ? !closeBefore(batch, nowMs) : isDone()) {
+      return false;
+    }
+    boolean beforeWindow = isAtStart() && (!batch.isSound() || batch.timestampMs() < windowMs);
+    position = batch.nextOffset();
+    lastEpoch = batch.leaderEpoch();
+    if (beforeWindow) {
+      if (startWasProven && batch.isSound()) {
+        partials.straggled(batch.events());
+      }
+      beginSpan(true);
+    } else if (batch.isSound()) {
+      readToMs = batch.timestampMs();
+      partials.read(this, batch, decodesAll);
+    }
+    return true;
+  }
+
+  private void goBlind(long nowMs) {
+    blindUntilMs = Math.max(nowMs, windowMs);
+    lossy |= !isAtStart();
+  }
+
+  /**
+   * Closes the windows that end before a sound batch at its position.
+   *
+   * @return false if the batch is not to be taken
+   */
+  boolean closeBefore(EventBatch batch, long nowMs) {
+    if (batch.nextOffset() > cutAt) {
+      blindUntilMs = Math.min(blindUntilMs, batch.timestampMs());
+    }
+    while (batch.timestampMs() >= windowEndMs() && !isDone()) {
+      if (windowMs > nowMs + MOST_AHEAD_MS) {
+        parkedUntilMs = nowMs + windowLengthMs;
+        return false;
+      }
+      close();
+    }
+    return !isDone();
+  }
+
+  /**
+   * Takes the leader's word on where a window ends, by which offsets can be passed unseen.
+   *
+   * @param until the first offset stamped at or after the end, or the visible end if there is none
+   * @param isProof whether the record that was found may close the window without being fetched
+   */
+  public void searched(long ofWindowMs, long until, long visibleEnd, boolean isProof) {
+    searched = new Searched(ofWindowMs, until, until < visibleEnd, isProof);
+  }
+
+  /** Whether it has learned where its window ends. */
+  public boolean knowsWindowEnd() {
+    return searched.windowMs() == windowMs && searched.isWindowEnd();
+  }
+
+  /**
+   * How many offsets from its position are known to be in the window. None is before it has seen
+   * the window's first batch, or while the leader's log may differ from the one that it has read.
+   */
+  long passable() {
+    boolean isSameLog = isConfirmed || (lastEpoch == leaderEpoch && lastEpoch >= 0);
+    return searched.windowMs() == windowMs && isLocated() && !isAtStart() && isSameLog
+        ? Math.max(0, searched.until() - position)
+        : 0;
+  }
+
+  /** About how many offsets of its window it has yet to pass, whether or not they have come. */
+  double leftOfWindow() {
+    long heardMs = arrivals.heardMs();
+    if (knowsWindowEnd() && position <= searched.until()) {
+      return (double) (searched.until() - position);
+    } else if (heardMs > windowEndMs()) {
+      long fromMs = Math.max(windowMs, Math.min(readToMs, windowEndMs() - 1));
+      return (double) backlog() * (double) (windowEndMs() - fromMs) / (double) (heardMs - fromMs);
+    }
+    double toComeMs = (double) Math.min(windowLengthMs, windowEndMs() - heardMs);
+    return (double) backlog() + eventsPerSecond() * toComeMs / 1e3;
+  }
+
+  /** Starts to pass a range of {@link #passable} offsets, of which it will read {@code length}. */
+  void beginArc(long range, long length) {
+    arc =
+        new CircularSample(
+            position, position + range, length, partials.rankOf(partition, position));
+  }
+
+  /** The arc that it is reading, or null. */
+  CircularSample arc() {
+    return arc;
+  }
+
+  /**
+   * Reads what a batch has of the arc's present piece.
+   *
+   * @return whether that piece goes on after the batch
+   */
+  boolean takeInArc(EventBatch batch, boolean decodesAll, long nowMs) {
+    long pieceEnd = arc.pieceEnd();
+    if (batch.baseOffset() > arc.next() || !batch.isSound()) {
+      goBlind(nowMs);
+    }
+    EventBatch part = BatchSlice.of(batch, arc.next(), pieceEnd);
+    if (batch.isSound()) {
+      readToMs = Math.max(readToMs, batch.timestampMs());
+      partials.readInRange(this, part, decodesAll);
+    }
+    if (batch.leaderEpoch() == leaderEpoch) {
+      lastEpoch = leaderEpoch; // Then so is the epoch of every later record in the range.
+    }
+    arc.readTo(Math.min(pieceEnd, part.nextOffset()));
+    if (arc.isComplete()) {
+      endArc();
+    }
+    return batch.nextOffset() < pieceEnd;
+  }
+
+  /** Passes the arc's range with as much as has been read, or forgets the arc if nothing has. */
+  public void endArc() {
+    CircularSample ended = arc;
+    arc = null;
+    if (ended == null || ended.read() == 0) {
+      return;
+    }
+    partials.endRange(this, ended);
+    position = ended.rangeTo();
+    lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : EventBatch.UNKNOWN_EPOCH;
+    if (knowsWindowEnd() && searched.isProof() && position == searched.until()) {
+      close();
+    }
+  }
+
+  /**
+   * Closes windows without a batch, on the leader's word that nothing from {@code offset} on is
+   * stamped before {@code clockMs}. For an idle log that is its end, if the leader's clock had
+   * passed that time before it said so, and it was the leader all along.
+   */
+  public void provenEnd(long offset, long clockMs) {
+    while (position == offset && arc == null && windowEndMs() <= clockMs && !isDone()) {
+      close();
+    }
+  }
+
+  /** Passes offsets that cannot be read: deleted by retention, or corrupt. */
+  public void lost(long resumeAt, long nowMs) {
+    goBlind(nowMs);
+    endArc();
+    boolean atStart = isAtStart();
+    position = Math.max(position, resumeAt);
+    lastEpoch = EventBatch.UNKNOWN_EPOCH;
+    if (atStart) {
+      beginSpan(true);
+    }
+  }
+
+  /**
+   * Withdraws the window's partials, because the log no longer holds all that went into them.
+   *
+   * @param keptTo where the log was cut back to
+   */
+  public void truncated(long keptTo, long nowMs) {
+    searched = Searched.NOTHING;
+    blindUntilMs = nowMs;
+    partials.sendAll();
+    cutAt = keptTo;
+    arrivals.forgetEnd();
+    startAt(Checkpoint.startOf(windowMs));
+    partials.add(windowMs, new OffsetSpan(partition, 0, 0, true, true, true));
+    partials.sendAll();
+  }
+
+  private void close() {
+    partials.add(windowMs, span(true));
+    windowMs += windowLengthMs;
+    startWasProven = true;
+    beginSpan(true);
+  }
+
+  /** Hands the span in hand to its window's partial, if it has anything to say. */
+  void endSpan() {
+    if (arc != null && arc.read() > 0) {
+      endArc();
+    }
+    if (isLocated() && !isDone() && (position > from || isBlind())) {
+      partials.add(windowMs, span(false));
+      beginSpan(isAtStart());
+    }
+  }
+
+  /** Tells mergers that the window is still being read, when there is nothing else to tell. */
+  void remind() {
+    partials.add(windowMs, span(false));
+    beginSpan(isAtStart());
+  }
+
+  private OffsetSpan span(boolean closes) {
+    return new OffsetSpan(partition, from, position, opens, closes, isBlind());
+  }
+
+  private void beginSpan(boolean opensWindow) {
+    from = position;
+    epochBeforeFrom = lastEpoch;
+    opens = opensWindow;
+    lossy = false;
+  }
+
+  /** Whether it has seen a sign that the log has lost some of its window. */
+  boolean isBlind() {
+    return lossy || windowMs <= blindUntilMs;
+  }
+
+  /** Whether it has yet to meet a batch of its window. */
+  boolean isAtStart() {
+    return opens && from == position;
+  }
+
+  boolean hasUnreportedOffsets() {
+    return position > from;
+  }
+
+  /**
+   * Notes that everything before the span in hand has been sent. A successor must find a loss, or
+   * the window's start, for itself.
+   */
+  void markReported() {
+    reported =
+        windowMs <= blindUntilMs || (isAtStart() && !startWasProven)
+            ? Checkpoint.startOf(windowMs)
+            : new Checkpoint(windowMs, from, opens, windowMs, topicId, epochBeforeFrom);
+  }
+
+  /** Where a successor would start, once all that has been sent is saved. */
+  Checkpoint reported() {
+    return reported;
+  }
+
+  /** Makes it stop at the start of a window. */
+  void stopAt(long windowStartMs) {
+    untilMs = windowStartMs;
+  }
+
+  long stopsAtMs() {
+    return untilMs;
+  }
+
+  boolean isDone() {
+    return windowMs >= untilMs;
+  }
+
+  /** Whether it is done, and has nothing left to send. */
+  boolean isSpent() {
+    return reported.windowMs() >= untilMs;
+  }
+
+  boolean isParked(long nowMs) {
+    return nowMs < parkedUntilMs;
+  }
+}

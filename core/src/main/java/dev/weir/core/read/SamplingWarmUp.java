@@ -1,0 +1,59 @@
+package dev.weir.core.read;
+
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.Partial;
+import java.util.List;
+
+/**
+ * Runs a few of a new reader's batches through sampling and skipping, and throws the result away.
+ * The JIT compiler leaves out branches that were never taken, so without this the first overload
+ * would begin by discarding the compiled scan, just when there is no CPU to compile it again.
+ */
+final class SamplingWarmUp {
+
+  private static final int EVENTS = 400_000;
+  private static final int ONE_EVENT_IN = 16;
+  private static final int EVENTS_IN_A_PARTIAL = 20_000;
+  private static final int ROOM = 1024;
+
+  /** Small, so that events are soon shed. */
+  private static final float CAPACITY = 2;
+
+  private BatchScanner scanner;
+  private long seen;
+  private long rehearsed;
+
+  SamplingWarmUp(BatchScanner.Setup real) {
+    BatchScanner.Rejects ignored = (partition, offset, reason) -> {};
+    scanner =
+        new BatchScanner(new BatchScanner.Setup(real.layout(), real.decoder(), 0, 1, ignored));
+    begin();
+  }
+
+  private void begin() {
+    scanner.begin(
+        rehearsed,
+        ROOM,
+        (reservoir, stratum, shard, channel, keyed) ->
+            reservoir.resize(CAPACITY, Float.POSITIVE_INFINITY));
+  }
+
+  /** Is shown every batch that is read in full. */
+  void offer(EventBatch batch) {
+    seen += batch.events();
+    if (scanner == null || seen < ONE_EVENT_IN * (rehearsed + batch.events())) {
+      return;
+    }
+    rehearsed += batch.events();
+    long offsets = batch.nextOffset() - batch.baseOffset();
+    scanner.readInRange(0, batch, false);
+    scanner.endRange(0, batch.baseOffset(), offsets, offsets);
+    scanner.endBlock();
+    if (scanner.eventsRead() > EVENTS_IN_A_PARTIAL) {
+      scanner.finish(new Partial.Header(0, 0, 0, List.of()));
+      begin();
+    }
+    scanner = rehearsed < EVENTS ? scanner : null;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.core.read;
+
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.PpsReservoir;
+import dev.weir.core.sample.SampleAllocation;
+import dev.weir.core.sample.SamplingStage;
+import java.util.ArrayDeque;
+
+/** Lends scanners to a reader's open windows, and counts what they all read. */
+final class ScannerPool implements SampleAllocation {
+
+  /** Two windows are open at a close. A scanner that is used again still has its strata's names. */
+  private static final int MOST_SPARE = 2;
+
+  /** A reservoir decodes about so many times its capacity in a window. */
+  private static final double DECODES_PER_CAPACITY = 4;
+
+  /** With no plan at all, a reservoir is sized as if no other reader had any of its stratum. */
+  private static final double LEAST_OF_A_GUESS = 0.1;
+
+  final ThroughputEstimator throughput = new ThroughputEstimator();
+
+  final SamplingWarmUp rehearsal;
+
+  private final BatchScanner.Setup setup;
+  private final ArrayDeque<BatchScanner> spare = new ArrayDeque<>();
+
+  SampleAllocation allocation;
+  int room = 1 << 16;
+
+  /** How many decodes a window has time for, and about how many strata share them. */
+  double spareDecodes = Double.POSITIVE_INFINITY;
+
+  int strata;
+
+  /** About the share of the input that it reads. Rows need be no finer than their sample. */
+  double keptShare = 1;
+
+  /** Whether the latest partial has reservoirs that may be far too large. */
+  boolean sizedWithoutPlan;
+
+  // Running totals of events.
+  long read;
+  long skipped;
+  long decoded;
+  long stragglers;
+
+  ScannerPool(BatchScanner.Setup setup) {
+    this.setup = setup;
+    rehearsal = new SamplingWarmUp(setup);
+    allocation = new SamplePlans(setup.layout(), setup.shards());
+  }
+
+  BatchScanner borrow(long windowMs) {
+    BatchScanner scanner = spare.isEmpty() ? new BatchScanner(setup) : spare.pop();
+    begin(scanner, windowMs);
+    throughput.expectRefill();
+    return scanner;
+  }
+
+  void begin(BatchScanner scanner, long windowMs) {
+    sizedWithoutPlan = false;
+    scanner.begin(windowMs, room, this);
+  }
+
+  /** Follows the latest plan. Until there is one, it decodes no more than it has time for. */
+  @Override
+  public void size(PpsReservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
+    allocation.size(reservoir, stratum, shard, channel, keyed);
+    if (!allocation.hasPlan(shard)) {
+      sizedWithoutPlan = true;
+      double guess = reservoir.capacity();
+      double affordable = spareDecodes / (DECODES_PER_CAPACITY * Math.max(1, strata));
+      reservoir.resize(
+          (float) Math.max(LEAST_OF_A_GUESS * guess, Math.min(guess, affordable)),
+          reservoir.meanSize());
+    }
+  }
+
+  @Override
+  public double rowShare() {
+    return keptShare;
+  }
+
+  void giveBack(BatchScanner scanner) {
+    spare.push(scanner);
+    if (spare.size() > MOST_SPARE) {
+      spare.removeLast();
+    }
+  }
+
+  /** The seeded random number that places the arc of the range which starts at an offset. */
+  double rankOf(int partition, long offset) {
+    return SamplingStage.rank(SamplingStage.INTAKE.stream(setup.seed(), partition), offset);
+  }
+}

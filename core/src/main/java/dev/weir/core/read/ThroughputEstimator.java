@@ -1,0 +1,152 @@
+package dev.weir.core.read;
+
+import dev.weir.core.control.ExponentialDecay;
+
+/**
+ * How many events a reader gets through in a millisecond of work, by the clock. So it allows for
+ * fetching, cold code, the collector, a quota and a busy neighbour without telling them apart.
+ *
+ * <p>The one cause that it does tell apart is decoding. A reader that samples decodes nearly every
+ * event while its reservoirs fill, at the start of each window, and few after that. So work is
+ * counted in scans, and a regression of time on the share decoded says how many a decode is worth.
+ */
+final class ThroughputEstimator {
+
+  private static final double HALF_LIFE_MS = 500;
+  private static final double SHORT_HALF_LIFE_MS = 150;
+  private static final double LONG_HALF_LIFE_MS = 10_000;
+
+  /** A longer tick was a pause, which says nothing of the speed after it. */
+  private static final double LONGEST_TICK_MS = 3 * Reader.TICK_MS;
+
+  /** What a decode is taken to be worth, until the share decoded has had about this variance. */
+  private static final double USUAL_DECODE_SCANS = 1.5;
+
+  private static final double TELLING_VARIANCE = 0.01;
+
+  /** A weighted mean that forgets. */
+  private static final class Mean {
+    private final double halfLifeMs;
+    private double weight;
+    double value;
+
+    Mean(double guess, double halfLifeMs) {
+      this.halfLifeMs = halfLifeMs;
+      value = guess;
+    }
+
+    void add(double seen, double itsWeight, double elapsedMs) {
+      weight = weight * ExponentialDecay.kept(elapsedMs, halfLifeMs) + itsWeight;
+      value += (seen - value) * itsWeight / weight;
+    }
+  }
+
+  /** It starts from a slow guess. */
+  private final Mean recentEventMs = new Mean(0.005, HALF_LIFE_MS);
+
+  private final Mean recentlyDecoded = new Mean(1, HALF_LIFE_MS);
+
+  // The share decoded while sampling.
+  private final Mean decodedNow = new Mean(0.5, SHORT_HALF_LIFE_MS);
+  private final Mean decodedUsually = new Mean(1, LONG_HALF_LIFE_MS);
+
+  // The regression: x is the share decoded in a tick, and y the time that an event took.
+  private final Mean x = new Mean(0, LONG_HALF_LIFE_MS);
+  private final Mean y = new Mean(0, LONG_HALF_LIFE_MS);
+  private final Mean xx = new Mean(0, LONG_HALF_LIFE_MS);
+  private final Mean xy = new Mean(0, LONG_HALF_LIFE_MS);
+
+  private double decodeScans = USUAL_DECODE_SCANS;
+  private double busyShare;
+  private double idleMs;
+
+  // In the present tick.
+  private long events;
+  private long decoded;
+  private boolean sampled;
+
+  void count(int eventsRead, long eventsDecoded, boolean decodesAll) {
+    events += eventsRead;
+    decoded += eventsDecoded;
+    sampled |= !decodesAll;
+  }
+
+  /**
+   * Notes that a new window's reservoirs are empty, so that all its first events will be decoded.
+   */
+  void expectRefill() {
+    decodedNow.value = 1;
+  }
+
+  /** Ends a tick, of which the reader spent a share working and the rest waiting for input. */
+  void tick(double elapsedMs, double shareOfTick) {
+    double countedMs = Math.min(elapsedMs, LONGEST_TICK_MS);
+    busyShare = ExponentialDecay.toward(busyShare, shareOfTick, countedMs, HALF_LIFE_MS);
+    idleMs += (1 - shareOfTick) * countedMs;
+    if (events > 0) {
+      double share = (double) decoded / (double) events;
+      double eventMs = Math.max(1e-3, shareOfTick * countedMs) / (double) events;
+      regress(share, eventMs, countedMs);
+      recentEventMs.add(eventMs, (double) events, countedMs);
+      recentlyDecoded.add(share, (double) events, countedMs);
+      if (sampled) {
+        decodedNow.add(share, (double) events, countedMs);
+        decodedUsually.add(share, (double) events, countedMs);
+      }
+    }
+    events = decoded = 0;
+    sampled = false;
+  }
+
+  private void regress(double share, double eventMs, double elapsedMs) {
+    x.add(share, (double) events, elapsedMs);
+    y.add(eventMs, (double) events, elapsedMs);
+    xx.add(share * share, (double) events, elapsedMs);
+    xy.add(share * eventMs, (double) events, elapsedMs);
+    double usualSlope = y.value / (1 / USUAL_DECODE_SCANS + x.value);
+    double slope =
+        (xy.value - x.value * y.value + TELLING_VARIANCE * usualSlope)
+            / (xx.value - x.value * x.value + TELLING_VARIANCE);
+    decodeScans = Math.max(0.2, slope / Math.max(Math.abs(slope) / 10, y.value - slope * x.value));
+  }
+
+  /** Its speed at present. */
+  double eventsPerMs(boolean decodesAll) {
+    return speedAt(decodesAll ? 1 : decodedNow.value);
+  }
+
+  /**
+   * The speed that it can expect over a window's rest. A full reservoir's keep probability falls as
+   * one over the events seen, which gives its mean from here on.
+   *
+   * @param elapsedShare how much of the window has been read
+   */
+  double lastingEventsPerMs(boolean decodesAll, double elapsedShare) {
+    double falling =
+        decodedNow.value
+            * (elapsedShare < 1
+                ? elapsedShare * StrictMath.log(elapsedShare) / (elapsedShare - 1)
+                : 1);
+    return speedAt(decodesAll ? 1 : Math.min(falling, decodedUsually.value));
+  }
+
+  /** How many decodes in a millisecond it has time for, beside scanning so many events. */
+  double spareDecodesPerMs(double eventsPerMs) {
+    return Math.max(0, speedAt(0) - eventsPerMs) / decodeScans;
+  }
+
+  private double speedAt(double shareDecoded) {
+    double scanMs = recentEventMs.value / (1 + decodeScans * recentlyDecoded.value);
+    return 1 / (scanMs * (1 + decodeScans * shareDecoded));
+  }
+
+  /** How long in all the reader has waited for input. */
+  double idleMs() {
+    return idleMs;
+  }
+
+  /** The share of the last second or so that the reader spent working. */
+  double busyShare() {
+    return busyShare;
+  }
+}

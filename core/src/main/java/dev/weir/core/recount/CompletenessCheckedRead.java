@@ -1,0 +1,192 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.sample.EventBatch;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/**
+ * Hands over every batch that one partition holds for a run of windows, and judges whether that is
+ * all that the partition was given. Recounts and bills both rest on it. It does no I/O: the host
+ * asks the log what it needs to know, and reports back.
+ *
+ * <p>It ends either with proof that it saw all of the range, or with an {@link
+ * UnrecountableReason}. The start is proven by an earlier batch, by a live reader, or by offset 0
+ * of the job's own topic. The end is proven by a later batch, by a live reader, or by {@link
+ * #provenEnd}. In between, no offset may be absent and every batch must be {@linkplain
+ * EventBatch#isSound sound}.
+ *
+ * <p>Windows are found from the batches' stamps, and each is compared with the offsets that its
+ * result covered. A log that was cut back and has grown again has later stamps at those offsets, so
+ * the window ends too soon. One that ends later has <i>stragglers</i>: events that a slow clock
+ * stamped after it was closed. They are handed over as part of it.
+ */
+public final class CompletenessCheckedRead {
+
+  /**
+   * The events of a partition from the first stamped at or after one time, up to another.
+   *
+   * @param known by a window's start, the offsets that results show it to have had
+   */
+  public record Range(
+      int partition, long fromMs, long toMs, long windowMs, LongFunction<WindowExtent> known) {}
+
+  /** What it has been given is void if the read then meets an obstacle. */
+  public interface Receiver {
+    void take(long windowMs, EventBatch batch);
+
+    /** The range was whole, and its offsets were [from, to). */
+    default void finish(long from, long to) {}
+  }
+
+  private final Range range;
+  private final Receiver receiver;
+  private final long knownStart;
+  private final WindowExtent knownLast;
+
+  private long position = WindowExtent.UNKNOWN_START;
+  private boolean startIsProven;
+
+  /** The range's first offset, once it has been reached. */
+  private long start = WindowExtent.UNKNOWN_START;
+
+  private long windowMs;
+  private boolean done;
+  private Optional<UnrecountableReason> obstacle = Optional.empty();
+
+  public CompletenessCheckedRead(Range range, Receiver receiver) {
+    this.range = range;
+    this.receiver = receiver;
+    windowMs = range.fromMs();
+    knownStart = range.known().apply(windowMs).from();
+    knownLast = range.known().apply(range.toMs() - range.windowMs());
+  }
+
+  public Range range() {
+    return range;
+  }
+
+  /** The window that it is reading, or in which it met its obstacle. */
+  public long windowMs() {
+    return windowMs;
+  }
+
+  public boolean isLocated() {
+    return position != WindowExtent.UNKNOWN_START;
+  }
+
+  /** The next offset to read, once it is located. */
+  public long position() {
+    return position;
+  }
+
+  /**
+   * Gives it a place, one record early, so that it sees for itself what came before.
+   *
+   * @param offset what a search for the range's start found
+   * @param originalTopic false if the topic has been created again since the job began
+   */
+  public void located(long offset, long logStart, boolean originalTopic) {
+    if (logStart == 0 || offset > logStart) {
+      position = Math.max(offset - 1, 0);
+      startIsProven = position == 0 && originalTopic;
+    } else if (knownStart >= logStart) {
+      position = logStart;
+    } else if (knownLast.closed() && knownLast.to() == knownStart) {
+      position = knownStart; // It had no events, so retention has taken none of them.
+      close();
+    } else {
+      fail(UnrecountableReason.INPUT_DELETED);
+    }
+  }
+
+  /** Takes the next batch of the log. */
+  public void take(EventBatch batch) {
+    boolean follows = batch.isSound() && batch.baseOffset() <= position;
+    if (!follows && (hasStarted() || isAtKnownEnd())) {
+      cannotGoOn(UnrecountableReason.INPUT_LOST);
+    } else if (!batch.isSound() || (!hasStarted() && batch.timestampMs() < range.fromMs())) {
+      startIsProven = batch.isSound();
+      position = batch.nextOffset();
+    } else {
+      startIsProven &= follows;
+      position = Math.max(position, batch.baseOffset());
+      takeInRange(batch);
+    }
+  }
+
+  private void takeInRange(EventBatch batch) {
+    if (batch.timestampMs() >= range.toMs()) {
+      close();
+    } else if (batch.baseOffset() == position && reaches(batch.timestampMs())) {
+      receiver.take(windowMs, batch);
+      position = batch.nextOffset();
+    } else {
+      fail(UnrecountableReason.INPUT_LOST);
+    }
+  }
+
+  /** Ends at the position every window that is over by a time, unless results had more of one. */
+  private boolean reaches(long timeMs) {
+    if (!hasStarted()) {
+      if (position < knownStart || !(startIsProven || position == knownStart)) {
+        return false;
+      }
+      start = position;
+    }
+    for (; windowMs + range.windowMs() <= timeMs; windowMs += range.windowMs()) {
+      if (position < range.known().apply(windowMs).to()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasStarted() {
+    return start != WindowExtent.UNKNOWN_START;
+  }
+
+  /** Whether live readers closed the range by this offset, so that only stragglers could follow. */
+  public boolean isAtKnownEnd() {
+    return knownLast.closed() && position >= knownLast.to();
+  }
+
+  /**
+   * Tells it that the log has nothing more for the range: it ends at the position, and either
+   * {@link #isAtKnownEnd} or the leader's clock has passed the range.
+   */
+  public void provenEnd() {
+    close();
+  }
+
+  /** Tells it that the offset at its position cannot be read, which is no loss after the range. */
+  public void cannotGoOn(UnrecountableReason why) {
+    if (isAtKnownEnd()) {
+      close();
+    } else {
+      fail(why);
+    }
+  }
+
+  private void close() {
+    if (reaches(range.toMs())) {
+      done = true;
+      receiver.finish(start, position);
+    } else {
+      fail(UnrecountableReason.INPUT_LOST);
+    }
+  }
+
+  public void fail(UnrecountableReason why) {
+    done = true;
+    obstacle = Optional.of(why);
+  }
+
+  public boolean isDone() {
+    return done;
+  }
+
+  public Optional<UnrecountableReason> obstacle() {
+    return obstacle;
+  }
+}

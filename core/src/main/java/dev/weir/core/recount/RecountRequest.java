@@ -1,0 +1,46 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * From the coordinator to all readers: the partitions of a window that are still to be read.
+ *
+ * @param id is new whenever earlier reports of the window no longer count
+ */
+public record RecountRequest(long id, long windowMs, Map<Integer, WindowExtent> wanted) {
+
+  private static final int VERSION = 1;
+
+  /** Writes all that is wanted now, the most urgent first. */
+  public static byte[] toBytes(List<RecountRequest> requests) {
+    WireWriter out = new WireWriter().number(VERSION).number(requests.size());
+    for (RecountRequest request : requests) {
+      out.word(request.id).number(request.windowMs).number(request.wanted.size());
+      request.wanted.forEach((partition, extent) -> extent.write(out.number(partition)));
+    }
+    return out.seal();
+  }
+
+  public static Optional<List<RecountRequest>> parse(byte[] bytes) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+  }
+
+  private static List<RecountRequest> read(WireReader in) {
+    List<RecountRequest> requests = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      RecountRequest request = new RecountRequest(in.word(), in.number(), new TreeMap<>());
+      for (int partitions = in.count(); partitions > 0; partitions--) {
+        request.wanted.put(in.integer(), WindowExtent.read(in));
+      }
+      requests.add(request);
+    }
+    return requests;
+  }
+}

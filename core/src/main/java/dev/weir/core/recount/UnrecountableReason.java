@@ -1,0 +1,28 @@
+package dev.weir.core.recount;
+
+import java.util.Locale;
+
+/** Why a window can never be recounted. */
+public enum UnrecountableReason {
+  INPUT_DELETED("retention has deleted some of its input"),
+  INPUT_LOST(
+      "the log has lost some of its input, or holds events that no broker stamped in time; the"
+          + " topic may have been truncated, compacted or created again"),
+  TOO_LARGE("it has more groups, longer names or larger sums than can be kept exactly"),
+  NO_DECISION("the record of which offsets its result covered is gone from the decisions topic");
+
+  private final String explanation;
+
+  UnrecountableReason(String explanation) {
+    this.explanation = explanation;
+  }
+
+  /** Its name in a record of the recounts topic. */
+  public String code() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public String explanation() {
+    return explanation;
+  }
+}

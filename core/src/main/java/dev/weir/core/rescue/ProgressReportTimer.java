@@ -1,0 +1,40 @@
+package dev.weir.core.rescue;
+
+import dev.weir.core.job.RescueSchedule;
+
+/**
+ * Says when a node reports its {@link ReadProgress}: in every round while a window may need a
+ * rescue, and otherwise once a second, so that a rescuer has little to read again. One thread owns
+ * an instance.
+ */
+public final class ProgressReportTimer {
+
+  private static final long PERIOD_MS = 1000;
+
+  /** Readers save their partials just after each whole second. */
+  private static final long PHASE_MS = 300;
+
+  private final RescueSchedule times;
+  private long reportedMs;
+
+  public ProgressReportTimer(RescueSchedule times) {
+    this.times = times;
+  }
+
+  /**
+   * When the next report is due.
+   *
+   * @param settledBeforeMs every shard has published the windows that start before this
+   */
+  public long nextMs(long nowMs, long settledBeforeMs) {
+    long lastMs = Math.min(reportedMs, nowMs);
+    long window = Math.max(times.window(nowMs), settledBeforeMs);
+    long nextRoundMs = lastMs - lastMs % times.roundMs() + times.roundMs();
+    long nextPeriodMs = lastMs - Math.floorMod(lastMs - PHASE_MS, PERIOD_MS) + PERIOD_MS;
+    return Math.min(nextPeriodMs, Math.max(nextRoundMs, times.watchFromMs(window)));
+  }
+
+  public void reported(long nowMs) {
+    reportedMs = nowMs;
+  }
+}

@@ -1,0 +1,218 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.estimate.SkippedEvents;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.wire.WireReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Turns blocks of any number of partitions, all in one window, into partials. The partitions share
+ * one table of strata, so a partial's size follows the number of groups, however many partitions
+ * went into it.
+ *
+ * <p>What comes out is a pure function of the seed, the log and what the {@link SamplingRecord}
+ * records. One thread owns an instance.
+ */
+public final class BatchScanner {
+
+  /** Hears of each invalid event that is seen. */
+  public interface Rejects {
+    void invalid(int partition, long offset, String reason);
+  }
+
+  /** What the scanners of one thread have in common. */
+  public record Setup(
+      CompiledJob layout, Decoder decoder, long seed, int shards, Rejects rejects) {}
+
+  /** A partial for each shard, and how to make them again. */
+  public record Output(SamplingRecord samplingRecord, List<Partial> partials) {}
+
+  private final int terms;
+  private final StratumTable strata;
+  private final RowSampler rows;
+  private final EventSampler sampler;
+  private final BlockSums blockSums;
+  private final Map<Integer, UnweightedEvents> openRanges = new HashMap<>();
+  private final List<UnweightedEvents> spareRanges = new ArrayList<>();
+
+  // The partial in hand.
+  private final List<SamplingRecord.Step> steps = new ArrayList<>();
+  private final List<SampledRange> ranges = new ArrayList<>();
+  private long windowMs = -1;
+  private int room;
+  private long eventsRead;
+  private boolean sampledAny;
+  private int block;
+  private long blockBytes;
+
+  public BatchScanner(Setup setup) {
+    CompiledJob layout = setup.layout();
+    terms = layout.terms().size();
+    ThresholdCache gates = new ThresholdCache(layout.channels());
+    strata = new StratumTable(layout, setup.decoder(), setup.shards(), gates);
+    rows = new RowSampler(layout);
+    sampler = new EventSampler(setup, gates, strata, rows);
+    blockSums = new BlockSums(terms);
+  }
+
+  /**
+   * Starts a partial, and forgets any that was not finished.
+   *
+   * @param room how many strata it may hold
+   */
+  public void begin(long windowMs, int room, SampleAllocation allocation) {
+    strata.beginPartial(windowMs, room, allocation, null);
+    reset(windowMs, room);
+  }
+
+  /** Starts a recorded partial again. See {@link SamplingRecord#replay}. */
+  void begin(SamplingRecord samplingRecord) {
+    strata.beginPartial(
+        samplingRecord.header().windowMs(),
+        samplingRecord.room(),
+        null,
+        new WireReader(samplingRecord.reservoirs()));
+    reset(samplingRecord.header().windowMs(), samplingRecord.room());
+  }
+
+  private void reset(long newWindowMs, int newRoom) {
+    if (isInBlock()) {
+      blockSums.clear();
+    }
+    windowMs = newWindowMs;
+    room = newRoom;
+    openRanges.clear();
+    steps.clear();
+    ranges.clear();
+    rows.reset();
+    eventsRead = blockBytes = sampler.decoded = sampler.invalid = 0;
+    block = 0;
+    sampledAny = false;
+  }
+
+  /** Reads a block that was certain to be read. */
+  public void read(int partition, EventBatch part, boolean decodesAll) {
+    scan(partition, part, decodesAll, null);
+  }
+
+  /** Reads a block of a sampled range, which stays open until {@link #endRange}. */
+  public void readInRange(int partition, EventBatch part, boolean decodesAll) {
+    scan(partition, part, decodesAll, openRanges.computeIfAbsent(partition, p -> spareRange()));
+  }
+
+  private UnweightedEvents spareRange() {
+    return spareRanges.isEmpty()
+        ? new UnweightedEvents(terms)
+        : spareRanges.remove(spareRanges.size() - 1);
+  }
+
+  private void scan(int partition, EventBatch part, boolean decodesAll, UnweightedEvents range) {
+    if (part.events() == 0) {
+      return;
+    }
+    long from = part.baseOffset();
+    if (!steps.isEmpty()
+        && steps.get(steps.size() - 1) instanceof SamplingRecord.Read last
+        && last.isContinuedBy(partition, from, decodesAll, range != null)) {
+      steps.remove(steps.size() - 1);
+      from = last.from();
+    }
+    steps.add(
+        new SamplingRecord.Read(partition, from, part.nextOffset(), decodesAll, range != null));
+    eventsRead += part.events();
+    sampledAny |= !decodesAll;
+    sampler.scan(partition, part.open(), decodesAll, range);
+  }
+
+  /**
+   * Ends a partition's sampled range, and weights its events to stand for the offsets skipped.
+   *
+   * @param from the range's first offset
+   * @param read how many of its offsets were read, with or without events; at least 1
+   */
+  public void endRange(int partition, long from, long read, long skipped) {
+    steps.add(new SamplingRecord.EndOfRange(partition, from, read, skipped));
+    SampledRange range = new SampledRange(block, partition, read, skipped);
+    if (skipped > 0) {
+      ranges.add(range);
+    }
+    UnweightedEvents events = openRanges.remove(partition);
+    if (events != null) {
+      if (skipped > 0) {
+        blockSums.reserve(strata.cells().size());
+        events.addTo(blockSums, range.odds());
+      }
+      rows.offerAll(events.rows, ((long) partition << 48) ^ from, range.keep());
+      events.clear();
+      spareRanges.add(events);
+    }
+  }
+
+  /**
+   * Ends the current block of ranges. The differences between a window's blocks give the variance
+   * of its estimates, so a few dozen to a window are right.
+   */
+  public void endBlock() {
+    if (isInBlock()) {
+      steps.add(new SamplingRecord.EndOfBlock());
+      blockBytes += blockSums.end(block++, strata.cells());
+    }
+  }
+
+  private boolean isInBlock() {
+    return !ranges.isEmpty() && ranges.get(ranges.size() - 1).block() == block;
+  }
+
+  /** The window of the partial in hand, or of the last one. */
+  public long windowMs() {
+    return windowMs;
+  }
+
+  /** The events that the partial in hand has read. */
+  public long eventsRead() {
+    return eventsRead;
+  }
+
+  public long eventsDecoded() {
+    return sampler.decoded;
+  }
+
+  public int strata() {
+    return strata.entered();
+  }
+
+  /** About how many bytes of rows and of blocks the partial holds. */
+  public long detailBytes() {
+    return rows.bytes() + blockBytes;
+  }
+
+  /** Ends the partial, whose ranges must all have ended. Call {@code begin} before reading more. */
+  public Output finish(Partial.Header header) {
+    if (!openRanges.isEmpty()) {
+      throw new IllegalStateException("A partial cannot end inside a sampled range");
+    }
+    endBlock();
+    SkippedEvents skipped = SkippedEvents.NONE;
+    for (SampledRange range : ranges) {
+      skipped = skipped.plus(SkippedEvents.of(range.read(), range.skipped()));
+    }
+    var counts =
+        new EventCounts(eventsRead + skipped.events(), sampler.decoded, sampler.invalid, skipped);
+    List<SampledRange> sampled = List.copyOf(ranges);
+    List<Partial> partials =
+        strata.shares(sampler.invalid, !sampled.isEmpty()).stream()
+            .map(share -> new Partial(header, counts, sampled, share))
+            .toList();
+    // Reservoirs decide draws, and the size of an invalid event. Otherwise replay needs none.
+    boolean isNeeded = sampledAny || sampler.invalid > 0 || strata.shrankRows();
+    byte[] reservoirs = isNeeded ? strata.record() : new byte[0];
+    return new Output(
+        new SamplingRecord(
+            header, room, List.copyOf(steps), reservoirs, Partial.checksum(partials)),
+        partials);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.weir.core.sample;
+
+/**
+ * Part of a batch, as a batch. Ranges are drawn without regard to batches, so spans and budgets may
+ * begin and end inside a record batch.
+ */
+public record BatchSlice(EventBatch whole, long baseOffset, long nextOffset) implements EventBatch {
+
+  /** What a batch has of the offsets [from, to). */
+  public static EventBatch of(EventBatch batch, long from, long to) {
+    if (from <= batch.baseOffset() && to >= batch.nextOffset()) {
+      return batch;
+    }
+    long base = Math.min(Math.max(from, batch.baseOffset()), batch.nextOffset());
+    return new BatchSlice(batch, base, Math.max(base, Math.min(to, batch.nextOffset())));
+  }
+
+  @Override
+  public long timestampMs() {
+    return whole.timestampMs();
+  }
+
+  @Override
+  public int events() {
+    return whole.events() == 0 ? 0 : (int) (nextOffset - baseOffset);
+  }
+
+  @Override
+  public boolean isSound() {
+    return whole.isSound();
+  }
+
+  @Override
+  public int leaderEpoch() {
+    return whole.leaderEpoch();
+  }
+
+  /** Leaves the batch's own view just before the slice. It would go on past the slice's end. */
+  private Events skipToStart() {
+    Events events = whole.open();
+    for (long skipped = whole.baseOffset(); skipped < baseOffset && events.next(); ) {
+      skipped = events.offset() + 1;
+    }
+    return events;
+  }
+
+  @Override
+  public Events open() {
+    return nextOffset == whole.nextOffset() ? skipToStart() : skipToStart().until(nextOffset);
+  }
+
+  /** A view that ends early. */
+  record Head(Events all, long end) implements Events {
+    @Override
+    public boolean next() {
+      return all.next() && all.offset() < end;
+    }
+
+    @Override
+    public long offset() {
+      return all.offset();
+    }
+
+    @Override
+    public byte[] buffer() {
+      return all.buffer();
+    }
+
+    @Override
+    public int keyStart() {
+      return all.keyStart();
+    }
+
+    @Override
+    public int keyLength() {
+      return all.keyLength();
+    }
+
+    @Override
+    public int valueStart() {
+      return all.valueStart();
+    }
+
+    @Override
+    public int valueLength() {
+      return all.valueLength();
+    }
+  }
+}

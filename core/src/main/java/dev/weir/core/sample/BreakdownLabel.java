@@ -1,0 +1,114 @@
+package dev.weir.core.sample;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The values by which a breakdown divides a stratum, as UTF-8, each ended by a byte that UTF-8
+ * never uses. One instance is spelled anew for every event, so that a known label allocates
+ * nothing; whoever keeps a label keeps a {@link #copy}.
+ */
+final class BreakdownLabel {
+
+  /** Longer values lose their name, so that a row is small whatever the event. */
+  private static final int LONGEST_VALUE = 256;
+
+  private static final byte END = (byte) 0xFF;
+  private static final byte NULL = (byte) 0xFE;
+
+  private final byte[] bytes;
+  private int length;
+  private int hash;
+
+  private BreakdownLabel(byte[] bytes) {
+    this.bytes = bytes;
+    endAt(bytes.length);
+  }
+
+  static BreakdownLabel withRoomFor(int fields) {
+    return new BreakdownLabel(new byte[fields * (LONGEST_VALUE + 1)]);
+  }
+
+  static BreakdownLabel read(WireReader in) {
+    return new BreakdownLabel(in.bytes());
+  }
+
+  void spell(int[] fields, Event event) {
+    int at = 0;
+    for (int field : fields) {
+      if (event.isNumber(field)) {
+        byte[] digits = event.text(field).getBytes(UTF_8);
+        at = append(digits, 0, digits.length, at);
+      } else if (!event.has(field)) {
+        bytes[at++] = NULL;
+      } else if (event.textLength(field) <= LONGEST_VALUE) {
+        at = append(event.textBuffer(field), event.textStart(field), event.textLength(field), at);
+      } else {
+        at = 0;
+        break;
+      }
+    }
+    endAt(at);
+  }
+
+  private int append(byte[] text, int start, int count, int at) {
+    System.arraycopy(text, start, bytes, at, count);
+    bytes[at + count] = END;
+    return at + count + 1;
+  }
+
+  private void endAt(int end) {
+    length = end;
+    hash = 0;
+    for (int i = 0; i < end; i++) {
+      hash = 31 * hash + bytes[i];
+    }
+  }
+
+  /** A value, which may be null, for each field; none if one was too long to keep. */
+  List<String> values() {
+    List<String> values = new ArrayList<>();
+    int start = 0;
+    for (int at = 0; at < length; at++) {
+      if (bytes[at] == END || bytes[at] == NULL) {
+        values.add(bytes[at] == NULL ? null : new String(bytes, start, at - start, UTF_8));
+        start = at + 1;
+      }
+    }
+    return values;
+  }
+
+  int length() {
+    return length;
+  }
+
+  int bytesInJson() {
+    return Stratum.bytesInJson(bytes, length);
+  }
+
+  BreakdownLabel copy() {
+    return new BreakdownLabel(Arrays.copyOf(bytes, length));
+  }
+
+  void write(WireWriter out) {
+    out.bytes(bytes, 0, length);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof BreakdownLabel that
+        && Arrays.equals(bytes, 0, length, that.bytes, 0, that.length);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}

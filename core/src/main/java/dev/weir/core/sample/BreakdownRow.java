@@ -1,0 +1,78 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.estimate.HorvitzThompsonEstimator;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+
+/** A decoded event, or the sum of several with one label, cut down to what a breakdown reads. */
+final class BreakdownRow {
+
+  BreakdownLabel label;
+
+  /** Its first event's, at the {@link SamplingStage#MERGE} stage. */
+  double rank;
+
+  /** What its events add to the term; above 0. */
+  double value;
+
+  /** What they stand for after intake and decode, and the variance that decoding gave that. */
+  double weight;
+
+  double variance;
+
+  /** Names the block, if intake might have shed it. */
+  long block;
+
+  double blockKeep = 1;
+
+  double priority() {
+    return weight / rank;
+  }
+
+  void add(BreakdownRow other) {
+    value += other.value;
+    weight += other.weight;
+    variance += other.variance;
+  }
+
+  /** Counts it as a survivor of a sample that ended at a threshold. */
+  void addTo(HorvitzThompsonEstimator estimator, double threshold) {
+    double worth = value / SamplingStage.keep(value, weight, threshold);
+    double survival = weight / worth;
+    double withinBlock = worth * worth * (1 - survival) + variance / survival;
+    estimator.add(value, worth, withinBlock, block, blockKeep);
+  }
+
+  BreakdownRow copy() {
+    BreakdownRow copy = new BreakdownRow();
+    copy.label = label.copy();
+    copy.rank = rank;
+    copy.block = block;
+    copy.blockKeep = blockKeep;
+    copy.add(this);
+    return copy;
+  }
+
+  void write(WireWriter out) {
+    label.write(out);
+    out.real(rank).number((long) value).flag(variance > 0).flag(blockKeep < 1);
+    if (variance > 0 || blockKeep < 1) {
+      out.real(weight).real(variance);
+    }
+    if (blockKeep < 1) {
+      out.word(block).real(blockKeep);
+    }
+  }
+
+  void read(WireReader in) {
+    label = BreakdownLabel.read(in);
+    rank = in.real();
+    value = (double) in.number();
+    boolean sampled = in.flag();
+    boolean thinned = in.flag();
+    weight = sampled || thinned ? in.real() : value;
+    variance = sampled || thinned ? in.real() : 0;
+    block = thinned ? in.word() : 0;
+    blockKeep = thinned ? in.real() : 1;
+  }
+}

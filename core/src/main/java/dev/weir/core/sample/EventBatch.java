@@ -1,0 +1,74 @@
+package dev.weir.core.sample;
+
+/**
+ * A run of the log that is fetched as a whole: in Kafka, a record batch. All its events have one
+ * timestamp, so a window never ends inside a batch.
+ */
+public interface EventBatch {
+
+  int UNKNOWN_EPOCH = -1;
+
+  long baseOffset();
+
+  long nextOffset();
+
+  long timestampMs();
+
+  /** How many events it holds; 0 for a transaction marker or an aborted batch. */
+  int events();
+
+  /**
+   * False if its producer stamped it, or compaction has thinned it. Such a batch places and closes
+   * no window, and its events are missing.
+   */
+  default boolean isSound() {
+    return true;
+  }
+
+  /** The leader epoch in which it was written. */
+  default int leaderEpoch() {
+    return UNKNOWN_EPOCH;
+  }
+
+  /** Its length in the log, or 0 if it was not fetched as it is. */
+  default int bytes() {
+    return 0;
+  }
+
+  /** Starts from the first event. This is where decompression is paid for. */
+  Events open();
+
+  /**
+   * A view that moves over a batch's events. Slices are good until the next step, and are followed
+   * by the padding that a {@code Decoder} needs. An absent key or value has length 0.
+   */
+  interface Events {
+    boolean next();
+
+    long offset();
+
+    byte[] buffer();
+
+    int keyStart();
+
+    int keyLength();
+
+    int valueStart();
+
+    int valueLength();
+
+    /** The same view, ending before an offset. */
+    default Events until(long end) {
+      return new BatchSlice.Head(this, end);
+    }
+
+    /**
+     * Without moving, finds the keys of the next few events, as far as they are in the buffer.
+     *
+     * @return how many it found
+     */
+    default int keysAhead(int[] starts, int[] lengths) {
+      return 0;
+    }
+  }
+}

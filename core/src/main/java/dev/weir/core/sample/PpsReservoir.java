@@ -1,0 +1,91 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+
+/**
+ * Stage 2: the threshold that decides which of a stratum's events one scanner decodes, for one
+ * channel. This is Poisson sampling with probability proportional to size: an event is kept with
+ * probability size/threshold. It is decoded at once and never evicted, so its weight comes from the
+ * threshold in force when it arrived.
+ *
+ * <p>The threshold is the size seen so far in the window divided by the capacity. It needs no
+ * forecast: however the window turns out, and even if the group stops at this very event, no event
+ * was shed under a threshold too coarse for the group's total. The price is that n events take
+ * about capacity·(1 + ln(n/capacity)) decodes, not capacity.
+ */
+public final class PpsReservoir {
+
+  private float capacity;
+  private float meanSize;
+  private double sizeSoFar;
+  private double eventsSoFar;
+
+  /**
+   * Sets the capacity that a plan has chosen.
+   *
+   * @param meanSize the size expected of an event, or infinity. It stops one very large event from
+   *     raising the threshold of a scanner that sees little of the stratum.
+   */
+  public void resize(float capacity, float meanSize) {
+    this.capacity = capacity;
+    this.meanSize = meanSize;
+  }
+
+  public float capacity() {
+    return capacity;
+  }
+
+  public float meanSize() {
+    return meanSize;
+  }
+
+  /** Whether an event is shed under a threshold. All who decide that must round alike. */
+  static boolean sheds(double size, double rank, double threshold) {
+    return rank * threshold > size;
+  }
+
+  void fill(double size, double events) {
+    sizeSoFar += size;
+    eventsSoFar += events;
+  }
+
+  /** The threshold that the last event met. */
+  double threshold() {
+    return threshold(sizeSoFar, eventsSoFar);
+  }
+
+  /** The threshold that the next event meets, which counts its own size. */
+  double thresholdFor(double size) {
+    return threshold(sizeSoFar + size, eventsSoFar + 1);
+  }
+
+  private double threshold(double size, double events) {
+    double expected = events * meanSize;
+    return ((expected < size ? expected : size) + 1) / capacity;
+  }
+
+  /** How many more events it takes to have seen a multiple of the capacity; 0 if none has size. */
+  double eventsUntil(double capacities) {
+    return sizeSoFar == 0 ? 0 : Math.floor(capacities * capacity - eventsSoFar);
+  }
+
+  double typicalSize() {
+    return Math.floor(sizeSoFar / Math.max(1, eventsSoFar));
+  }
+
+  void empty() {
+    sizeSoFar = 0;
+    eventsSoFar = 0;
+  }
+
+  void write(WireWriter out) {
+    out.shortReal(capacity).shortReal(meanSize).number((long) sizeSoFar).number((long) eventsSoFar);
+  }
+
+  void read(WireReader in) {
+    resize(in.shortReal(), in.shortReal());
+    sizeSoFar = (double) in.number();
+    eventsSoFar = (double) in.number();
+  }
+}

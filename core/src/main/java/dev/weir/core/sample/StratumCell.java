@@ -1,0 +1,167 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.estimate.RatioEstimator;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/** What one scanner knows of one stratum's keyed events, or of its unkeyed ones. */
+final class StratumCell {
+
+  private static final int FIRST_BLOCK_BYTES = 64;
+
+  /**
+   * Peeking first pays only if fewer than about half of the events are then decoded, which is so
+   * once a reservoir has seen this many times its capacity.
+   */
+  private static final double CAPACITIES_DECODED_UNPEEKED = 2;
+
+  final Stratum stratum;
+  final int shard;
+  final boolean keyed;
+  final PpsReservoir[] reservoirs;
+  final RatioEstimator[] estimators;
+  final RowReservoir[] rows;
+  private final List<CompiledJob.Term> terms;
+  private final boolean sizesArePeeked;
+
+  /** Its place among its scanner's cells. */
+  int number;
+
+  /** Its place among the cells of the current partial, in the order of their first events. */
+  int entry;
+
+  /** Whether it has events in the current partial. */
+  boolean inPartial;
+
+  /** The partition of its first event in the partial. With hashed keys, all come from there. */
+  int home;
+
+  long eventsAtHome;
+
+  /** For each block of the partial in which it had events: its number, and each term's worth. */
+  private WireWriter blocks;
+
+  /** Its estimated events among the offsets that the partial skipped. */
+  double eventsSkipped;
+
+  long windowMs;
+  long invalid;
+
+  StratumCell(CompiledJob layout, Stratum stratum, int shard, boolean keyed) {
+    this.stratum = stratum;
+    this.shard = shard;
+    this.keyed = keyed;
+    reservoirs = new PpsReservoir[layout.channels()];
+    Arrays.setAll(reservoirs, channel -> new PpsReservoir());
+    estimators = new RatioEstimator[layout.terms().size()];
+    Arrays.setAll(estimators, term -> new RatioEstimator());
+    terms = layout.terms();
+    sizesArePeeked = layout.job().peek();
+    rows = new RowReservoir[layout.divisions().size()];
+  }
+
+  /** Whether every channel would shed the next event. Sizes go by channel, here and below. */
+  boolean sheds(double[] sizes, double rank) {
+    for (int channel = 0; channel < sizes.length; channel++) {
+      double threshold = reservoirs[channel].thresholdFor(sizes[channel]);
+      if (!PpsReservoir.sheds(sizes[channel], rank, threshold)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The keep probability of the event last filled in: the highest that any channel asks for. */
+  double keep(double[] sizes) {
+    double keep = 0;
+    for (int channel = 0; channel < sizes.length; channel++) {
+      keep = Math.max(keep, sizes[channel] / reservoirs[channel].threshold());
+    }
+    return Math.min(1, keep);
+  }
+
+  /** How many more of its events are so likely to be drawn that a peek would be wasted. */
+  double eventsNotWorthPeeking() {
+    double events = 0;
+    for (PpsReservoir reservoir : reservoirs) {
+      events = Math.max(events, reservoir.eventsUntil(CAPACITIES_DECODED_UNPEEKED));
+    }
+    return events;
+  }
+
+  /** Counts one or more events towards the thresholds. Their size in channel 0 is their number. */
+  void fill(double[] sizes) {
+    for (int channel = 0; channel < sizes.length; channel++) {
+      reservoirs[channel].fill(sizes[channel], sizes[0]);
+    }
+  }
+
+  /** Takes events that were certain to be decoded, and were worth their sizes in every term. */
+  void know(double[] sizes, double[] largest) {
+    fill(sizes);
+    for (int term = 0; term < estimators.length; term++) {
+      int channel = terms.get(term).channel();
+      estimators[term].addKnown(sizes[channel]);
+      estimators[term].noteEvent(largest[channel]);
+    }
+  }
+
+  /**
+   * Takes events that were shed. An event's reach is at most its threshold less half its size, and
+   * the last threshold is the highest.
+   */
+  void shed(double[] sizes, double[] largest, boolean withKeys) {
+    fill(sizes);
+    for (int term = 0; term < estimators.length; term++) {
+      int channel = terms.get(term).channel();
+      double threshold = reservoirs[channel].threshold();
+      if (term == 0 && withKeys) {
+        estimators[0].addKnown(sizes[0]);
+      } else {
+        estimators[term].addShed(sizes[channel], channel == 0 ? threshold - 0.5 : threshold);
+      }
+      if (sizesArePeeked && term == channel) { // Then the size is the value, if it is valid.
+        estimators[term].noteEvent(largest[channel]);
+      }
+    }
+  }
+
+  /** Where the worth of each block in which it has events is written. */
+  WireWriter blocks() {
+    if (blocks == null) {
+      blocks = new WireWriter(FIRST_BLOCK_BYTES);
+    }
+    return blocks;
+  }
+
+  /** Writes its share of a partial, as the merger's {@code StratumSums} reads it. */
+  void write(WireWriter out, boolean withBlocks) {
+    out.bytes(stratum.name());
+    for (RatioEstimator estimator : estimators) {
+      estimator.write(out);
+    }
+    for (RowReservoir reservoir : rows) {
+      reservoir.write(out);
+    }
+    out.number(home).number(eventsAtHome);
+    if (withBlocks) {
+      out.shortReal((float) eventsSkipped).number(blocks().size()).append(blocks);
+    }
+  }
+
+  void leavePartial() {
+    for (RatioEstimator estimator : estimators) {
+      estimator.clear();
+    }
+    Arrays.fill(rows, null);
+    if (blocks != null) {
+      blocks.cutTo(0);
+    }
+    inPartial = false;
+    invalid = eventsAtHome = 0;
+    eventsSkipped = 0;
+  }
+}

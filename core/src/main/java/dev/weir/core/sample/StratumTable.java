@@ -1,0 +1,321 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A scanner's cells: finds the one for an event, and admits a bounded number to each partial.
+ *
+ * <p>Cells outlive partials, so a steady stream allocates nothing. Replay starts with no cells, so
+ * nothing may depend on which ones exist: admission counts only those in the current partial, and
+ * the state that a cell carries into a partial is written down as it enters.
+ *
+ * <p>The overflow cell has the number {@link CellHashTable#ABSENT}, and its gate is never opened.
+ * So an unknown name needs no test of its own: it finds a closed gate.
+ */
+final class StratumTable {
+
+  /** One shard's part of a partial. */
+  @SuppressWarnings("ArrayRecordComponent") // Only carried to the partial.
+  record Share(long invalid, int strata, byte[] sums) {}
+
+  private static final int NAME_BYTES_PER_ROOM = 64;
+
+  /** With fewer names than this, the table and the gates stay in the cache by themselves. */
+  private static final int MANY = 2048;
+
+  private static final int AHEAD = 64;
+
+  /** Two cells can have one name, and replay must order them alike whichever is the older. */
+  private static final Comparator<StratumCell> BY_NAME =
+      (one, other) -> {
+        int byName = Arrays.compareUnsigned(one.stratum.name(), other.stratum.name());
+        return byName != 0 ? byName : Integer.compare(one.entry, other.entry);
+      };
+
+  private final CompiledJob layout;
+  private final Decoder decoder;
+  private final int shards;
+  private final int[] stratumFields;
+  private final CellHashTable keyed = new CellHashTable();
+  private final CellHashTable unkeyed = new CellHashTable();
+  private final ThresholdCache gates;
+  private final StratumCell overflow;
+  private final Event keyFields;
+  private final byte[] name = new byte[Stratum.MAX_BYTES + Decoder.PADDING];
+
+  /** By number. */
+  private final List<StratumCell> cells = new ArrayList<>();
+
+  /** As they were last sorted, so that sorting them again takes one pass. */
+  private final List<StratumCell> byName = new ArrayList<>();
+
+  private final List<StratumCell> entered = new ArrayList<>();
+
+  private final int[] startsAhead = new int[AHEAD];
+  private final int[] lengthsAhead = new int[AHEAD];
+  private final int[] slotsAhead = new int[AHEAD];
+
+  /** Written only so that the compiler cannot drop the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private long touched;
+
+  private long windowMs;
+  private int roomLeft;
+  private boolean shrankRows;
+  private SampleAllocation allocation;
+  private WireReader recorded;
+  private WireWriter record = new WireWriter();
+
+  StratumTable(CompiledJob layout, Decoder decoder, int shards, ThresholdCache gates) {
+    this.layout = layout;
+    this.decoder = decoder;
+    this.shards = shards;
+    this.gates = gates;
+    stratumFields = layout.job().strata().stream().mapToInt(Integer::intValue).toArray();
+    overflow = register(new StratumCell(layout, Stratum.OVERFLOW, 0, false));
+    keyFields = new Event(layout.job().fields().size());
+  }
+
+  /** Reservoirs are sized by {@code allocation}, or restored from {@code recorded} if not null. */
+  void beginPartial(long windowMs, int room, SampleAllocation allocation, WireReader recorded) {
+    gates.closeAll();
+    entered.forEach(StratumCell::leavePartial);
+    entered.clear();
+    long lastWindowMs = this.windowMs;
+    if (cells.size() > room + 1) {
+      retain(cell -> false);
+    } else if (windowMs > lastWindowMs) {
+      retain(cell -> cell.windowMs >= lastWindowMs);
+    }
+    this.windowMs = windowMs;
+    this.roomLeft = room;
+    this.allocation = allocation;
+    this.recorded = recorded;
+    record.cutTo(0);
+    shrankRows = false;
+  }
+
+  /** Drops the other cells, if they are enough to be worth rebuilding the tables for. */
+  private void retain(Predicate<StratumCell> wanted) {
+    List<StratumCell> kept =
+        cells.stream().filter(cell -> cell == overflow || wanted.test(cell)).toList();
+    if (kept.size() < cells.size() * 3 / 4) {
+      int[] numbers = new int[cells.size()];
+      cells.clear();
+      byName.clear();
+      for (StratumCell cell : kept) {
+        numbers[cell.number] = cells.size();
+        register(cell);
+      }
+      keyed.renumber(old -> numbers[old]);
+      unkeyed.renumber(old -> numbers[old]);
+    }
+  }
+
+  private StratumCell register(StratumCell cell) {
+    cell.number = cells.size();
+    cells.add(cell);
+    byName.add(cell);
+    gates.reserve(cells.size());
+    return cell;
+  }
+
+  /**
+   * Brings the slots and gates of the next events' keys into the cache. Java has no prefetch, but
+   * in loops this short the processor waits for all their loads at once.
+   *
+   * @return how many events to take before calling again
+   */
+  int prefetch(EventBatch.Events at) {
+    if (keyed.size() < MANY) {
+      return AHEAD;
+    }
+    int keys = at.keysAhead(startsAhead, lengthsAhead);
+    for (int i = 0; i < keys; i++) {
+      slotsAhead[i] = keyed.home(at.buffer(), startsAhead[i], lengthsAhead[i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < keys; i++) {
+      sum += keyed.touch(slotsAhead[i]);
+    }
+    for (int i = 0; i < keys; i++) {
+      sum += gates.touch(keyed.numberAt(slotsAhead[i]));
+    }
+    touched = sum;
+    return keys;
+  }
+
+  /** The number of a key's cell, or {@link CellHashTable#ABSENT}. */
+  int numberOfKey(byte[] buffer, int start, int length) {
+    return length > 0 ? keyed.find(buffer, start, length) : CellHashTable.ABSENT;
+  }
+
+  /** The same for an event without a key, whose stratum fields have been read. */
+  int numberOfFields(Event event) {
+    int length = Stratum.spell(stratumFields, event, name);
+    return length >= 0 ? unkeyed.find(name, 0, length) : CellHashTable.ABSENT;
+  }
+
+  /**
+   * The cell for a key, up to date, or null if the key is not well formed.
+   *
+   * @param number what {@link #numberOfKey} gave
+   */
+  StratumCell ofKey(int number, byte[] buffer, int start, int length, int partition) {
+    if (number != CellHashTable.ABSENT) {
+      return known(cells.get(number), partition);
+    }
+    if (length == 0 || !decoder.readKey(buffer, start, length, keyFields)) {
+      return null;
+    }
+    int nameLength = Stratum.spell(stratumFields, keyFields, name);
+    if (!takeRoom(nameLength)) {
+      return overflow();
+    }
+    StratumCell cell = create(nameLength, true);
+    keyed.put(buffer, start, length, cell.number);
+    return enter(cell, partition);
+  }
+
+  /** The cell for an event without a key, whose stratum fields have been read. */
+  StratumCell ofFields(Event event, int partition) {
+    int length = Stratum.spell(stratumFields, event, name);
+    int number = length < 0 ? CellHashTable.ABSENT : unkeyed.find(name, 0, length);
+    if (number != CellHashTable.ABSENT) {
+      return known(cells.get(number), partition);
+    }
+    if (!takeRoom(length)) {
+      return overflow();
+    }
+    StratumCell cell = create(length, false);
+    unkeyed.put(name, 0, length, cell.number);
+    return enter(cell, partition);
+  }
+
+  private StratumCell known(StratumCell cell, int partition) {
+    if (cell.inPartial) {
+      gates.collect(cell);
+      return cell;
+    }
+    return takeRoom(cell.stratum.name().length) ? enter(cell, partition) : overflow();
+  }
+
+  private boolean takeRoom(int nameLength) {
+    int needed = 1 + nameLength / NAME_BYTES_PER_ROOM;
+    if (nameLength < 0 || needed > roomLeft) {
+      return false;
+    }
+    roomLeft -= needed;
+    return true;
+  }
+
+  private StratumCell create(int nameLength, boolean hasKey) {
+    Stratum stratum = new Stratum(Arrays.copyOf(name, nameLength));
+    return register(new StratumCell(layout, stratum, layout.shardOf(stratum, shards), hasKey));
+  }
+
+  private StratumCell overflow() {
+    return overflow.inPartial ? overflow : enter(overflow, 0);
+  }
+
+  private StratumCell enter(StratumCell cell, int partition) {
+    for (int channel = 0; channel < layout.channels(); channel++) {
+      PpsReservoir reservoir = cell.reservoirs[channel];
+      if (recorded == null) {
+        if (cell.windowMs != windowMs) {
+          reservoir.empty();
+        }
+        allocation.size(reservoir, cell.stratum, cell.shard, channel, cell.keyed);
+      } else if (recorded.remaining() > 0) {
+        reservoir.read(recorded);
+      }
+      reservoir.write(record);
+    }
+    for (int division = 0; division < cell.rows.length; division++) {
+      cell.rows[division] =
+          new RowReservoir(
+              new RowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
+    }
+    cell.windowMs = windowMs;
+    cell.home = partition;
+    cell.inPartial = true;
+    cell.entry = entered.size();
+    entered.add(cell);
+    return cell;
+  }
+
+  private int rowCapacity() {
+    int rows = layout.job().rowsPerStratum();
+    if (recorded == null) {
+      rows = Math.max(RowReservoir.Capacity.LEAST.rows(), (int) (rows * allocation.rowShare()));
+    } else if (recorded.remaining() > 0) {
+      rows = recorded.integer();
+    }
+    shrankRows |= rows != layout.job().rowsPerStratum();
+    record.number(rows);
+    return rows;
+  }
+
+  /** Whether the partial has a reservoir of rows that is not as the job says. */
+  boolean shrankRows() {
+    return shrankRows;
+  }
+
+  /** Every cell, by number. */
+  List<StratumCell> cells() {
+    return cells;
+  }
+
+  /** How many cells the current partial has. */
+  int entered() {
+    return entered.size();
+  }
+
+  /**
+   * Each shard's cells. All shards get the overflow. They are in the order of their names, which
+   * compresses well and lets a merger pass through its own strata in step with them.
+   */
+  List<Share> shares(long allInvalid, boolean withBlocks) {
+    gates.closeAll();
+    WireWriter[] sums =
+        IntStream.range(0, shards).mapToObj(shard -> new WireWriter()).toArray(WireWriter[]::new);
+    int[] strata = new int[shards];
+    long[] invalid = new long[shards];
+    invalid[0] = allInvalid; // Shard 0 counts those that belong to no group.
+    byName.sort(BY_NAME);
+    for (StratumCell cell : byName) {
+      if (!cell.inPartial) {
+        continue;
+      }
+      invalid[0] -= cell.invalid;
+      invalid[cell.shard] += cell.invalid;
+      int last = isOverflow(cell) ? shards - 1 : cell.shard;
+      for (int shard = cell.shard; shard <= last; shard++) {
+        cell.write(sums[shard], withBlocks);
+        strata[shard]++;
+      }
+    }
+    return IntStream.range(0, shards)
+        .mapToObj(shard -> new Share(invalid[shard], strata[shard], sums[shard].toBytes()))
+        .toList();
+  }
+
+  byte[] record() {
+    return record.toBytes();
+  }
+
+  boolean isOverflow(StratumCell cell) {
+    return cell == overflow;
+  }
+}

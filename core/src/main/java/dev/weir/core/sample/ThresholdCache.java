@@ -1,0 +1,146 @@
+package dev.weir.core.sample;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A cache of each cell's thresholds, with running sums, that takes most events without touching
+ * their cell.
+ *
+ * <p>A cell's <i>gate</i> holds, for each channel, the threshold when the gate was last set and the
+ * sizes that have passed since. Thresholds only rise within a window, so an event that an old
+ * threshold sheds would be shed by the true one too. Only the other events need their cell, which
+ * first collects from its gate. A gate can instead be set to take decoded events, up to a limit.
+ *
+ * <p>A gate is 64 bytes of one flat array for the usual job, whereas a cell is eight objects.
+ * {@code journal/scan-layout.md} has the measurements.
+ */
+final class ThresholdCache {
+
+  // The columns of each channel.
+  private static final int THRESHOLD = 0;
+  private static final int PASSED = 1;
+  private static final int LARGEST = 2;
+  private static final int PER_CHANNEL = 3;
+
+  /** Every count is 1, so channel 0 uses this column for how many decoded events may pass. */
+  private static final int DECODE_LIMIT = LARGEST;
+
+  // What the threshold of channel 0 can be instead of a threshold.
+  private static final double CLOSED = 0;
+  private static final double DECODING = -1;
+
+  private final List<StratumCell> opened = new ArrayList<>();
+  private final double[] collected;
+  private final double[] largest;
+  private final int width;
+
+  // The last two columns: the cell's home partition, and the events that passed from there.
+  private final int home;
+  private final int atHome;
+
+  private double[] rows = {};
+
+  ThresholdCache(int channels) {
+    collected = new double[channels];
+    largest = new double[channels];
+    home = channels * PER_CHANNEL;
+    atHome = home + 1;
+    width = home + 2;
+  }
+
+  /** Makes sure that the cells numbered below this have gates. */
+  void reserve(int cells) {
+    if (rows.length < cells * width) {
+      rows = Arrays.copyOf(rows, 2 * cells * width);
+    }
+  }
+
+  /** A number of no meaning, which cannot be had without bringing a gate into the cache. */
+  long touch(int cell) {
+    return Double.doubleToRawLongBits(rows[cell * width] + rows[cell * width + atHome]);
+  }
+
+  /** Whether the gate takes its next event decoded. */
+  boolean decodesNext(int cell) {
+    int row = cell * width;
+    return rows[row + THRESHOLD] == DECODING && rows[row + PASSED] < rows[row + DECODE_LIMIT];
+  }
+
+  /** Whether the gate is sure that an event is shed. */
+  boolean sheds(int cell, double[] sizes, double rank) {
+    int row = cell * width;
+    boolean sheds = PpsReservoir.sheds(1, rank, rows[row + THRESHOLD]);
+    for (int channel = 1; sheds && channel < sizes.length; channel++) {
+      sheds =
+          PpsReservoir.sheds(sizes[channel], rank, rows[row + channel * PER_CHANNEL + THRESHOLD]);
+    }
+    return sheds;
+  }
+
+  /** Counts an event of which {@link #decodesNext} or {@link #sheds} was true. */
+  void pass(int cell, double[] sizes, int partition) {
+    int row = cell * width;
+    rows[row + PASSED]++;
+    rows[row + atHome] += rows[row + home] == partition ? 1 : 0;
+    for (int channel = 1; channel < sizes.length; channel++) {
+      int at = row + channel * PER_CHANNEL;
+      rows[at + PASSED] += sizes[channel];
+      if (sizes[channel] > rows[at + LARGEST]) {
+        rows[at + LARGEST] = sizes[channel];
+      }
+    }
+  }
+
+  /**
+   * Sets the gate of a cell that is up to date.
+   *
+   * @param decodes how many decoded events it should take; if under 1, it sheds instead
+   */
+  void open(StratumCell cell, double decodes) {
+    int row = cell.number * width;
+    if (rows[row + THRESHOLD] == CLOSED) {
+      opened.add(cell);
+    }
+    for (int channel = 0; channel < collected.length; channel++) {
+      rows[row + channel * PER_CHANNEL + THRESHOLD] = cell.reservoirs[channel].threshold();
+    }
+    if (decodes >= 1) {
+      rows[row + THRESHOLD] = DECODING;
+      rows[row + DECODE_LIMIT] = decodes;
+    }
+    rows[row + home] = cell.home;
+  }
+
+  /** Brings a cell up to date with what has passed its gate. */
+  void collect(StratumCell cell) {
+    int row = cell.number * width;
+    if (rows[row + PASSED] == 0) {
+      return;
+    }
+    rows[row + DECODE_LIMIT] = 1;
+    for (int channel = 0; channel < collected.length; channel++) {
+      int at = row + channel * PER_CHANNEL;
+      collected[channel] = rows[at + PASSED];
+      largest[channel] = rows[at + LARGEST];
+      rows[at + PASSED] = rows[at + LARGEST] = 0;
+    }
+    cell.eventsAtHome += (long) rows[row + atHome];
+    rows[row + atHome] = 0;
+    if (rows[row + THRESHOLD] == DECODING) {
+      cell.know(collected, largest);
+    } else {
+      cell.shed(collected, largest, cell.keyed);
+    }
+  }
+
+  /** Brings every cell up to date, and sends the next event of each to its cell. */
+  void closeAll() {
+    for (int i = 0; i < opened.size(); i++) {
+      collect(opened.get(i));
+      rows[opened.get(i).number * width + THRESHOLD] = CLOSED;
+    }
+    opened.clear();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.weir.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+
+/** Writes the compact form in which nodes talk to each other. {@link WireReader} reads it. */
+public final class WireWriter {
+
+  private byte[] bytes;
+  private int size;
+
+  public WireWriter() {
+    this(256);
+  }
+
+  public WireWriter(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
+
+  /** Seven bits a byte: small for small non-negative values, and correct for all. */
+  public WireWriter number(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  public WireWriter flag(boolean value) {
+    return number(value ? 1 : 0);
+  }
+
+  public WireWriter word(long value) {
+    return fixed(value, Long.BYTES);
+  }
+
+  public WireWriter real(double value) {
+    return fixed(Double.doubleToRawLongBits(value), Double.BYTES);
+  }
+
+  public WireWriter shortReal(float value) {
+    return fixed(Float.floatToRawIntBits(value), Float.BYTES);
+  }
+
+  /** The lowest two bytes of a number. */
+  public WireWriter pair(int value) {
+    return fixed(value, 2);
+  }
+
+  /** The lowest three bytes of a number. */
+  public WireWriter triple(int value) {
+    return fixed(value, 3);
+  }
+
+  /** For bytes with much repetition in them. */
+  public WireWriter compressed(byte[] value) {
+    LZ4Compressor lz4 = LZ4Factory.fastestInstance().fastCompressor();
+    byte[] shorter = new byte[lz4.maxCompressedLength(value.length)];
+    return number(value.length).bytes(shorter, 0, lz4.compress(value, shorter));
+  }
+
+  public WireWriter bytes(byte[] value) {
+    return bytes(value, 0, value.length);
+  }
+
+  public WireWriter bytes(byte[] buffer, int start, int length) {
+    return number(length).copy(buffer, start, length);
+  }
+
+  /** Writes all that another has, as if it had been written here. */
+  public WireWriter append(WireWriter other) {
+    return copy(other.bytes, 0, other.size);
+  }
+
+  /** Writes bytes with no length before them. */
+  public WireWriter copy(byte[] buffer, int start, int length) {
+    reserve(length);
+    System.arraycopy(buffer, start, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  /** Writes how many items there are, and then each. */
+  public <T> WireWriter list(List<T> items, BiConsumer<T, WireWriter> writer) {
+    number(items.size());
+    items.forEach(item -> writer.accept(item, this));
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Takes back what was written since it had an earlier size. */
+  public void cutTo(int earlierSize) {
+    size = earlierSize;
+  }
+
+  /** Text that may be null. */
+  public WireWriter text(String value) {
+    flag(value != null);
+    return value == null ? this : bytes(value.getBytes(UTF_8));
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** Everything written, followed by a checksum for {@link WireReader#unseal}. */
+  public byte[] seal() {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, size);
+    return fixed(crc.getValue(), Integer.BYTES).toBytes();
+  }
+
+  private WireWriter fixed(long value, int width) {
+    reserve(width);
+    for (int i = 0; i < width; i++) {
+      bytes[size++] = (byte) (value >>> (8 * i));
+    }
+    return this;
+  }
+
+  private void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.weir.core.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class PartialSelectionTest {
+
+  private static final int END = 8;
+  private static final int PARTITIONS = 3;
+
+  private long ids;
+
+  @Property
+  void neverCountsAnOffsetTwiceAndLeavesOutNothingThatFits(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Partial> candidates = new ArrayList<>();
+    for (int source = random.nextInt(6); source > 0; source--) {
+      candidates.addAll(reports(source, random.nextInt(END), random.nextInt(END + 1), random));
+    }
+
+    List<Partial> chosen = PartialSelection.of(candidates).partials();
+
+    assertThat(overlaps(chosen)).isFalse();
+    assertThat(candidates)
+        .filteredOn(partial -> !chosen.contains(partial))
+        .allMatch(left -> overlaps(Stream.concat(chosen.stream(), Stream.of(left)).toList()));
+  }
+
+  @Property
+  void findsTheReaderThatHasEverythingAmongAnyThatDoNot(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Partial> candidates = new ArrayList<>(reports(0, 0, END, random));
+    for (int source = random.nextInt(6); source > 0; source--) {
+      candidates.addAll(reports(source, random.nextInt(END), random.nextInt(END + 1), random));
+    }
+    Collections.shuffle(candidates, random);
+
+    assertThat(PartialSelection.of(candidates).isFinished(PARTITIONS)).isTrue();
+  }
+
+  @Test
+  void rescuersReplaceALatePartialOnlyOnceTheyCoverMoreBetweenThem() {
+    Partial first = partial(1, span(0, 0, 2), span(1, 0, 2));
+    Partial late = partial(1, span(0, 2, 7), span(1, 2, 7));
+    Partial rescue = partial(2, span(0, 2, END));
+    Partial otherRescue = partial(3, span(1, 2, END));
+
+    assertThat(PartialSelection.of(List.of(first, rescue, late)).partials())
+        .containsExactly(first, late);
+    assertThat(PartialSelection.of(List.of(first, rescue, late, otherRescue)).partials())
+        .containsExactly(first, rescue, otherRescue);
+  }
+
+  @Test
+  void aRescueNeverDisplacesAFullerSample() {
+    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
+    scanner.begin(Toy.FIRST_MS, 1, new SamplePlans(Toy.LAYOUT, 1));
+    scanner.readInRange(0, Toy.block(6, END, Toy.FIRST_MS), true);
+    scanner.endRange(0, 0, 2, 6);
+    var header = new Partial.Header(-1, 0, Toy.FIRST_MS, List.of(span(0, 0, END)));
+    Partial rescue = scanner.finish(header).partials().get(0);
+    Partial own = partial(1, span(0, 0, END));
+
+    assertThat(PartialSelection.of(List.of(rescue, own)).partials()).containsExactly(own);
+    assertThat(PartialSelection.of(List.of(own, rescue)).partials()).containsExactly(own);
+  }
+
+  @Test
+  void readersThatDisagreeAboutAnEdgeAreNotBothUsed() {
+    Partial closedEarly = partial(1, new OffsetSpan(0, 0, 5, true, true, false));
+    Partial beyond = partial(2, span(0, 5, END));
+
+    assertThat(PartialSelection.of(List.of(closedEarly, beyond)).partials())
+        .containsExactly(closedEarly);
+  }
+
+  @Test
+  void anEmptyWindowIsFinishedByAnEmptySpan() {
+    assertThat(
+            PartialSelection.of(List.of(partial(1, new OffsetSpan(0, 5, 5, true, true, false))))
+                .isFinished(1))
+        .isTrue();
+  }
+
+  @Test
+  void aLossCountsEvenIfThePartialThatFoundItIsNotUsed() {
+    Partial whole = partial(1, span(0, 0, END));
+    PartialSelection cover =
+        PartialSelection.of(List.of(whole, partial(2, new OffsetSpan(0, 0, 2, true, false, true))));
+
+    assertThat(cover.partials()).containsExactly(whole);
+    assertThat(cover.isLossy(0)).isTrue();
+  }
+
+  @Test
+  void aLogThatWasCutBackWithdrawsEveryPartialThatReadItAndNothingIsWaitedFor() {
+    OffsetSpan voids = new OffsetSpan(0, 0, 0, true, true, true);
+    Partial before = partial(1, span(0, 0, 4), span(1, 0, 4));
+    Partial withVoid = partial(1, span(0, 4, 5), voids, span(1, 4, 6));
+    Partial after = partial(1, span(1, 6, END));
+    PartialSelection cover = PartialSelection.of(List.of(before, withVoid, after));
+
+    assertThat(cover.partials()).containsExactly(after);
+    assertThat(cover.isFinished(2)).isTrue();
+  }
+
+  /** One reader's partials of some offsets of every partition, each cut at its own places. */
+  private List<Partial> reports(long source, int from, int to, Random random) {
+    List<Partial> partials = new ArrayList<>();
+    int[] positions = new int[PARTITIONS];
+    Arrays.fill(positions, from);
+    while (Arrays.stream(positions).anyMatch(position -> position < to)) {
+      List<OffsetSpan> spans = new ArrayList<>();
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        int next = Math.min(to, positions[partition] + 1 + random.nextInt(4));
+        if (next > positions[partition]) {
+          spans.add(span(partition, positions[partition], next));
+          positions[partition] = next;
+        }
+      }
+      partials.add(partial(source, spans.toArray(OffsetSpan[]::new)));
+    }
+    return partials;
+  }
+
+  private static boolean overlaps(List<Partial> partials) {
+    List<Long> all =
+        partials.stream()
+            .flatMap(partial -> partial.spans().stream())
+            .flatMap(
+                s ->
+                    LongStream.range(s.from(), s.to())
+                        .mapToObj(at -> (long) END * s.partition() + at))
+            .toList();
+    return Set.copyOf(all).size() < all.size();
+  }
+
+  private static OffsetSpan span(int partition, long from, long to) {
+    return new OffsetSpan(partition, from, to, from == 0, to == END, false);
+  }
+
+  private Partial partial(long source, OffsetSpan... spans) {
+    return Toy.partial(new Partial.Header(ids++, source, Toy.FIRST_MS, List.of(spans)));
+  }
+}

@@ -1,0 +1,155 @@
+package dev.weir.engine;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.BrokerClient;
+import dev.weir.engine.log.BrokerClockProbe;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+
+/**
+ * The brokers' clocks, read just after each window ends by writing to a partition that each of them
+ * leads. The write goes to that broker and no other, so wherever partitions are moved, a stamp is
+ * never taken for another broker's.
+ *
+ * <p>Windows follow the log's clock, so this node's own is never consulted: the time is what most
+ * brokers say, carried forward by the monotonic clock.
+ */
+public final class BrokerClock implements WorkerThread.Task {
+
+  private static final long RETRY_MS = 20;
+
+  private static final long FIRST_READING_PATIENCE_MS = 3000;
+  private static final long QUICK_SURVEY_MS = 250;
+  private static final long LONGEST_GAP_MS = 20_000;
+  private static final long SILENCE_MS = 2000;
+
+  private final String inputTopic;
+  private final long windowMs;
+  private final BrokerClient brokers;
+  private final BrokerClockProbe stamps;
+  private final ClockPartitionAssigner placement;
+  private final Map<Integer, Dial> dials = new ConcurrentHashMap<>();
+  private final ClockOffsetEstimator readings =
+      new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
+  private volatile long recoveredMs;
+  private long surveyAtMs = Long.MIN_VALUE / 2;
+
+  public BrokerClock(
+      KafkaSettings kafka, Admin admin, TopicNames topics, String inputTopic, long windowMs) {
+    this.inputTopic = inputTopic;
+    this.windowMs = windowMs;
+    brokers = new BrokerClient(kafka, topics.clock());
+    stamps = new BrokerClockProbe(brokers);
+    placement = new ClockPartitionAssigner(admin, topics.clock());
+  }
+
+  /** The time by the log's clock. For any thread. */
+  public long nowMs() {
+    return monotonicMs() + readings.offsetMs();
+  }
+
+  /** A time that a broker's clock is known to have passed. For any thread. */
+  public long passedMs(int broker) {
+    Dial dial = dials.get(broker);
+    return dial == null ? 0 : dial.passedMs;
+  }
+
+  /** When a broker last answered after a silence. For any thread. */
+  public long recoveredMs() {
+    return recoveredMs;
+  }
+
+  /** Waits a little for a broker's stamp, before which the time is only this machine's guess. */
+  public void awaitFirstReading() {
+    long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
+    while (dials.values().stream().noneMatch(dial -> dial.passedMs > 0)
+        && monotonicMs() < giveUpMs) {
+      WorkerThread.rest(10);
+    }
+  }
+
+  @Override
+  public void step() {
+    List<PartitionInfo> partitions = brokers.partitionsOf(brokers.topic());
+    if (monotonicMs() >= surveyAtMs) {
+      boolean changing =
+          placement.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
+      surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);
+      if (changing) {
+        brokers.refresh();
+      }
+    }
+    long nowMs = nowMs();
+    long lastEndMs = nowMs - Math.floorMod(nowMs, windowMs);
+    long roundMs = Math.max(lastEndMs, nowMs - nowMs % LONGEST_GAP_MS);
+    boolean settled = !partitions.isEmpty();
+    for (PartitionInfo partition : partitions) {
+      Node leader = partition.leader();
+      if (leader == null) {
+        dials.computeIfAbsent(partition.replicas()[0].id(), Dial::new).failing = true;
+      } else if (passedMs(leader.id()) < roundMs) {
+        settled = false;
+        dials.computeIfAbsent(leader.id(), Dial::new).readIfReady(leader, partition.partition());
+      }
+    }
+    long restMs = Math.min(surveyAtMs - monotonicMs(), lastEndMs + windowMs + RETRY_MS - nowMs);
+    brokers.poll(settled ? Math.max(0, restMs) : RETRY_MS);
+  }
+
+  @Override
+  public void wakeUp() {
+    brokers.wakeUp();
+  }
+
+  @Override
+  public void finish() {
+    brokers.close();
+  }
+
+  private static long monotonicMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  /** One broker's clock. */
+  private final class Dial {
+    private final int broker;
+    private volatile long passedMs;
+    private boolean reading;
+    private long doneAtMs = Long.MIN_VALUE / 2;
+    private boolean failing;
+
+    Dial(int broker) {
+      this.broker = broker;
+    }
+
+    void readIfReady(Node leader, int partition) {
+      long sentAtMs = monotonicMs();
+      if (!reading && sentAtMs - doneAtMs >= RETRY_MS) {
+        reading = true;
+        stamps.ask(leader, partition, stamp -> done(sentAtMs, stamp));
+      }
+    }
+
+    private void done(long sentAtMs, OptionalLong stamp) {
+      doneAtMs = monotonicMs();
+      if (stamp.isPresent()) {
+        if (failing || doneAtMs - sentAtMs > SILENCE_MS) {
+          recoveredMs = nowMs();
+        }
+        readings.heard(broker, stamp.getAsLong(), sentAtMs, doneAtMs);
+        passedMs = stamp.getAsLong();
+      } else {
+        readings.failed(broker);
+        surveyAtMs = Math.min(surveyAtMs, doneAtMs + QUICK_SURVEY_MS);
+      }
+      failing = stamp.isEmpty();
+      reading = false;
+    }
+  }
+}

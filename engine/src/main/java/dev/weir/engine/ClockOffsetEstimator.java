@@ -1,0 +1,52 @@
+package dev.weir.engine;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Makes one time out of the brokers' stamps, as an offset from this node's monotonic clock. For any
+ * thread.
+ *
+ * <p>Each broker votes for the offset nearest to the present one that its stamp allows, and the
+ * median wins. So a slow round trip cannot spoil a good offset, and a minority cannot move it.
+ */
+final class ClockOffsetEstimator {
+
+  /** An older reading may be of a clock that has since been put right, and votes for no change. */
+  private static final long FRESH_MS = 2000;
+
+  /** However slow the round trip, the stamp was made during it. */
+  private record Reading(long stampMs, long sentAtMs, long doneAtMs) {
+    long vote(long offsetMs, long atMs) {
+      return atMs - doneAtMs > FRESH_MS
+          ? offsetMs
+          : Math.max(stampMs - doneAtMs, Math.min(stampMs - sentAtMs, offsetMs));
+    }
+  }
+
+  private final Map<Integer, Reading> readings = new HashMap<>();
+  private volatile long offsetMs;
+
+  ClockOffsetEstimator(long firstGuessMs) {
+    offsetMs = firstGuessMs;
+  }
+
+  long offsetMs() {
+    return offsetMs;
+  }
+
+  /** Takes a broker's stamp, with the monotonic times of asking for it and of getting it. */
+  synchronized void heard(int broker, long stampMs, long sentAtMs, long doneAtMs) {
+    readings.put(broker, new Reading(stampMs, sentAtMs, doneAtMs));
+    LongStream votes = readings.values().stream().mapToLong(r -> r.vote(offsetMs, doneAtMs));
+    LongStream tieBreaker = readings.size() % 2 == 0 ? LongStream.of(offsetMs) : LongStream.empty();
+    long[] sorted = LongStream.concat(votes, tieBreaker).sorted().toArray();
+    offsetMs = sorted[sorted.length / 2];
+  }
+
+  /** A broker that does not answer has no vote. */
+  synchronized void failed(int broker) {
+    readings.remove(broker);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.weir.engine;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sees to it that each broker which is in sync for some input leads a partition of the clock topic.
+ * Until it does, its clock cannot be read, and no window of an idle partition on it can be closed.
+ */
+final class ClockPartitionAssigner {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClockPartitionAssigner.class);
+
+  /** A rebalancer that undoes each addition must not make the topic grow for ever. */
+  private static final int MOST_FOR_EACH_BROKER = 20;
+
+  private static final long BETWEEN_REQUESTS_MS = 2000;
+
+  private final Admin admin;
+  private final String topic;
+  private long askAgainMs = Long.MIN_VALUE;
+
+  ClockPartitionAssigner(Admin admin, String topic) {
+    this.admin = admin;
+    this.topic = topic;
+  }
+
+  /**
+   * Asks for whatever is lacking, without waiting. Nodes race to do so, and all but one fail.
+   *
+   * @return whether leaders are expected to change
+   */
+  boolean mend(List<PartitionInfo> clock, List<PartitionInfo> input, long nowMs) {
+    Set<Integer> serving =
+        input.stream()
+            .flatMap(each -> Arrays.stream(each.inSyncReplicas()))
+            .map(Node::id)
+            .collect(toSet());
+    Set<Integer> unread = new HashSet<>(serving);
+    Set<TopicPartition> leaderless = new HashSet<>();
+    for (PartitionInfo partition : clock) {
+      if (partition.leader() != null) {
+        unread.remove(partition.leader().id());
+      } else if (serving.contains(partition.replicas()[0].id())) {
+        unread.remove(partition.replicas()[0].id());
+        leaderless.add(new TopicPartition(topic, partition.partition()));
+      }
+    }
+    boolean mayAsk = nowMs >= askAgainMs;
+    if (mayAsk && !leaderless.isEmpty()) {
+      askAgainMs = nowMs + BETWEEN_REQUESTS_MS;
+      // Kafka may take a broker with a new disk back before it knows which folder has the
+      // partition, and then holds no election for five minutes. The records are worth nothing.
+      LOG.info("Asking Kafka to elect leaders for {}, whose brokers are back", leaderless);
+      admin.electLeaders(ElectionType.UNCLEAN, leaderless);
+    }
+    boolean mayGrow = !clock.isEmpty() && clock.size() < MOST_FOR_EACH_BROKER * serving.size();
+    if (mayAsk && mayGrow && !unread.isEmpty()) {
+      askAgainMs = nowMs + BETWEEN_REQUESTS_MS;
+      LOG.info("Brokers {} lead no partition of {}, so some are added", unread, topic);
+      add(clock, unread, serving);
+    }
+    return !unread.isEmpty() || clock.stream().anyMatch(partition -> partition.leader() == null);
+  }
+
+  /** If a policy lets nobody choose, Kafka deals new partitions out to the brokers in turn. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
+  private void add(List<PartitionInfo> clock, Set<Integer> unread, Set<Integer> serving) {
+    List<List<Integer>> homes = unread.stream().map(broker -> ledBy(broker, clock)).toList();
+    admin
+        .createPartitions(
+            Map.of(topic, NewPartitions.increaseTo(clock.size() + homes.size(), homes)))
+        .all()
+        .whenComplete(
+            (none, refusal) -> {
+              if (refusal instanceof PolicyViolationException) {
+                admin.createPartitions(
+                    Map.of(topic, NewPartitions.increaseTo(clock.size() + serving.size())));
+              }
+            });
+  }
+
+  /** Kafka wants as many replicas for a new partition as the first one has. */
+  private static List<Integer> ledBy(int broker, List<PartitionInfo> clock) {
+    Node[] first =
+        clock.stream().filter(each -> each.partition() == 0).findAny().orElseThrow().replicas();
+    return Stream.concat(Stream.of(broker), Arrays.stream(first).map(Node::id))
+        .distinct()
+        .limit(first.length)
+        .toList();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.weir.engine;
+
+import static dev.weir.engine.kafka.KafkaFutures.await;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks at the input topic's settings every two seconds. Each batch that is fetched is checked by
+ * itself; this is for offsets that are not fetched, and for telling the operator what to put right.
+ */
+public final class InputSettingsWatcher implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(InputSettingsWatcher.class);
+
+  private static final int EVERY_MS = 2000;
+  private static final int STEPS_BETWEEN_IDS = 4;
+  private static final int ANSWER_MS = 1000;
+  private static final long REMINDER_MS = 30_000;
+
+  /** Settings last seen this long ago are not relied on. A frozen broker explains less. */
+  private static final long STALE_MS = 15_000;
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final String topic;
+  private final JobManifest manifest;
+  private final BrokerClock clock;
+
+  private volatile long lookedMs;
+  private volatile long unfitUntilMs = -1;
+  private volatile String topicId = "";
+  private long steps;
+  private long warnedMs;
+
+  /** The topic must have been found fit just now. */
+  public InputSettingsWatcher(
+      KafkaSettings kafka, Admin admin, String topic, JobManifest manifest, BrokerClock clock) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.topic = topic;
+    this.clock = clock;
+    this.manifest = manifest;
+    lookedMs = clock.nowMs();
+  }
+
+  /** Why a topic with these settings cannot be a job's input, and the command that fixes it. */
+  public static Optional<String> faultOf(Config config, String topic, KafkaSettings kafka) {
+    String fix =
+        "Fix it with: kafka-configs.sh --bootstrap-server %s --alter --topic %s --add-config "
+            .formatted(kafka.bootstrap(), topic);
+    if (!config.get("message.timestamp.type").value().equals("LogAppendTime")) {
+      return Optional.of(
+          "Topic %s is stamped by its producers, but windows follow the log's clock. %s%s"
+              .formatted(topic, fix, "message.timestamp.type=LogAppendTime"));
+    }
+    if (config.get("cleanup.policy").value().contains("compact")) {
+      return Optional.of(
+          "Topic %s is compacted, which removes events without a trace. %s%s"
+              .formatted(topic, fix, "cleanup.policy=delete"));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Whether a reader may take offsets of a window to be events that a broker stamped, without
+   * fetching them: the topic has been neither compacted nor stamped by its producers at any look
+   * since the window began. For any thread.
+   *
+   * <p>Older records can still mislead a search by time. What it finds is a window's edge only if
+   * the batch there is {@linkplain dev.weir.core.sample.EventBatch#isSound sound}.
+   */
+  public boolean mayTrustUnseen(long windowMs) {
+    return windowMs > unfitUntilMs && clock.nowMs() - lookedMs < STALE_MS;
+  }
+
+  /** Whether the settings were right at the last look. For any thread. */
+  public boolean isFit() {
+    return unfitUntilMs != Long.MAX_VALUE;
+  }
+
+  /** False for a topic that has replaced the one on which the job began. For any thread. */
+  public boolean isOriginal(String topicId) {
+    return manifest.isInput(topicId);
+  }
+
+  /** The input's id of a few seconds ago, or an empty one at first. For any thread. */
+  public String topicId() {
+    return topicId;
+  }
+
+  @Override
+  public void step() {
+    WorkerThread.rest(EVERY_MS);
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var options = new DescribeConfigsOptions().timeoutMs(ANSWER_MS);
+    try {
+      Config config =
+          await(admin.describeConfigs(List.of(resource), options).values().get(resource));
+      heard(faultOf(config, topic, kafka), clock.nowMs());
+      if (steps++ % STEPS_BETWEEN_IDS == 0) {
+        var soon = new DescribeTopicsOptions().timeoutMs(ANSWER_MS);
+        var found = await(admin.describeTopics(List.of(topic), soon).allTopicNames());
+        topicId = found.get(topic).topicId().toString();
+      }
+    } catch (KafkaException e) {
+      LOG.debug("The input's settings cannot be read", e);
+    }
+  }
+
+  private void heard(Optional<String> fault, long nowMs) {
+    lookedMs = nowMs;
+    if (fault.isEmpty()) {
+      unfitUntilMs = Math.min(unfitUntilMs, nowMs);
+      return;
+    }
+    unfitUntilMs = Long.MAX_VALUE;
+    if (nowMs - warnedMs > REMINDER_MS) {
+      warnedMs = nowMs;
+      LOG.error("Windows may be missing input. {}", fault.get());
+    }
+  }
+
+  @Override
+  public void finish() {}
+}

@@ -1,0 +1,58 @@
+package dev.weir.engine;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.Producer;
+
+/**
+ * What the threads of one node share. Each part is safe for any thread.
+ *
+ * @param node a name that is unique to the process
+ * @param producer for small control messages; it retries for ever
+ * @param bulkProducer the same for partials, sampling records and dead letters. It has connections
+ *     of its own, so that a heartbeat never waits behind them.
+ * @param failure completes, exceptionally, if the node must stop
+ */
+public record NodeContext(
+    String node,
+    CompiledJob layout,
+    JobManifest manifest,
+    boolean exact,
+    KafkaSettings kafka,
+    TopicNames topics,
+    Admin admin,
+    Producer<byte[], byte[]> producer,
+    Producer<byte[], byte[]> bulkProducer,
+    BrokerClock clock,
+    InputSettingsWatcher input,
+    WindowCloseTimes closeTimes,
+    MeterRegistry meters,
+    CompletableFuture<Void> failure) {
+
+  /** The same node, writing through another producer, and with its closes left unreported. */
+  public NodeContext withProducer(Producer<byte[], byte[]> other) {
+    return new NodeContext(
+        node,
+        layout,
+        manifest,
+        exact,
+        kafka,
+        topics,
+        admin,
+        other,
+        other,
+        clock,
+        input,
+        new WindowCloseTimes(),
+        meters,
+        failure);
+  }
+
+  public WorkerThread start(String name, WorkerThread.Task task) {
+    return new WorkerThread(name, task, failure);
+  }
+}

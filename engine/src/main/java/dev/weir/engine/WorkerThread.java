@@ -1,0 +1,81 @@
+package dev.weir.engine;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A thread that takes steps until it is stopped. An exception from a step fails the whole node:
+ * other nodes are ready to take over, and one that limps could only delay them.
+ */
+public final class WorkerThread implements AutoCloseable {
+
+  /** Each step must return within about a second. */
+  public interface Task {
+    void step();
+
+    /** Runs last, on the same thread. */
+    void finish();
+
+    /** Called from another thread, to cut a waiting step short. */
+    default void wakeUp() {}
+  }
+
+  private static final long STOP_TIMEOUT_MS = 3000;
+
+  private final Task task;
+  private final Thread thread;
+  private volatile boolean running = true;
+
+  public WorkerThread(String name, Task task, CompletableFuture<Void> failure) {
+    this.task = task;
+    thread = new Thread(this::run, "weir-" + name);
+    thread.setDaemon(true);
+    thread.setUncaughtExceptionHandler(
+        (t, e) -> {
+          if (running) {
+            failure.completeExceptionally(e);
+          }
+        });
+    thread.start();
+  }
+
+  /** Waits inside a step, unless the worker is stopped meanwhile. */
+  public static void rest(long millis) {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  private void run() {
+    try {
+      while (running) {
+        task.step();
+      }
+    } finally {
+      task.finish();
+    }
+  }
+
+  /** Asks it to stop, without waiting. */
+  public void stop() {
+    running = false;
+    LockSupport.unpark(thread);
+    task.wakeUp();
+  }
+
+  /** Interrupts one that has nothing to save, so that a slow broker cannot hold up a handover. */
+  public void abandon() {
+    stop();
+    thread.interrupt();
+  }
+
+  @Override
+  public void close() {
+    stop();
+    try {
+      thread.join(STOP_TIMEOUT_MS);
+      thread.interrupt();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

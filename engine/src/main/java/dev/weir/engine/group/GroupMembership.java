@@ -1,0 +1,385 @@
+package dev.weir.engine.group;
+
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.read.ReaderThreads;
+import dev.weir.engine.warm.JitWarmUp;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.WakeupException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's place in the job's consumer group, which says what it should read and merge and keeps
+ * its checkpoints. This consumer fetches nothing.
+ *
+ * <p>No promise rests on the group. If two nodes read a partition, the merger uses each offset
+ * once; if two publish a shard, Kafka fences one. So work never stops for a rebalance, and a node
+ * that has lost touch carries on with what it had until it is told otherwise.
+ *
+ * <p>A partial covers many partitions and is used whole or not at all, so overlaps are worth
+ * avoiding. A partition's new owner therefore waits a little for the old one to send what it has
+ * read and to commit a checkpoint that is marked as its last.
+ */
+public final class GroupMembership implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMembership.class);
+
+  private static final long POLL_MS = 250;
+  private static final long POLL_IN_HANDOVER_MS = 40;
+  private static final long HANDOVER_PATIENCE_MS = 2000;
+
+  /** An overlap costs input, which a node that never sheds would rather wait for. */
+  private static final long EXACT_HANDOVER_PATIENCE_MS = 8000;
+
+  /**
+   * Follows a checkpoint after which its writer reads no more of the partition. The group's
+   * generation comes after it, so that it is not taken for the mark of a later handover.
+   */
+  private static final String LAST = " last";
+
+  /** A partition that was given to this node in a generation, and that another must let go of. */
+  private record Awaited(int generation, long untilMs) {
+    boolean isOver(String committed, long nowMs) {
+      int at = committed.indexOf(LAST);
+      String marked = at < 0 ? "" : committed.substring(at + LAST.length());
+      return nowMs >= untilMs
+          || (marked.matches("\\d{1,9}") && Integer.parseInt(marked) >= generation);
+    }
+  }
+
+  /** What this node offers. */
+  public record Offer(double cpus, boolean reads, boolean merges, int sessionTimeoutMs) {}
+
+  private final NodeContext context;
+  private final Offer offer;
+  private final ReaderThreads readerThreads;
+  private final MergerReplicas replicas;
+  private final Supplier<SamplePlans> plans;
+  private final JitWarmUp warmUp;
+  private final Map<Integer, OffsetAndMetadata> uncommitted = new HashMap<>();
+
+  /** The partitions that it must hand over, and until when it waits for each of the others. */
+  private final Set<Integer> toHandOver = new HashSet<>();
+
+  private final Map<Integer, Awaited> awaited = new HashMap<>();
+
+  /** Tells this job's checkpoints from those of an earlier one with the same names. */
+  private final String stamp;
+
+  private KafkaConsumer<byte[], byte[]> consumer;
+  private String topicId = "";
+  private WorkPlacement.Share share = WorkPlacement.Share.NOTHING;
+  private int generation = -1;
+  private boolean applied = true;
+  private long takeAtMs;
+  private long releaseAtMs = Long.MAX_VALUE;
+  private long handedOverMs;
+  private boolean committing;
+  private boolean joinedCold;
+  private final AtomicLong assignments = new AtomicLong();
+
+  // At work only in the node that leads the group.
+  private final RebalancePlanner balancer;
+  private final NodeStatusFollower statuses;
+  private boolean placedLast;
+
+  public GroupMembership(
+      NodeContext context,
+      Offer offer,
+      ReaderThreads readerThreads,
+      MergerReplicas replicas,
+      Supplier<SamplePlans> plans,
+      JitWarmUp warmUp) {
+    this.context = context;
+    this.offer = offer;
+    this.readerThreads = readerThreads;
+    this.replicas = replicas;
+    this.plans = plans;
+    this.warmUp = warmUp;
+    balancer = new RebalancePlanner(context.manifest().shards());
+    statuses = new NodeStatusFollower(context);
+    stamp = context.manifest().firstWindowMs() + "/" + context.manifest().seed() + " ";
+    subscribe();
+  }
+
+  private void subscribe() {
+    consumer =
+        context
+            .kafka()
+            .consumer(
+                Map.of(
+                    "group.id",
+                    context.topics().group(),
+                    "group.protocol",
+                    "classic",
+                    "partition.assignment.strategy",
+                    PlacementAssignor.class.getName(),
+                    "session.timeout.ms",
+                    offer.sessionTimeoutMs(),
+                    "heartbeat.interval.ms",
+                    (int) POLL_MS,
+                    "max.poll.interval.ms",
+                    Math.max(10_000, offer.sessionTimeoutMs()),
+                    "metadata.max.age.ms",
+                    5000,
+                    // This is how often both of its threads wake when idle. Retries are
+                    // still held to retry.backoff.max.ms.
+                    "retry.backoff.ms",
+                    (int) POLL_MS,
+                    PlacementAssignor.MEMBERSHIP_CONFIG,
+                    this));
+    consumer.subscribe(List.of(topic()), new FetchNothing());
+  }
+
+  String topic() {
+    return context.layout().job().topic();
+  }
+
+  WorkPlacement.Member self() {
+    joinedCold = !warmUp.isWarm();
+    return new WorkPlacement.Member(
+        context.node(),
+        offer.cpus(),
+        share.speed(),
+        offer.reads(),
+        offer.merges(),
+        joinedCold,
+        generation,
+        share.partitions(),
+        List.copyOf(share.seats().keySet()));
+  }
+
+  Map<String, WorkPlacement.Share> place(List<WorkPlacement.Member> members, int partitionCount) {
+    placedLast = true;
+    return balancer.place(members, partitionCount, plans.get().partitionEvents());
+  }
+
+  void given(WorkPlacement.Share newShare, int newGeneration) {
+    if (!placedLast) {
+      balancer.standDown();
+    }
+    placedLast = false;
+    if (!newShare.equals(share) && newShare.dryRun().isEmpty()) {
+      LOG.info(
+          "Reading partitions {} and merging shards {}",
+          newShare.partitions(),
+          newShare.seats().keySet());
+    }
+    share = newShare;
+    warmUp.practiseOn(share.dryRun());
+    generation = newGeneration;
+    applied = false;
+    releaseAtMs = new DeadlineSchedule(context.layout().job()).handoverMs(context.clock().nowMs());
+    Set<Integer> stale = new HashSet<>(share.awaited());
+    stale.removeAll(toHandOver);
+    toHandOver.addAll(share.given());
+    toHandOver.removeAll(share.partitions());
+    long patienceMs = context.exact() ? EXACT_HANDOVER_PATIENCE_MS : HANDOVER_PATIENCE_MS;
+    share.awaited().forEach(p -> awaited.put(p, new Awaited(generation, releaseAtMs + patienceMs)));
+    dropStale(stale);
+    boolean mayWait = !context.exact() && !readerThreads.partitions().isEmpty();
+    takeAtMs =
+        mayWait
+            ? new RescueSchedule(context.layout().job()).takeoverMs(context.clock().nowMs())
+            : 0;
+    assignments.incrementAndGet();
+  }
+
+  /** A node that was thought dead still has cursors in partitions that others have taken over. */
+  private void dropStale(Set<Integer> stale) {
+    readerThreads.partitions().stream()
+        .filter(p -> !share.partitions().contains(p) && !toHandOver.contains(p))
+        .forEach(stale::add);
+    stale.retainAll(readerThreads.partitions());
+    readerThreads.drop(stale);
+    uncommitted.keySet().removeAll(stale);
+    awaited.keySet().retainAll(share.partitions());
+  }
+
+  public long assignments() {
+    return assignments.get();
+  }
+
+  @Override
+  public void step() {
+    followInput();
+    try {
+      boolean isHandingOver =
+          !applied || !toHandOver.isEmpty() || context.clock().nowMs() < handedOverMs + 2 * POLL_MS;
+      consumer.poll(Duration.ofMillis(isHandingOver ? POLL_IN_HANDOVER_MS : POLL_MS));
+    } catch (WakeupException e) {
+      // An assignment has come, and should not wait for the rest of the poll.
+    }
+    try {
+      release();
+      commit();
+      if (!applied) {
+        apply();
+      }
+      evenOut();
+      askForWorkOnceWarm();
+    } catch (RetriableException | WakeupException e) {
+      LOG.debug("The group coordinator did not answer", e);
+    }
+  }
+
+  /**
+   * Joins again with a new consumer if the input was deleted and created again. The old one has the
+   * old topic's leader epochs, and would never list a partition that is added with a lower one.
+   */
+  private void followInput() {
+    String current = context.input().topicId();
+    if (!topicId.isEmpty() && !topicId.equals(current)) {
+      consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+      committing = false;
+      uncommitted.clear();
+      subscribe();
+    }
+    topicId = current;
+  }
+
+  private void apply() {
+    replicas.take(share.seats());
+    Set<Integer> gained = new HashSet<>(share.partitions());
+    gained.removeAll(readerThreads.partitions());
+    // Near a close, a dead node's partitions are left to rescuers.
+    boolean someWait = context.clock().nowMs() < takeAtMs && gained.retainAll(awaited.keySet());
+    Set<TopicPartition> asked =
+        gained.stream().map(p -> new TopicPartition(topic(), p)).collect(Collectors.toSet());
+    Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
+    applied = !someWait;
+    for (TopicPartition partition : asked) {
+      String text = Optional.ofNullable(saved.get(partition)).map(at -> at.metadata()).orElse("");
+      Awaited handover = awaited.get(partition.partition());
+      if (handover != null && !handover.isOver(text, context.clock().nowMs())) {
+        applied = false;
+      } else {
+        awaited.remove(partition.partition());
+        readerThreads.assign(partition.partition(), checkpointIn(text));
+      }
+    }
+  }
+
+  private Checkpoint checkpointIn(String text) {
+    return Optional.of(text)
+        .filter(any -> any.startsWith(stamp))
+        .flatMap(
+            own -> Checkpoint.parse(own.substring(stamp.length()).replaceFirst(LAST + ".*", "")))
+        .orElse(Checkpoint.startOf(context.manifest().firstWindowMs()));
+  }
+
+  /** Lets go of the partitions that have been given to others. */
+  private void release() {
+    if (context.clock().nowMs() >= releaseAtMs && !toHandOver.isEmpty()) {
+      handedOverMs = context.clock().nowMs();
+      readerThreads.handOver(toHandOver);
+      toHandOver.clear();
+    }
+  }
+
+  /** One at a time. A commit is refused during a rebalance, and is then made again. */
+  private void commit() {
+    collectCheckpoints();
+    if (!committing && !uncommitted.isEmpty()) {
+      committing = true;
+      Map<Integer, OffsetAndMetadata> sent = Map.copyOf(uncommitted);
+      consumer.commitAsync(
+          offsets(),
+          (offsets, error) -> {
+            committing = false;
+            if (error == null) {
+              sent.forEach(uncommitted::remove);
+            }
+          });
+    }
+  }
+
+  private void collectCheckpoints() {
+    readerThreads
+        .takeHandedOver()
+        .forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST + generation)));
+    readerThreads.takeCheckpoints().forEach((p, at) -> uncommitted.put(p, offsetOf(at, "")));
+  }
+
+  private OffsetAndMetadata offsetOf(Checkpoint at, String mark) {
+    return new OffsetAndMetadata(Math.max(0, at.offset()), stamp + at.toText() + mark);
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> offsets() {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    uncommitted.forEach((partition, at) -> offsets.put(new TopicPartition(topic(), partition), at));
+    return offsets;
+  }
+
+  private void askForWorkOnceWarm() {
+    if (joinedCold && warmUp.isWarm()) {
+      joinedCold = false;
+      if (share.partitions().isEmpty()) {
+        consumer.enforceRebalance("this node is now warm");
+      }
+    }
+  }
+
+  private void evenOut() {
+    if (!balancer.isWatching()) {
+      statuses.close();
+      return;
+    }
+    statuses.poll(balancer::hear);
+    if (balancer.wantsRebalance(plans.get().partitionEvents())) {
+      consumer.enforceRebalance("some partitions are hot, or some nodes slow");
+    }
+  }
+
+  /**
+   * Call after the reader threads have stopped: commits their last checkpoints, and leaves at once.
+   */
+  @Override
+  public void finish() {
+    try {
+      collectCheckpoints();
+      readerThreads.saved().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST + generation)));
+      consumer.commitSync(offsets(), Duration.ofMillis(500));
+    } catch (KafkaException e) {
+      LOG.debug("The last checkpoints were not saved", e);
+    } finally {
+      statuses.close();
+      consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+    }
+  }
+
+  private final class FetchNothing implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+      assigned.forEach(partition -> consumer.seek(partition, 0));
+      consumer.pause(assigned);
+      consumer.wakeup();
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {}
+  }
+}

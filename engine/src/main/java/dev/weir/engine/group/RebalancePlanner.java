@@ -1,0 +1,81 @@
+package dev.weir.engine.group;
+
+import dev.weir.engine.NodeStatus;
+import dev.weir.engine.group.WorkPlacement.Member;
+import dev.weir.engine.group.WorkPlacement.Share;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the group's leader does: it makes each {@link WorkPlacement}, and asks for a new one when
+ * hot partitions or slow nodes make that a clear and lasting gain. It does no I/O.
+ */
+final class RebalancePlanner {
+
+  private static final double RELIEF_WORTH_A_REBALANCE = 0.9;
+  private static final long LEAST_EVENTS_TO_JUDGE = 100_000;
+  private static final int LASTING_WINDOWS = 6;
+
+  private final int shards;
+  private final NodeSpeedEstimator speeds = new NodeSpeedEstimator();
+
+  private List<Member> roster = List.of();
+  private int partitions;
+  private long[] judgedEvents = {};
+
+  /** The first placement knew nothing of the load, so it is put right at once. */
+  private int windowsUneven = LASTING_WINDOWS - 1;
+
+  RebalancePlanner(int shards) {
+    this.shards = shards;
+  }
+
+  /** Shares by node, given a recent window's events by partition. */
+  Map<String, Share> place(List<Member> members, int partitionCount, long[] events) {
+    partitions = partitionCount;
+    speeds.follow(members);
+    Map<String, Share> shares = placement(members, events).shares();
+    roster = members.stream().map(member -> member.holding(shares.get(member.node()))).toList();
+    return shares;
+  }
+
+  private WorkPlacement placement(List<Member> members, long[] events) {
+    List<Member> measured = members.stream().map(m -> m.at(speeds.of(m.node()))).toList();
+    return new WorkPlacement(measured, partitions, shards, events);
+  }
+
+  /** Another node leads now. */
+  void standDown() {
+    roster = List.of();
+    speeds.follow(roster);
+  }
+
+  /** Whether it leads, and has anything to even out. */
+  boolean isWatching() {
+    return roster.size() > 1;
+  }
+
+  void hear(NodeStatus status) {
+    speeds.hear(status);
+  }
+
+  /**
+   * Judges each window's events once. They come just after a close, which is the cheapest moment to
+   * move a partition.
+   */
+  boolean wantsRebalance(long[] events) {
+    if (Arrays.equals(events, judgedEvents)
+        || Arrays.stream(events).sum() < LEAST_EVENTS_TO_JUDGE) {
+      return false;
+    }
+    judgedEvents = events;
+    boolean revised = speeds.revise();
+    boolean uneven = placement(roster, events).relief() < RELIEF_WORTH_A_REBALANCE;
+    boolean wanted = uneven && (revised || ++windowsUneven >= LASTING_WINDOWS);
+    if (wanted || !uneven) {
+      windowsUneven = 0;
+    }
+    return wanted;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.failover.ReplicaState;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.Result;
+import dev.weir.engine.WindowCloseReport;
+import dev.weir.engine.WindowCloseTimes;
+import dev.weir.engine.WorkerThread;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link MergerReplica} on Kafka, and tells operators what it does. */
+final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observer {
+
+  private static final Logger LOG = LoggerFactory.getLogger(MergerReplicaTask.class);
+
+  private static final long REST_AFTER_FAILURE_MS = 10;
+
+  private final int shard;
+  private final long windowMs;
+  private final KafkaShardLog log;
+  private final MergeMeters meters;
+  private final MergerReplica replica;
+  private final WindowCloseTimes closeTimes;
+
+  /** When it first entered each state since its last claim or result. */
+  private final Map<ReplicaState, Long> enteredMs = new EnumMap<>(ReplicaState.class);
+
+  private long changedMs;
+  private long warnedMs;
+
+  MergerReplicaTask(
+      MergerReplica.Setup setup,
+      List<String> replicas,
+      KafkaShardLog log,
+      MergeMeters meters,
+      WindowCloseTimes closeTimes) {
+    this.closeTimes = closeTimes;
+    this.log = log;
+    this.meters = meters;
+    shard = setup.settings().shard();
+    windowMs = setup.layout().job().windowLengthMs();
+    changedMs = log.nowMs();
+    replica = new MergerReplica(setup, replicas, log, this);
+  }
+
+  MergerReplica replica() {
+    return replica;
+  }
+
+  @Override
+  public void step() {
+    try {
+      replica.step();
+    } catch (AuthorizationException e) {
+      throw e;
+    } catch (KafkaException e) {
+      if (replica.state().leads() || log.nowMs() - warnedMs > windowMs) {
+        warnedMs = log.nowMs();
+        LOG.warn("Shard {} failed here in state {}: {}", shard, replica.state(), e.toString());
+      }
+      replica.failed();
+      WorkerThread.rest(REST_AFTER_FAILURE_MS);
+    }
+  }
+
+  @Override
+  public void changed(ReplicaState from, ReplicaState to) {
+    long tookMs = log.nowMs() - changedMs;
+    changedMs += tookMs;
+    if (to == ReplicaState.CLAIMING) {
+      enteredMs.clear();
+    }
+    enteredMs.putIfAbsent(to, changedMs);
+    if (from == ReplicaState.CLAIMING && to == ReplicaState.LEADER) {
+      meters.claims().increment();
+      LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, tookMs);
+    } else if (to == ReplicaState.ABORTING) {
+      LOG.info("Writing a result of shard {} took {} ms, so it is written again", shard, tookMs);
+    } else if (from.leads() && !to.leads()) {
+      LOG.info("Standing by for shard {}, after {} ms in state {}", shard, tookMs, from);
+    } else {
+      LOG.debug("Shard {} is in state {}, after {} ms in state {}", shard, to, tookMs, from);
+    }
+  }
+
+  @Override
+  public void published(Result result, MergeDecision decision) {
+    long endMs = result.windowMs() + windowMs;
+    long delayMs = log.nowMs() - endMs;
+    meters.published(result, decision, delayMs);
+    long claimMs = enteredMs.getOrDefault(ReplicaState.CLAIMING, 0L) - endMs;
+    closeTimes.committed(
+        endMs,
+        new WindowCloseReport.Commit(
+            shard,
+            log.brokerId(),
+            claimMs < 0 ? null : claimMs,
+            enteredMs.get(ReplicaState.WRITING) - endMs,
+            enteredMs.get(ReplicaState.COMMITTING) - endMs,
+            delayMs));
+    enteredMs.clear();
+  }
+
+  @Override
+  public void corruptPartial(long offset) {
+    meters.corruptPartials().increment();
+    LOG.warn("The partial at offset {} of shard {} is corrupt, and is ignored", offset, shard);
+  }
+
+  @Override
+  public void finish() {
+    log.close();
+  }
+}

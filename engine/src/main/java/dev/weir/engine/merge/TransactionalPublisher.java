@@ -1,0 +1,108 @@
+package dev.weir.engine.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.entry;
+
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.kafka.KafkaFutures;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.PartitionInfo;
+
+/**
+ * The right to write one shard's results. Both of a shard's replicas use one transactional id, so
+ * Kafka lets only the last to claim it commit. After any exception an instance is finished: the
+ * outcome is unknown until somebody claims again and reads the ledger.
+ */
+final class TransactionalPublisher implements AutoCloseable {
+
+  static final String CLAIM_KEY = "publisher";
+  static final String LEDGER_KEY = "published";
+
+  private static final int TRANSACTION_TIMEOUT_MS = 15_000;
+
+  private final Producer<byte[], byte[]> producer;
+  private final TopicNames topics;
+  private final int shard;
+
+  TransactionalPublisher(Producer<byte[], byte[]> producer, TopicNames topics, int shard) {
+    this.producer = producer;
+    this.topics = topics;
+    this.shard = shard;
+  }
+
+  /** Fences nobody yet. A standby makes one early, to have it ready. */
+  static TransactionalPublisher open(NodeContext context, KafkaSettings kafka, int shard) {
+    Map<String, Object> settings =
+        Map.ofEntries(
+            entry("transactional.id", context.topics().transactionalId(shard)),
+            entry("transaction.timeout.ms", TRANSACTION_TIMEOUT_MS),
+            entry("delivery.timeout.ms", 10_000),
+            entry("max.block.ms", 5000),
+            entry("metadata.max.idle.ms", Integer.MAX_VALUE),
+            entry("acks", "all"),
+            entry("compression.type", "lz4"),
+            entry("linger.ms", 1000), // Until the flush, so that a result goes in one request.
+            entry("batch.size", 256 << 10),
+            entry("max.request.size", TopicNames.LARGEST_RECORD_BYTES));
+    return new TransactionalPublisher(kafka.producer(settings), context.topics(), shard);
+  }
+
+  /** Fences every earlier publisher, commits a node's name to the ledger, and gives its offset. */
+  long claim(String node) {
+    producer.initTransactions();
+    producer.beginTransaction();
+    Future<RecordMetadata> claim =
+        send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), node.getBytes(UTF_8));
+    producer.commitTransaction();
+    return KafkaFutures.await(claim).offset();
+  }
+
+  /** Who leads the ledger. Just after a claim that is proven for this shard. */
+  List<PartitionInfo> ledgerLeaders() {
+    return producer.partitionsFor(topics.ledger());
+  }
+
+  /** Writes all but the commit, and gives the time at which the log stamped the result. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
+  long write(List<byte[]> records, MergeDecision decision, PublicationLedger ledger) {
+    producer.beginTransaction();
+    send(topics.decisions(), TopicNames.resultKey(), decision.toBytes());
+    send(topics.ledger(), LEDGER_KEY.getBytes(UTF_8), ledger.toBytes());
+    List<Future<RecordMetadata>> sent =
+        records.stream().map(record -> send(topics.results(), null, record)).toList();
+    producer.flush();
+    return KafkaFutures.await(sent.get(sent.size() - 1)).timestamp();
+  }
+
+  void commit() {
+    producer.commitTransaction();
+  }
+
+  void abort() {
+    producer.abortTransaction();
+  }
+
+  private Future<RecordMetadata> send(String topic, byte[] key, byte[] value) {
+    return producer.send(new ProducerRecord<>(topic, shard, key, value));
+  }
+
+  /** Fetches metadata now, which a takeover would otherwise wait for. */
+  void prepare() {
+    List.of(topics.ledger(), topics.decisions(), topics.results()).forEach(producer::partitionsFor);
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+}

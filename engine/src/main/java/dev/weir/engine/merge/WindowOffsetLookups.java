@@ -1,0 +1,67 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.fetch.WindowOffsetFinder;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.log.BrokerClient;
+import dev.weir.engine.read.KafkaInputLog;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs one {@link WindowOffsetFinder} for all of a node's mergers, on connections of its own. */
+final class WindowOffsetLookups implements WorkerThread.Task {
+
+  private static final long BUSY_MS = 20;
+  private static final long IDLE_MS = 1000;
+  private static final long FORGET_NS = 2_000_000_000L;
+
+  /** When each was last made. */
+  private final Map<LeaderWindowOffsets.Request, Long> requests = new ConcurrentHashMap<>();
+
+  /** By window and partition. */
+  private final Map<Long, Map<Integer, LeaderWindowOffsets>> found = new ConcurrentHashMap<>();
+
+  private final BrokerClient brokers;
+  private final WindowOffsetFinder finder;
+
+  WindowOffsetLookups(NodeContext context) {
+    brokers = new BrokerClient(context.kafka(), context.layout().job().topic());
+    finder =
+        new WindowOffsetFinder(
+            new KafkaInputLog(brokers, context.clock(), context.input()),
+            context.layout().job().windowLengthMs(),
+            () -> {});
+  }
+
+  /** For any thread. */
+  Map<Integer, LeaderWindowOffsets> find(LeaderWindowOffsets.Request request) {
+    if (requests.put(request, System.nanoTime()) == null) {
+      brokers.wakeUp();
+    }
+    return Map.copyOf(found.getOrDefault(request.windowMs(), Map.of()));
+  }
+
+  @Override
+  public void step() {
+    requests.values().removeIf(madeNs -> System.nanoTime() - madeNs > FORGET_NS);
+    Map<Long, Map<Integer, LeaderWindowOffsets>> latest = new HashMap<>();
+    for (LeaderWindowOffsets.Request request : requests.keySet()) {
+      latest.computeIfAbsent(request.windowMs(), w -> new HashMap<>()).putAll(finder.find(request));
+    }
+    found.putAll(latest);
+    found.keySet().retainAll(latest.keySet());
+    brokers.poll(finder.step() ? BUSY_MS : IDLE_MS);
+  }
+
+  @Override
+  public void wakeUp() {
+    brokers.wakeUp();
+  }
+
+  @Override
+  public void finish() {
+    brokers.close();
+  }
+}

@@ -1,0 +1,277 @@
+package dev.weir.engine.node;
+
+import static dev.weir.engine.kafka.KafkaFutures.await;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.kafka.TopicSpec;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** What a node does before it can work: checks the input, makes the topics, agrees the manifest. */
+final class JobBootstrap {
+
+  private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
+
+  /**
+   * A job's groups are not known when it is founded, so its partitions stand in for its size. One
+   * shard closes a thousand groups from 32 readers in about a tenth of a second, and each costs
+   * every reader a record and every window a transaction.
+   */
+  private static final int PARTITIONS_PER_SHARD = 50;
+
+  private static final int MOST_DEFAULT_SHARDS = 8;
+  private static final int SESSION_TIMEOUT_MS = 1500;
+  private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final Job job;
+  private final StartupRetrier retrier;
+  private final TopicNames topics;
+  private final JobTopicMaintainer ownTopics;
+  private final int partitions;
+  private boolean waitedForInput;
+  private Optional<JobManifest> existing = Optional.empty();
+
+  /** Returns once Kafka answers, and the input topic exists and is fit to read. */
+  JobBootstrap(KafkaSettings kafka, Admin admin, Job job, StartupRetrier retrier) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.job = job;
+    this.retrier = retrier;
+    topics = new TopicNames(job.namespace());
+    awaitBrokers();
+    List<TopicPartitionInfo> input =
+        retrier.waitFor("the input topic " + job.topic(), this::inputPartitions);
+    partitions = input.size();
+    checkInput();
+    int replicas = input.get(0).replicas().size();
+    ownTopics =
+        new JobTopicMaintainer(
+            admin, kafka.bootstrap(), new TopicPlacement(admin, topics, awaitBrokers(), replicas));
+  }
+
+  private List<Integer> awaitBrokers() {
+    return retrier.waitFor("a Kafka broker to answer", () -> kafka.liveBrokers(admin, ANSWER_TIME));
+  }
+
+  private List<TopicPartitionInfo> inputPartitions() {
+    try {
+      return partitionsOf(job.topic());
+    } catch (UnknownTopicOrPartitionException e) {
+      waitedForInput = true;
+      throw e;
+    }
+  }
+
+  private void checkInput() {
+    Config config = persist(() -> config(ConfigResource.Type.TOPIC, job.topic()));
+    Optional<String> fault = InputSettingsWatcher.faultOf(config, job.topic(), kafka);
+    if (fault.isPresent()) {
+      throw new SetupException(fault.get());
+    }
+  }
+
+  private Config config(ConfigResource.Type type, String name) {
+    ConfigResource resource = new ConfigResource(type, name);
+    return await(admin.describeConfigs(List.of(resource)).values().get(resource));
+  }
+
+  /** The quickest failure detection that the brokers allow. */
+  int sessionTimeoutMs() {
+    try {
+      Config config =
+          persist(() -> config(ConfigResource.Type.BROKER, awaitBrokers().get(0).toString()));
+      int least = Integer.parseInt(config.get("group.min.session.timeout.ms").value());
+      return Math.max(SESSION_TIMEOUT_MS, least);
+    } catch (KafkaException refused) {
+      return STOCK_SESSION_TIMEOUT_MS;
+    }
+  }
+
+  /** Stops a node that may not join the job in its namespace, before it has changed anything. */
+  void requireJoinable(String jobFile) {
+    try {
+      existing = persist(() -> JobManifest.read(kafka, topics));
+    } catch (AuthorizationException e) {
+      return; // Making the topics will meet the same refusal, and explain it.
+    }
+    existing.ifPresent(manifest -> requireSameJob(manifest, jobFile));
+  }
+
+  /** The topics that are needed to agree a manifest. */
+  void createFirstTopics() {
+    // A new cluster makes its coordinators when first asked for one, which takes seconds.
+    admin.describeConsumerGroups(List.of(topics.group()));
+    admin.describeTransactions(List.of(topics.transactionalId(0)));
+    ensure(TopicSpec.unsharded(topics));
+  }
+
+  void createShardedTopics(JobManifest manifest) {
+    ensure(TopicSpec.sharded(topics, manifest.shards()));
+  }
+
+  /** For a node that would take part in publishing. A gateway can still serve what there is. */
+  void requireRecordOfResults(JobManifest manifest) {
+    OffsetSpec ofThisJob = OffsetSpec.forTimestamp(manifest.firstWindowMs() + job.windowLengthMs());
+    if (offsetIn(topics.results(), ofThisJob) >= 0
+        && isEmpty(topics.ledger())
+        && isEmpty(topics.decisions())) {
+      throw new SetupException(
+          ("Topic %s has results, but %s and %s, which say what was published, are empty. Windows"
+                  + " would be published twice. Give the job a new `namespace:`, or delete all"
+                  + " topics that begin with '%s.' to begin again.")
+              .formatted(topics.results(), topics.ledger(), topics.decisions(), job.namespace()));
+    }
+  }
+
+  private void ensure(List<TopicSpec> specs) {
+    persist(
+        () -> {
+          ownTopics.ensure(specs);
+          return specs;
+        });
+  }
+
+  JobTopicMaintainer ownTopics() {
+    return ownTopics;
+  }
+
+  private boolean isEmpty(String topic) {
+    return offsetIn(topic, OffsetSpec.latest()) == 0;
+  }
+
+  /** Shard 0 stands for them all. */
+  private long offsetIn(String topic, OffsetSpec spec) {
+    TopicPartition first = new TopicPartition(topic, 0);
+    return persist(() -> await(admin.listOffsets(Map.of(first, spec)).partitionResult(first)))
+        .offset();
+  }
+
+  private List<TopicPartitionInfo> partitionsOf(String topic) {
+    return describe(topic).partitions();
+  }
+
+  private TopicDescription describe(String topic) {
+    return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+  }
+
+  /** The manifest in force, which is this node's proposal if there was none. */
+  JobManifest agree(Producer<byte[], byte[]> producer, Node.Options options, BrokerClock clock) {
+    Optional<JobManifest> manifest =
+        existing.or(() -> persist(() -> JobManifest.read(kafka, topics)));
+    if (manifest.isEmpty() && hasRunBefore()) {
+      manifest =
+          persist(() -> JobManifest.read(kafka, topics)); // Another node may just have begun.
+      if (manifest.isEmpty()) {
+        throw new SetupException(
+            ("Topic %s has lost its first record, which defined the job, but %s shows that one has"
+                    + " run. A node that is still running writes it again within seconds. If there"
+                    + " is none, give the job a new `namespace:`, or delete all topics that begin"
+                    + " with '%s.' to begin again.")
+                .formatted(topics.job(), topics.ledger(), job.namespace()));
+      }
+    }
+    if (manifest.isEmpty()) {
+      int shards = job.shards() > 0 ? job.shards() : defaultShards();
+      long startMs = startMs(options.startMs(), clock.nowMs());
+      JobManifest proposal =
+          new JobManifest(
+              options.jobFile(), job.windowOf(startMs), options.seed(), shards, inputId());
+      await(producer.send(proposal.toRecord(job)));
+    }
+    while (manifest.isEmpty()) {
+      manifest = persist(() -> JobManifest.read(kafka, topics));
+    }
+    requireSameJob(manifest.get(), options.jobFile());
+    return withInputId(manifest.get(), producer);
+  }
+
+  private void requireSameJob(JobManifest manifest, String jobFile) {
+    if (!manifest.jobFile().equals(jobFile) && !manifest.job().equals(job)) {
+      throw new SetupException(
+          ("A different job already runs as '%s'. Pass its file with --job (the first record of"
+                  + " topic %s has it), or give this job its own `namespace:`.")
+              .formatted(job.namespace(), topics.job()));
+    }
+  }
+
+  /** A job from before ids were recorded takes the topic that it finds to be its input. */
+  private JobManifest withInputId(JobManifest agreed, Producer<byte[], byte[]> producer) {
+    JobManifest manifest = agreed;
+    if (manifest.inputId() == null) {
+      await(producer.send(agreed.withInputId(inputId()).toRecord(job)));
+    }
+    while (manifest.inputId() == null) {
+      manifest = persist(() -> JobManifest.read(kafka, topics)).orElse(agreed);
+    }
+    return manifest;
+  }
+
+  private String inputId() {
+    return persist(() -> describe(job.topic())).topicId().toString();
+  }
+
+  private int defaultShards() {
+    return Math.max(1, Math.min(MOST_DEFAULT_SHARDS, partitions / PARTITIONS_PER_SHARD));
+  }
+
+  private boolean hasRunBefore() {
+    return persist(() -> await(admin.listTopics().names())).contains(topics.ledger())
+        && !isEmpty(topics.ledger());
+  }
+
+  /**
+   * Unless told otherwise, a job begins with the window in which this process started. If there was
+   * no input topic yet, it owes nothing for the empty windows before its first event.
+   */
+  private long startMs(OptionalLong asked, long nowMs) {
+    if (asked.isPresent() && asked.getAsLong() != Node.EARLIEST) {
+      return asked.getAsLong();
+    }
+    long launchedMs = nowMs - ManagementFactory.getRuntimeMXBean().getUptime();
+    if (asked.isEmpty() && !waitedForInput) {
+      return launchedMs;
+    }
+    return Math.min(
+        nowMs, firstEventMs(asked.isPresent() ? 0 : job.windowOf(launchedMs)).orElse(nowMs));
+  }
+
+  private OptionalLong firstEventMs(long sinceMs) {
+    Map<TopicPartition, OffsetSpec> first = new HashMap<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      first.put(new TopicPartition(job.topic(), partition), OffsetSpec.forTimestamp(sinceMs));
+    }
+    return persist(() -> await(admin.listOffsets(first).all())).values().stream()
+        .filter(found -> found.offset() >= 0)
+        .mapToLong(found -> found.timestamp())
+        .min();
+  }
+
+  private <T> T persist(Supplier<T> call) {
+    return retrier.waitFor("Kafka to serve the job's topics", call);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.kafka.JsonRecords;
+import io.micrometer.core.instrument.Counter;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * Says where one reader thread's invalid events are, but only so many a second. The log keeps the
+ * bytes.
+ */
+final class DeadLetterSender implements BatchScanner.Rejects {
+
+  private static final int PER_SECOND = 20;
+
+  private record Letter(String topic, int partition, long offset, String reason, String value) {}
+
+  private final NodeContext context;
+  private final Decoder decoder;
+  private final Counter invalid;
+  private long second;
+  private int sent;
+
+  /** The decoder is the one that finds the reader thread's invalid events. */
+  DeadLetterSender(NodeContext context, Decoder decoder) {
+    this.context = context;
+    this.decoder = decoder;
+    invalid =
+        Counter.builder("weir.events.invalid")
+            .description("Invalid events among those decoded")
+            .register(context.meters());
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Best effort: the result is flagged regardless.
+  public void invalid(int partition, long offset, String reason) {
+    invalid.increment();
+    long now = context.clock().nowMs() / 1000;
+    sent = now == second ? sent : 0;
+    second = now;
+    if (sent < PER_SECOND) {
+      sent++;
+      Letter letter =
+          new Letter(
+              context.layout().job().topic(), partition, offset, reason, decoder.illegalValue());
+      context
+          .bulkProducer()
+          .send(new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.write(letter)));
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.weir.engine.read;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.fetch.InputFeed;
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Job;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.PartitionCursor;
+import dev.weir.core.read.Reader;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WindowCloseReport;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.log.BrokerClient;
+import dev.weir.query.Decoders;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One thread that runs a {@link Reader} on Kafka. Other threads talk to it through its inbox. */
+final class ReaderThread implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReaderThread.class);
+
+  private static final long HANDOVER_MS = 1000;
+  private static final double CATCH_UP_S = 5;
+
+  /**
+   * What a node's reader threads share.
+   *
+   * @param readerThreads how many are in use
+   * @param room how many strata a partial may hold
+   * @param onSaved hears of checkpoints that may be committed
+   */
+  record Shared(
+      CpuLimit cpu,
+      IntSupplier readerThreads,
+      Supplier<SamplePlans> plans,
+      int room,
+      Consumer<Map<Integer, Checkpoint>> onSaved,
+      long outboxBytes) {}
+
+  private final Shared shared;
+  private final BrokerClock clock;
+  private final BrokerClient brokers;
+  private final KafkaOutbox outbox;
+  private final Reader reader;
+  private final InputFeed feed;
+  private final WindowCloseTimer closes;
+  private final BusyMeter meter;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+
+  private volatile Reader.Stats stats;
+  private volatile Map<Integer, Double> demand = Map.of();
+  private long tickedMs;
+
+  ReaderThread(NodeContext context, Shared shared) {
+    this.shared = shared;
+    Job job = context.layout().job();
+    clock = context.clock();
+    meter = new BusyMeter(shared.cpu());
+    brokers = new BrokerClient(context.kafka(), job.topic());
+    outbox = new KafkaOutbox(context, shared.onSaved(), brokers::wakeUp, shared.outboxBytes());
+    Decoder decoder = Decoders.of(job);
+    BatchScanner.Setup scanning =
+        new BatchScanner.Setup(
+            context.layout(),
+            decoder,
+            context.manifest().seed(),
+            context.manifest().shards(),
+            new DeadLetterSender(context, decoder));
+    SplittableRandom ids = new SplittableRandom(new SecureRandom().nextLong());
+    reader = new Reader(new Reader.Setup(scanning, context.exact(), outbox, ids::nextLong));
+    reader.room(shared.room());
+    InputLog log = new KafkaInputLog(brokers, clock, context.input());
+    feed = new InputFeed(reader, log, ReaderThread::warnOfLoss);
+    stats = reader.stats();
+    LongUnaryOperator liveWindow =
+        context.exact() ? nowMs -> 0 : new DeadlineSchedule(job)::liveWindow;
+    var source = new WindowCloseTimer.Source(this::windows, this::leaderOf, liveWindow);
+    closes = new WindowCloseTimer(job, clock.nowMs(), context.closeTimes(), source);
+  }
+
+  private Map<Integer, Long> windows() {
+    return reader.liveCursors().stream()
+        .collect(toMap(PartitionCursor::partition, PartitionCursor::windowMs));
+  }
+
+  private int leaderOf(int partition) {
+    return brokers
+        .leaderOf(partition)
+        .map(at -> at.node().id())
+        .orElse(WindowCloseReport.NO_BROKER);
+  }
+
+  void assign(int partition, Checkpoint checkpoint) {
+    order(() -> reader.assign(partition, checkpoint));
+  }
+
+  /** Gives up partitions, and says where to carry on once what it has read is saved. */
+  void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
+    order(
+        () ->
+            reader.releaseSoon(partitions, next -> outbox.whenSaved(() -> successor.accept(next))));
+  }
+
+  /** See {@link Reader#rescue}. */
+  void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished) {
+    order(() -> reader.rescue(tasks, unfinished, clock.nowMs()));
+  }
+
+  private void order(Runnable work) {
+    inbox.add(work);
+    wakeUp();
+  }
+
+  /** The events a second that it would take to keep up with each partition, and to catch up. */
+  Map<Integer, Double> demand() {
+    return demand;
+  }
+
+  Reader.Stats stats() {
+    return stats;
+  }
+
+  @Override
+  public void step() {
+    for (Runnable order = inbox.poll(); order != null; order = inbox.poll()) {
+      order.run();
+      tickedMs = 0; // Published windows should be passed over before any is read.
+    }
+    attend();
+    long nowMs = clock.nowMs();
+    long nextMs = ask(nowMs);
+    closes.look(nowMs);
+    outbox.pump();
+    if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
+      brokers.exchange(0);
+      feed.scan(this::attend);
+    } else {
+      brokers.beUnhurried(feed.isUnhurried());
+      meter.waitIn(() -> brokers.exchange(Math.max(0, nextMs - nowMs)));
+    }
+    if (!feed.hasArrivals()) {
+      brokers.recycle();
+    }
+  }
+
+  /** Does what must not wait behind a scan. */
+  private void attend() {
+    if (Math.abs(clock.nowMs() - tickedMs) >= Reader.TICK_MS) {
+      tick();
+    }
+    outbox.pump();
+    closes.look(clock.nowMs());
+  }
+
+  /** Asks the brokers whatever is due, and says when there will next be something to do. */
+  private long ask(long nowMs) {
+    long nextTickMs = tickedMs + Reader.TICK_MS;
+    return outbox.isFull() ? nextTickMs : Math.min(nextTickMs, feed.ask(nowMs));
+  }
+
+  private static void warnOfLoss(int partition, long from, long to, InputFeed.Loss why) {
+    switch (why) {
+      case CORRUPT, DELETED ->
+          LOG.warn(
+              "Offsets {} to {} of partition {} are {}; their windows will be missing input",
+              from,
+              to,
+              partition,
+              why == InputFeed.Loss.CORRUPT ? "corrupt" : "deleted before they were read");
+      case TRUNCATED ->
+          LOG.warn(
+              "Partition {} has lost offsets {} to {}, so their windows will be missing input."
+                  + " Did its brokers lose power, or was a leader elected uncleanly?",
+              partition,
+              from,
+              to);
+    }
+  }
+
+  private void tick() {
+    double busyShare = meter.lap(shared.readerThreads().getAsInt());
+    tickedMs = clock.nowMs();
+    SamplePlans plans = shared.plans().get();
+    reader.follow(plans, plans.settledBeforeMs());
+    reader.tick(tickedMs, busyShare);
+    stats = reader.stats();
+    demand =
+        reader.liveCursors().stream()
+            .collect(toMap(PartitionCursor::partition, ReaderThread::demandOf));
+    LOG.debug("{} {}", tickedMs, stats);
+  }
+
+  private static double demandOf(PartitionCursor cursor) {
+    return cursor.eventsPerSecond() + cursor.backlog() / CATCH_UP_S;
+  }
+
+  /** Saves what it has read, so that the next owner need not read it again. */
+  @Override
+  public void finish() {
+    try (brokers) {
+      reader.release(reader.partitions());
+      long untilMs = clock.nowMs() + HANDOVER_MS;
+      while (!outbox.isEmpty() && clock.nowMs() < untilMs) {
+        WorkerThread.rest(5);
+        outbox.pump();
+      }
+    }
+  }
+
+  @Override
+  public void wakeUp() {
+    brokers.wakeUp();
+  }
+}

@@ -1,0 +1,276 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.ThreadBalancer;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Reader;
+import dev.weir.core.rescue.ReadProgress;
+import dev.weir.core.rescue.RescuePlan;
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's reader role: spreads its partitions over threads, and keeps them evenly loaded. For any
+ * thread.
+ */
+public final class ReaderThreads implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReaderThreads.class);
+
+  private static final int MOST_READER_THREADS = 16;
+
+  // Strata in one partial: bounded by the heap, and by the size of a Kafka record.
+  private static final int LEAST_ROOM = 1024;
+  private static final int MOST_ROOM = 1 << 18;
+  private static final int MOST_PARTIAL_BYTES = 10 << 20;
+
+  private final NodeContext context;
+  private final ReaderThread.Shared shared;
+  private final int mostReaderThreads;
+  private final List<ReaderThread> readerThreads = new ArrayList<>();
+  private final List<WorkerThread> workers = new ArrayList<>();
+  private final Map<Integer, ReaderThread> readerThreadOf = new TreeMap<>();
+  private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
+  private final Map<Integer, Checkpoint> saved = new HashMap<>();
+
+  /** For each partition being rescued, its turn in the deal among reader threads. */
+  private final Map<Integer, Integer> rescuerOf = new HashMap<>();
+
+  private Map<Integer, Checkpoint> rescuing = Map.of();
+  private long rescues;
+
+  private final ThreadBalancer balance = new ThreadBalancer();
+  private final Map<Integer, Object> moving = new HashMap<>();
+  private final Map<Integer, Checkpoint> handedOver = new HashMap<>();
+  private volatile int readerThreadsInUse = 1;
+
+  public ReaderThreads(NodeContext context, CpuLimit cpu, Supplier<SamplePlans> plans) {
+    this.context = context;
+    mostReaderThreads = readerThreadsFor(cpu.cpus());
+    long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostReaderThreads;
+    int room = roomFor(context.layout(), context.manifest().shards(), mostReaderThreads);
+    shared =
+        new ReaderThread.Shared(
+            cpu, () -> readerThreadsInUse, plans, room, this::reached, outboxBytes);
+  }
+
+  private static int readerThreadsFor(double cpus) {
+    return (int) Math.min(MOST_READER_THREADS, Math.ceil(cpus));
+  }
+
+  public synchronized void assign(int partition, Checkpoint checkpoint) {
+    if (readerThreads.size() < readerThreadsWanted()
+        && readerThreads.stream().allMatch(readerThreadOf::containsValue)) {
+      addReaderThread();
+    }
+    ReaderThread emptiest =
+        Collections.min(
+            inUse(),
+            Comparator.comparingInt(
+                readerThread -> Collections.frequency(readerThreadOf.values(), readerThread)));
+    readerThreadOf.put(partition, emptiest);
+    handedOver.remove(partition);
+    checkpoints.put(partition, checkpoint);
+    saved.put(partition, checkpoint);
+    emptiest.assign(partition, checkpoint);
+  }
+
+  private int readerThreadsWanted() {
+    return Math.min(mostReaderThreads, readerThreadsFor(shared.cpu().cpus()));
+  }
+
+  /**
+   * Fewer than all, if the node's quota has been cut since it started. Each reader thread has
+   * requests of its own, and many would spend a small quota in the first moment of each period.
+   */
+  private List<ReaderThread> inUse() {
+    return readerThreads.subList(0, Math.min(readerThreads.size(), readerThreadsWanted()));
+  }
+
+  private void addReaderThread() {
+    ReaderThread readerThread = new ReaderThread(context, shared);
+    workers.add(context.start("reader-" + readerThreads.size(), readerThread));
+    readerThreads.add(readerThread);
+    readerThreadsInUse = inUse().size();
+  }
+
+  /**
+   * How far it has read, and what it can do for others. It makes a reader thread ready for that.
+   */
+  public synchronized ReadProgress progress() {
+    if (readerThreads.isEmpty()) {
+      addReaderThread();
+    }
+    return new ReadProgress(context.node(), rescueCpus(), saved());
+  }
+
+  /** The last saved checkpoint of each of its partitions. */
+  public synchronized Map<Integer, Checkpoint> saved() {
+    return Map.copyOf(saved);
+  }
+
+  /** How many times it has been given a partition to rescue. */
+  public synchronized long rescues() {
+    return rescues;
+  }
+
+  private double rescueCpus() {
+    return Math.min(readerThreads.size(), shared.cpu().cpus());
+  }
+
+  /** Deals the node's part of a plan out to its reader threads. */
+  public synchronized void rescue(RescuePlan plan) {
+    Map<Integer, Checkpoint> own = plan.tasksOf(context.node());
+    rescuerOf.keySet().retainAll(plan.tasks().keySet());
+    long fresh =
+        own.entrySet().stream().filter(task -> !rescuing.entrySet().contains(task)).count();
+    rescuing = own;
+    rescues += fresh;
+    if (fresh > 0) {
+      LOG.info("Rescuing partitions {}, whose readers are silent", own.keySet());
+    }
+    List<ReaderThread> used = inUse();
+    own.keySet().forEach(p -> rescuerOf.putIfAbsent(p, rescuerOf.size()));
+    for (ReaderThread readerThread : readerThreads) {
+      Map<Integer, Checkpoint> its = new TreeMap<>(own);
+      its.keySet().removeIf(p -> used.get(rescuerOf.get(p) % used.size()) != readerThread);
+      readerThread.rescue(its, plan.tasks().keySet());
+    }
+  }
+
+  /**
+   * A reader thread has two tables of strata at most closes, and all of them get a third of the
+   * heap.
+   */
+  private static int roomFor(CompiledJob layout, int shards, int readerThreads) {
+    long heapBytesEach = 400 + 200L * layout.terms().size() + 60L * layout.channels();
+    long wireBytesEach = 80 + 110L * layout.terms().size();
+    long byHeap = Runtime.getRuntime().maxMemory() / 3 / (2L * readerThreads) / heapBytesEach;
+    long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach * Math.max(1, shards / 2));
+    return (int) Math.max(LEAST_ROOM, Math.min(most, byHeap));
+  }
+
+  /** Gives up partitions that other nodes have been reading too, and forgets how far it got. */
+  public synchronized void drop(Set<Integer> partitions) {
+    checkpoints.keySet().removeAll(partitions);
+    release(partitions, next -> {});
+  }
+
+  /** Gives up partitions to other nodes, which wait for {@link #takeHandedOver}. */
+  public synchronized void handOver(Set<Integer> partitions) {
+    release(partitions, this::handedOver);
+  }
+
+  private synchronized void handedOver(Map<Integer, Checkpoint> next) {
+    handedOver.putAll(next);
+    handedOver.keySet().removeAll(readerThreadOf.keySet());
+    checkpoints.keySet().removeAll(handedOver.keySet());
+  }
+
+  private void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
+    if (!partitions.isEmpty()) {
+      moving.keySet().removeAll(partitions);
+      saved.keySet().removeAll(partitions);
+      readerThreadOf.keySet().removeAll(partitions);
+      readerThreads.forEach(
+          readerThread -> readerThread.release(Set.copyOf(partitions), successor));
+    }
+  }
+
+  /** Call about once a second. */
+  public synchronized void balance() {
+    List<ReaderThread> used = inUse();
+    readerThreadsInUse = Math.max(1, used.size());
+    List<Map<Integer, Double>> demand = used.stream().map(ReaderThread::demand).toList();
+    readerThreadOf.forEach(
+        (partition, readerThread) -> {
+          if (!used.contains(readerThread) && !moving.containsKey(partition)) {
+            move(partition, used.get(partition % used.size()));
+          }
+        });
+    if (moving.isEmpty()) {
+      for (ThreadBalancer.Move move : balance.moves(demand, scanNs())) {
+        move(move.partition(), readerThreads.get(move.to()));
+      }
+    }
+  }
+
+  private double scanNs() {
+    return readerThreads.isEmpty() ? 0 : readerThreads.get(0).stats().scanNs();
+  }
+
+  private void move(int partition, ReaderThread to) {
+    ReaderThread from = readerThreadOf.get(partition);
+    if (from != null) {
+      Object ticket = new Object(); // The partition may be released, and assigned again, meanwhile.
+      moving.put(partition, ticket);
+      LOG.debug("Moving partition {} to reader thread {}", partition, readerThreads.indexOf(to));
+      from.release(Set.of(partition), next -> arrive(partition, ticket, to, next));
+    }
+  }
+
+  private synchronized void arrive(
+      int partition, Object ticket, ReaderThread to, Map<Integer, Checkpoint> next) {
+    if (moving.remove(partition, ticket)) {
+      readerThreadOf.put(partition, to);
+      to.assign(partition, next.get(partition));
+    } else {
+      handedOver(next);
+    }
+  }
+
+  public synchronized Set<Integer> partitions() {
+    return Set.copyOf(readerThreadOf.keySet());
+  }
+
+  public synchronized List<Reader.Stats> stats() {
+    return readerThreads.stream().map(ReaderThread::stats).toList();
+  }
+
+  private synchronized void reached(Map<Integer, Checkpoint> reached) {
+    reached.forEach(
+        (partition, checkpoint) -> {
+          if (saved.replace(partition, checkpoint) != null) {
+            checkpoints.put(partition, checkpoint);
+          }
+        });
+  }
+
+  /** Where successors are to start, in the partitions handed over since the last call. */
+  public synchronized Map<Integer, Checkpoint> takeHandedOver() {
+    Map<Integer, Checkpoint> taken = Map.copyOf(handedOver);
+    handedOver.clear();
+    return taken;
+  }
+
+  /** The checkpoints reached since the last call. */
+  public synchronized Map<Integer, Checkpoint> takeCheckpoints() {
+    Map<Integer, Checkpoint> taken = Map.copyOf(checkpoints);
+    checkpoints.clear();
+    return taken;
+  }
+
+  @Override
+  public void close() {
+    List<WorkerThread> all;
+    synchronized (this) {
+      all = List.copyOf(workers);
+    }
+    all.forEach(WorkerThread::stop);
+    all.forEach(WorkerThread::close);
+  }
+}

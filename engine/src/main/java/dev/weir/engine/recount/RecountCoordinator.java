@@ -1,0 +1,212 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.recount.RecountBacklog;
+import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.core.recount.RecountReport;
+import dev.weir.core.recount.RecountRequest;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the windows to recount, asks the readers for them, and publishes each when all its
+ * partitions are reported. It works only on the node that publishes shard 0. That is a hint, which
+ * saves an election; what keeps two coordinators apart is the {@link RecountPublisher}'s fencing.
+ */
+final class RecountCoordinator implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecountCoordinator.class);
+
+  /** Several, so that no reader waits for the slowest. A new coordinator begins them again. */
+  private static final int WINDOWS_IN_HAND = 4;
+
+  /** How long it waits for news, and how often it repeats its requests. */
+  private static final long ROUND_MS = 2000;
+
+  /** It sleeps through a burst. If shedding goes on longer, other nodes may yet have CPU spare. */
+  private static final long LONGEST_BURST_MS = 180_000;
+
+  private static final long SAVE_MS = 60_000;
+  private static final long CHECK_MS = 10_000;
+
+  /** After a takeover or a failure, live windows have the node and the brokers to themselves. */
+  private static final long BACKOFF_MS = 3000;
+
+  private final NodeContext context;
+  private final CompiledJob layout;
+  private final RecountCpuThrottle pacer;
+  private final BooleanSupplier publishesShardZero;
+  private final RetentionWarning retention;
+  private final Counter exact;
+  private final Counter unrecountable;
+  private final Map<Need, AtomicInteger> waiting = new EnumMap<>(Need.class);
+  private final Map<Long, WindowRecount> inHand = new HashMap<>();
+
+  // Null unless it holds the claim.
+  private TopicReader reader;
+  private RecountPublisher log;
+  private RecountBacklog backlog;
+
+  private List<Long> requested = List.of();
+  private long notBeforeMs;
+  private long calmMs;
+  private long requestedMs;
+  private long savedMs;
+  private long checkedMs;
+
+  RecountCoordinator(
+      NodeContext context,
+      CompiledJob layout,
+      RecountCpuThrottle pacer,
+      BooleanSupplier publishesShardZero) {
+    this.context = context;
+    this.layout = layout;
+    this.pacer = pacer;
+    this.publishesShardZero = publishesShardZero;
+    retention = new RetentionWarning(context);
+    exact = published("exact");
+    unrecountable = published("unrecountable");
+    for (Need need : List.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED)) {
+      waiting.put(need, new AtomicInteger());
+      Gauge.builder("weir.recounts.waiting", waiting.get(need), AtomicInteger::get)
+          .tag("result", need.name().toLowerCase(Locale.ROOT))
+          .description("Windows that await a recount")
+          .register(context.meters());
+    }
+  }
+
+  private Counter published(String outcome) {
+    return Counter.builder("weir.recounts")
+        .tag("outcome", outcome)
+        .description("Windows written to the recounts topic")
+        .register(context.meters());
+  }
+
+  @Override
+  public void step() {
+    if (!publishesShardZero.getAsBoolean()) {
+      finish();
+    }
+    calmMs = pacer.isInBurst() && calmMs > 0 ? calmMs : nowMs();
+    if (nowMs() < notBeforeMs || (pacer.isInBurst() && nowMs() - calmMs < LONGEST_BURST_MS)) {
+      WorkerThread.rest(ROUND_MS / 2);
+    } else if (pacer.closingMs() > 0) {
+      WorkerThread.rest(pacer.closingMs());
+    } else {
+      try {
+        pacer.run(log == null ? this::claim : this::serve);
+      } catch (InterruptException stopping) {
+        LOG.debug("The node is stopping");
+      } catch (KafkaException e) {
+        LOG.info("Recounts are interrupted, and will go on from their ledger: {}", e.toString());
+        finish();
+      }
+    }
+  }
+
+  private void claim() {
+    reader = new TopicReader(context.kafka(), context.admin());
+    log = new RecountPublisher(context);
+    backlog = log.claim(reader);
+    savedMs = nowMs();
+  }
+
+  /** Does at most one slow thing, so that it soon looks again at whether a window is closing. */
+  private void serve() {
+    List<Long> next = backlog.next(WINDOWS_IN_HAND);
+    inHand.keySet().retainAll(next);
+    waiting.forEach((need, count) -> count.set(backlog.waiting(need)));
+    if (inHand.keySet().containsAll(next) || nowMs() - requestedMs >= ROUND_MS) {
+      request(next);
+    }
+    for (long windowMs : next) {
+      WindowRecount window = inHand.get(windowMs);
+      if (window == null) {
+        inHand.put(windowMs, new WindowRecount(context, layout, reader, windowMs));
+        return;
+      }
+      if (window.isReported()) {
+        publish(windowMs, inHand.remove(windowMs));
+        return;
+      }
+    }
+    for (RecountReport report : log.poll(Duration.ofMillis(ROUND_MS))) {
+      inHand.values().forEach(window -> window.take(report));
+    }
+    retention.check(backlog.oldestWaitingMs(), reader);
+    if (nowMs() - savedMs > SAVE_MS) {
+      log.save();
+      savedMs = nowMs();
+    }
+    if (nowMs() - checkedMs > CHECK_MS) {
+      checkedMs = nowMs();
+      if (log.isOutdated(reader)) {
+        LOG.warn(
+            "Topic {} was deleted, so its recounts are made again", context.topics().recounts());
+        finish();
+      }
+    }
+  }
+
+  private void request(List<Long> next) {
+    List<RecountRequest> requests =
+        next.stream().filter(inHand::containsKey).map(w -> inHand.get(w).request()).toList();
+    List<Long> ids = requests.stream().map(RecountRequest::id).toList();
+    if (!ids.equals(requested) || (!ids.isEmpty() && nowMs() - requestedMs >= ROUND_MS)) {
+      log.request(requests);
+      requested = ids;
+      requestedMs = nowMs();
+    }
+  }
+
+  private void publish(long windowMs, WindowRecount window) {
+    if (!log.publish(windowMs, window::records)) {
+      LOG.info("What a recount was made from has gone, so it begins again");
+    } else if (window.obstacle().isPresent()) {
+      unrecountable.increment();
+      LOG.warn(
+          "The window at {} cannot be recounted, so its result and bounds stand: {}",
+          Instant.ofEpochMilli(windowMs),
+          window.obstacle().get().explanation());
+    } else {
+      exact.increment();
+      LOG.debug("Recounted the window at {}", Instant.ofEpochMilli(windowMs));
+    }
+  }
+
+  private long nowMs() {
+    return context.clock().nowMs();
+  }
+
+  /** Gives up the claim. */
+  @Override
+  public void finish() {
+    notBeforeMs = nowMs() + BACKOFF_MS;
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+    inHand.clear();
+    waiting.values().forEach(count -> count.set(0));
+    retention.clear();
+  }
+}

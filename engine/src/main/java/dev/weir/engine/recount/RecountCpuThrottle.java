@@ -1,0 +1,116 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.read.Reader;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.read.ReaderThreads;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Holds a node's recounts to the CPU that nothing else wants. For any thread.
+ *
+ * <p>A low thread priority would not do. Under a cgroup quota, a thread of any priority spends the
+ * same allowance, and then the kernel stops them all. So recounts draw on a token bucket that fills
+ * at the rate of the spare CPU, and that is too small to use up a period's quota at once.
+ */
+final class RecountCpuThrottle {
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** The share of the node's CPU that is left unused, for live work to vary in. */
+  private static final double HEADROOM = 0.04;
+
+  /** Live load may be about to rise, and other processes on the machine need CPU too. */
+  static final double MOST_SHARE = 0.5;
+
+  private static final long BUCKET_MS = 20;
+  private static final long RECHECK_MS = 100;
+
+  /** The coordinator works even with no CPU spare, and readers must not pay for that later. */
+  private static final long MOST_DEBT_MS = 200;
+
+  /** A burst may pause for breath. */
+  private static final long CALM_MS = 2000;
+
+  private static final long QUIET_BEFORE_CLOSE_MS = 100;
+
+  private final Job job;
+  private final BrokerClock clock;
+  private final CpuLimit cpu;
+  private final ReaderThreads readerThreads;
+  private final BooleanSupplier isWarm;
+
+  private long filledNs = System.nanoTime();
+  private double creditNs;
+  private long shedMs;
+
+  RecountCpuThrottle(
+      NodeContext context, CpuLimit cpu, ReaderThreads readerThreads, BooleanSupplier isWarm) {
+    job = context.layout().job();
+    clock = context.clock();
+    this.cpu = cpu;
+    this.readerThreads = readerThreads;
+    this.isWarm = isWarm;
+  }
+
+  /** How much longer a window is closing, so that readers and mergers want all the CPU; or 0. */
+  long closingMs() {
+    long quietMs = Math.min(QUIET_BEFORE_CLOSE_MS + job.deadlineMs() / 4, job.windowLengthMs() / 5);
+    long beforeMs = Math.min(QUIET_BEFORE_CLOSE_MS, quietMs / 2);
+    return Math.max(0, quietMs - Math.floorMod(clock.nowMs() + beforeMs, job.windowLengthMs()));
+  }
+
+  /** Whether the node is shedding, or has just been. */
+  synchronized boolean isInBurst() {
+    if (!readerThreads.stats().stream()
+        .allMatch(readerThread -> readerThread.decodesAll() && !readerThread.skips())) {
+      shedMs = clock.nowMs();
+    }
+    return clock.nowMs() - shedMs < CALM_MS;
+  }
+
+  /** How long a thread must wait before it asks again, or 0 if it may take a step now. */
+  synchronized long waitMs() {
+    long nowNs = System.nanoTime();
+    double cores = spareCores();
+    creditNs = Math.min(creditNs + cores * (double) (nowNs - filledNs), cores * BUCKET_MS * 1e6);
+    filledNs = nowNs;
+    if (cores == 0) {
+      return isInBurst() ? CALM_MS / 2 : RECHECK_MS;
+    }
+    return creditNs > 0 ? closingMs() : (long) Math.min(RECHECK_MS, 1 - creditNs / cores / 1e6);
+  }
+
+  private double spareCores() {
+    if (isInBurst()
+        || readerThreads.stats().stream().anyMatch(Reader.Stats::hasLateWindows)
+        || !isWarm.getAsBoolean()) {
+      return 0;
+    }
+    // What was measured is a second old. The arrival rate shows a rise in a tenth of that.
+    double liveCores =
+        readerThreads.stats().stream()
+            .mapToDouble(l -> l.eventsPerSecond() * l.exactNs() / 1e9)
+            .sum();
+    double spare = Math.min(cpu.idleCores(), cpu.forReaderThreads() - liveCores);
+    return Math.max(0, Math.min(spare - HEADROOM * cpu.cpus(), MOST_SHARE * cpu.cpus()));
+  }
+
+  /** Runs a step, and charges for its CPU. */
+  void run(Runnable step) {
+    long beforeNs = THREADS.getCurrentThreadCpuTime();
+    try {
+      step.run();
+    } finally {
+      long spentNs = THREADS.getCurrentThreadCpuTime() - beforeNs;
+      cpu.spentInBackground(spentNs);
+      synchronized (this) {
+        creditNs = Math.max(creditNs - (double) spentNs, -cpu.cpus() * MOST_DEBT_MS * 1e6);
+      }
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.weir.engine.recount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.RecountBacklog;
+import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.core.recount.RecountReport;
+import dev.weir.core.recount.RecountRequest;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.kafka.KafkaFutures;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The right to write recounts, and the backlog that goes with it. Every coordinator uses one
+ * transactional id, so Kafka lets only the last to {@link #claim} it commit. After any exception an
+ * instance is finished: the outcome is unknown until somebody claims again.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any send did.
+final class RecountPublisher implements AutoCloseable {
+
+  // The keys of the recount ledger.
+  static final String REQUESTS = "requests";
+  static final String REPORT = "report";
+  private static final String BACKLOG = "backlog";
+  private static final String CLAIM = "coordinator";
+
+  static final Map<String, Object> PRODUCER =
+      Map.ofEntries(
+          Map.entry("acks", "all"),
+          Map.entry("enable.idempotence", true),
+          Map.entry("request.timeout.ms", 5000),
+          Map.entry("delivery.timeout.ms", 15_000),
+          Map.entry("max.block.ms", 15_000),
+          Map.entry("compression.type", "lz4"),
+          Map.entry("batch.size", 256 << 10),
+          Map.entry("max.request.size", TopicNames.LARGEST_RECORD_BYTES));
+
+  private final NodeContext context;
+  private final Job job;
+  private final TopicNames topics;
+  private final int shards;
+  private final TopicPartition ledger;
+  private final List<TopicPartition> results;
+  private final Producer<byte[], byte[]> producer;
+  private final KafkaConsumer<byte[], byte[]> follower;
+
+  // For each shard, of the result that is being read.
+  private final boolean[] hasEstimatedRows;
+  private final Need[] needs;
+
+  private RecountBacklog backlog;
+  private String recountsId;
+
+  RecountPublisher(NodeContext context) {
+    this.context = context;
+    job = context.layout().job();
+    topics = context.topics();
+    shards = context.manifest().shards();
+    ledger = new TopicPartition(topics.recountLedger(), 0);
+    results =
+        IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.results(), s)).toList();
+    hasEstimatedRows = new boolean[shards];
+    needs = new Need[shards];
+    Arrays.fill(needs, Need.NONE);
+    Map<String, Object> settings = new HashMap<>(PRODUCER);
+    settings.put("transactional.id", topics.recountTransactionalId());
+    producer = context.kafka().producer(settings);
+    follower =
+        context
+            .kafka()
+            .consumer(
+                Map.of(
+                    "fetch.max.wait.ms",
+                    5000,
+                    "request.timeout.ms",
+                    7000,
+                    "max.poll.records",
+                    2000));
+  }
+
+  static byte[] key(String name) {
+    return name.getBytes(UTF_8);
+  }
+
+  /** Fences every earlier coordinator, and loads the backlog as the last of them left it. */
+  RecountBacklog claim(TopicReader reader) {
+    producer.initTransactions();
+    producer.beginTransaction();
+    Future<RecordMetadata> sent = send(CLAIM, key(context.node()));
+    producer.commitTransaction();
+    long claim = KafkaFutures.await(sent).offset();
+    recountsId = recountsId(reader);
+    backlog = new RecountBacklog(job, shards, context.manifest().firstWindowMs(), recountsId);
+    reader.read(
+        ledger,
+        0,
+        claim + 1,
+        record -> {
+          if (Arrays.equals(record.key(), key(BACKLOG))) {
+            backlog = RecountBacklog.parse(job, shards, recountsId, record.value()).orElse(backlog);
+          }
+          return true;
+        });
+    settleWhatIsPublished(reader);
+    List<TopicPartition> all = new ArrayList<>(results);
+    all.add(ledger);
+    follower.assign(all);
+    follower.seek(ledger, claim);
+    results.forEach(each -> follower.seek(each, backlog.resultOffset(each.partition())));
+    return backlog;
+  }
+
+  /** Whether the recounts topic has been created again, so that the backlog is of no more use. */
+  boolean isOutdated(TopicReader reader) {
+    return !recountsId(reader).equals(recountsId);
+  }
+
+  private String recountsId(TopicReader reader) {
+    return reader.describe(topics.recounts()).topicId().toString();
+  }
+
+  /** Finds nothing new unless the ledger has been deleted or has lost its tail. */
+  private void settleWhatIsPublished(TopicReader reader) {
+    TopicPartition recounts = new TopicPartition(topics.recounts(), 0);
+    reader.read(
+        recounts,
+        backlog.recountsOffset(),
+        reader.end(recounts),
+        record -> {
+          WindowRecord.of(record, job)
+              .ifPresent(window -> backlog.settle(window.windowMs(), record.offset()));
+          return true;
+        });
+  }
+
+  /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
+  List<RecountReport> poll(Duration wait) {
+    if (backlog.isFull()) {
+      follower.pause(results);
+    } else {
+      follower.resume(results);
+    }
+    List<RecountReport> reports = new ArrayList<>();
+    for (var record : follower.poll(wait)) {
+      if (record.topic().equals(topics.results())) {
+        takeResult(record);
+      } else if (Arrays.equals(record.key(), key(REPORT))) {
+        RecountReport.parse(record.value()).ifPresent(reports::add);
+      }
+    }
+    return reports;
+  }
+
+  private void takeResult(ConsumerRecord<byte[], byte[]> record) {
+    int shard = record.partition();
+    Optional<WindowRecord> window = WindowRecord.of(record, job);
+    if (window.isEmpty()) {
+      hasEstimatedRows[shard] = hasEstimatedRows[shard] || WindowRecord.isEstimatedRow(record);
+      return;
+    }
+    needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));
+    hasEstimatedRows[shard] = false;
+    if (window.get().isLast()) {
+      backlog.saw(window.get().windowMs(), shard, needs[shard], record.offset() + 1);
+      needs[shard] = Need.NONE;
+    }
+  }
+
+  void request(List<RecountRequest> requests) {
+    producer.beginTransaction();
+    send(REQUESTS, RecountRequest.toBytes(requests));
+    producer.commitTransaction();
+  }
+
+  /** Saves the backlog, so that the next coordinator need not read the same results again. */
+  void save() {
+    producer.beginTransaction();
+    send(BACKLOG, backlog.toBytes());
+    producer.commitTransaction();
+  }
+
+  /**
+   * Writes every shard's recount of a window, and the backlog without it, all or nothing.
+   *
+   * @param recordsOfShard empty if they cannot be had now
+   * @return false if so, and nothing was published
+   */
+  boolean publish(long windowMs, IntFunction<Optional<List<byte[]>>> recordsOfShard) {
+    producer.beginTransaction();
+    Future<RecordMetadata> first = null;
+    for (int shard = 0; shard < shards; shard++) {
+      Optional<List<byte[]>> records = recordsOfShard.apply(shard);
+      if (records.isEmpty()) {
+        producer.abortTransaction();
+        return false;
+      }
+      for (byte[] record : records.get()) {
+        var sent = producer.send(new ProducerRecord<>(topics.recounts(), shard, null, record));
+        first = first == null ? sent : first;
+      }
+    }
+    backlog.settle(windowMs, KafkaFutures.await(first).offset());
+    send(BACKLOG, backlog.toBytes());
+    producer.commitTransaction();
+    return true;
+  }
+
+  private Future<RecordMetadata> send(String key, byte[] value) {
+    return producer.send(new ProducerRecord<>(ledger.topic(), 0, key(key), value));
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+    KafkaSettings.closeNow(follower);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.recount.RecountWorkList;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the coordinator's requests, and shares them among a node's recount readers. */
+final class RecountRequestFollower implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecountRequestFollower.class);
+
+  /** Long, so that an idle node spends nothing on waking. A request ends the wait. */
+  private static final int WAIT_MS = 10_000;
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final BrokerClock clock;
+  private final RecountWorkList work = new RecountWorkList(new SplittableRandom());
+
+  RecountRequestFollower(NodeContext context) {
+    clock = context.clock();
+    consumer =
+        context
+            .kafka()
+            .consumer(
+                Map.of(
+                    "isolation.level",
+                    "read_uncommitted",
+                    "auto.offset.reset",
+                    "latest",
+                    "fetch.max.wait.ms",
+                    WAIT_MS,
+                    "request.timeout.ms",
+                    WAIT_MS + 2000));
+    consumer.assign(List.of(new TopicPartition(context.topics().recountLedger(), 0)));
+  }
+
+  @Override
+  public void step() {
+    try {
+      for (var record : consumer.poll(Duration.ofMillis(WAIT_MS))) {
+        if (Arrays.equals(record.key(), RecountPublisher.key(RecountPublisher.REQUESTS))) {
+          RecountRequest.parse(record.value()).ifPresent(this::heard);
+        }
+      }
+    } catch (KafkaException e) {
+      LOG.debug("Requests for recounts cannot be read", e);
+      WorkerThread.rest(WAIT_MS / 10);
+    }
+  }
+
+  private synchronized void heard(List<RecountRequest> requests) {
+    work.heard(requests, clock.nowMs());
+    notifyAll();
+  }
+
+  /** A task, or else nothing after the next request or a wait. */
+  @SuppressWarnings("WaitNotInLoop") // The caller asks again.
+  synchronized Optional<RecountWorkList.Task> take(Set<Integer> ownPartitions) {
+    Optional<RecountWorkList.Task> task = work.take(ownPartitions, clock.nowMs());
+    if (task.isEmpty()) {
+      try {
+        wait(WAIT_MS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return task;
+  }
+
+  synchronized boolean isWanted(RecountWorkList.Task task) {
+    return work.isWanted(task);
+  }
+
+  synchronized void ended(RecountWorkList.Task task) {
+    work.ended(task, clock.nowMs());
+  }
+
+  @Override
+  public void finish() {
+    KafkaSettings.closeNow(consumer);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.weir.engine.recount;
+
+import static dev.weir.engine.kafka.KafkaFutures.await;
+
+import dev.weir.engine.NodeContext;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Warns when the oldest window that awaits a recount has used half the time that input is kept. */
+final class RetentionWarning {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionWarning.class);
+
+  private static final long EVERY_MS = 10_000;
+  private static final long REMINDER_MS = 60_000;
+  private static final double WARN_AT = 0.5;
+
+  private final NodeContext context;
+  private final String topic;
+  private volatile double used;
+  private long checkedMs;
+  private long warnedMs;
+
+  RetentionWarning(NodeContext context) {
+    this.context = context;
+    topic = context.layout().job().topic();
+    Gauge.builder("weir.recount.retention.used", this, watch -> watch.used)
+        .description("Age of the oldest window that awaits a recount, over how long input is kept")
+        .register(context.meters());
+  }
+
+  /** Call often; it asks the brokers only now and then. */
+  void check(OptionalLong oldestWaitingMs, TopicReader reader) {
+    long nowMs = context.clock().nowMs();
+    if (oldestWaitingMs.isEmpty()) {
+      clear();
+    } else if (nowMs - checkedMs > EVERY_MS) {
+      checkedMs = nowMs;
+      try {
+        used = (double) (nowMs - oldestWaitingMs.getAsLong()) / keptMs(reader, nowMs);
+      } catch (KafkaException e) {
+        LOG.debug("The input's retention cannot be read", e);
+      }
+      if (used >= WARN_AT && nowMs - warnedMs > REMINDER_MS) {
+        warnedMs = nowMs;
+        LOG.warn(
+            "The window at {} still awaits its recount, and has used {}% of the time that {} keeps"
+                + " its input. Add CPU, or raise the topic's retention.",
+            Instant.ofEpochMilli(oldestWaitingMs.getAsLong()), Math.round(100 * used), topic);
+      }
+    }
+  }
+
+  void clear() {
+    used = 0;
+  }
+
+  /** A limit in bytes shows as a time only once it has begun to delete. */
+  private double keptMs(TopicReader reader, long nowMs) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Config config =
+        await(context.admin().describeConfigs(List.of(resource)).values().get(resource));
+    double byTime = Double.parseDouble(config.get("retention.ms").value());
+    double keptMs = byTime < 0 ? Double.POSITIVE_INFINITY : byTime;
+    if (Long.parseLong(config.get("retention.bytes").value()) >= 0) {
+      Map<TopicPartition, OffsetSpec> first = new HashMap<>();
+      for (int partition = reader.describe(topic).partitions().size() - 1;
+          partition >= 0;
+          partition--) {
+        first.put(new TopicPartition(topic, partition), OffsetSpec.forTimestamp(0));
+      }
+      for (var oldest : await(context.admin().listOffsets(first).all()).values()) {
+        keptMs =
+            oldest.offset() > 0 ? Math.min(keptMs, (double) (nowMs - oldest.timestamp())) : keptMs;
+      }
+    }
+    return Math.max(1, keptMs);
+  }
+}

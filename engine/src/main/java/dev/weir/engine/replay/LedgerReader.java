@@ -1,0 +1,36 @@
+package dev.weir.engine.replay;
+
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/** Reads the ledger topic once. */
+final class LedgerReader {
+
+  private LedgerReader() {}
+
+  /** The last ledger of each shard that has one. */
+  static Map<Integer, PublicationLedger> latest(KafkaSettings kafka, TopicNames topics) {
+    Map<Integer, PublicationLedger> latest = new HashMap<>();
+    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50))) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topics.ledger()).stream()
+              .map(info -> new TopicPartition(info.topic(), info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      while (partitions.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          PublicationLedger.parse(record.value())
+              .ifPresent(ledger -> latest.put(record.partition(), ledger));
+        }
+      }
+    }
+    return latest;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.weir.engine.rescue;
+
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.rescue.ReadProgress;
+import dev.weir.core.rescue.RescuePlan;
+import dev.weir.core.rescue.RescuePlanner;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.merge.PartitionCountWatcher;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link RescuePlanner} on Kafka, in the two nodes that merge shard 0. If both die, no
+ * rescue could make the window whole and on time anyway. Between closes it sleeps, and then reads
+ * the reports of that time in one fetch.
+ */
+public final class RescuePlannerTask implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RescuePlannerTask.class);
+
+  private static final long IDLE_MS = 1000;
+
+  /** With a long deadline no window may need watching for hours, and reports must not pile up. */
+  private static final long MOST_UNREAD_MS = 15_000;
+
+  private final NodeContext context;
+  private final MergerReplicas replicas;
+  private final Supplier<SamplePlans> plans;
+  private final RescueSchedule times;
+  private final PartitionCountWatcher width;
+  private KafkaConsumer<byte[], byte[]> consumer;
+  private RescuePlanner planner;
+  private long readToMs;
+
+  public RescuePlannerTask(
+      NodeContext context, MergerReplicas replicas, Supplier<SamplePlans> plans) {
+    this.context = context;
+    this.replicas = replicas;
+    this.plans = plans;
+    times = new RescueSchedule(context.layout().job());
+    width = new PartitionCountWatcher(context);
+  }
+
+  @Override
+  public void step() {
+    if (!replicas.shards().contains(0)) {
+      finish();
+      WorkerThread.rest(IDLE_MS);
+      return;
+    }
+    try {
+      if (planner == null) {
+        connect();
+      }
+      long nowMs = context.clock().nowMs();
+      long window = Math.max(times.window(nowMs), plans.get().settledBeforeMs());
+      if (nowMs < times.watchFromMs(window) && nowMs - readToMs < MOST_UNREAD_MS) {
+        WorkerThread.rest(Math.min(IDLE_MS, times.watchFromMs(window) - nowMs));
+      } else {
+        watch(window, nowMs);
+      }
+    } catch (RetriableException e) {
+      LOG.debug("The nodes' progress cannot be read", e);
+    }
+  }
+
+  /** Starts a window back, to learn the last checkpoints of a node that has just died. */
+  private void connect() {
+    var reports = new TopicPartition(context.topics().rescue(), TopicNames.RESCUE_PROGRESS);
+    if (consumer == null) {
+      consumer = context.kafka().consumer(RescuePlanFollower.SETTINGS);
+      consumer.assign(List.of(reports));
+    }
+    long sinceMs = context.clock().nowMs() - times.schedule().windowLengthMs();
+    var first = consumer.offsetsForTimes(Map.of(reports, sinceMs), Duration.ofMillis(IDLE_MS));
+    Optional.ofNullable(first.get(reports)).ifPresent(at -> consumer.seek(reports, at.offset()));
+    planner = new RescuePlanner(times);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The other planner sends the same.
+  private void watch(long window, long nowMs) {
+    if (nowMs >= times.schedule().endMs(window)) {
+      var unused = width.isCurrent(nowMs);
+    }
+    RescuePlan latest = null;
+    for (var record : consumer.poll(Duration.ofMillis(times.roundMs()))) {
+      readToMs = record.timestamp();
+      planner.inputHas(width.partitions());
+      latest =
+          ReadProgress.parse(record.value())
+              .flatMap(progress -> planner.hear(progress, record.timestamp()))
+              .orElse(latest);
+    }
+    if (latest != null && latest.madeMs() >= times.rescueFromMs(window)) {
+      LOG.debug("{}", latest);
+      String topic = context.topics().rescue();
+      context
+          .producer()
+          .send(new ProducerRecord<>(topic, TopicNames.RESCUE_PLANS, null, latest.toBytes()));
+    }
+  }
+
+  @Override
+  public void finish() {
+    if (consumer != null) {
+      KafkaSettings.closeNow(consumer);
+      consumer = null;
+      planner = null;
+    }
+  }
+}

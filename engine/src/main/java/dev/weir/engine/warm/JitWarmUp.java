@@ -1,0 +1,148 @@
+package dev.weir.engine.warm;
+
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a new node's code is compiled, and keeps it busy with a {@link DryRun} until then if
+ * it has no work. Interpreted code costs tens of times as much, and the node that reads the least
+ * of its partitions sets the width of every bound. See journal/warm-up.md.
+ *
+ * <p>A node is warm once the JIT compiler has been nearly idle for a while. It turns warm in the
+ * first half of a window, so that it has time to take its partitions over before they close.
+ */
+public final class JitWarmUp implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(JitWarmUp.class);
+
+  private static final long STEP_MS = 250;
+  private static final long MEASURED_MS = 2000;
+
+  /** The share of the time that the compiler may be busy, or waiting for CPU, in a warm node. */
+  private static final double MOST_COMPILING = 0.15;
+
+  /** It takes work after this long in any case, since the others are a node short meanwhile. */
+  private static final long LONGEST_MS = 40_000;
+
+  /** A close that is further off than this is not waited for. */
+  private static final long LONGEST_WAIT_FOR_CLOSE_MS = 10_000;
+
+  private final NodeContext context;
+  private final CpuLimit cpu;
+  private final Supplier<SamplePlans> plans;
+  private final DeadlineSchedule schedule;
+  private final long startedMs;
+  private final CompletableFuture<Void> available = new CompletableFuture<>();
+
+  private volatile List<Integer> dryRunPartitions = List.of();
+  private volatile long joinedMs = Long.MAX_VALUE;
+  private volatile boolean warm;
+  private DryRun dryRun;
+  private long measuredMs;
+  private long compiledMs = compiledMs();
+  private boolean compilerIsIdle;
+
+  public JitWarmUp(NodeContext context, CpuLimit cpu, Supplier<SamplePlans> plans) {
+    this.context = context;
+    this.cpu = cpu;
+    this.plans = plans;
+    schedule = new DeadlineSchedule(context.layout().job());
+    startedMs = context.clock().nowMs();
+    measuredMs = startedMs;
+  }
+
+  /** For any thread. */
+  public boolean isWarm() {
+    return warm;
+  }
+
+  /** Whether the node is warm, and no close is near. For any thread. */
+  public boolean isQuietMoment() {
+    return warm && isGoodMoment(context.clock().nowMs());
+  }
+
+  /** Completes once the node is warm, or has been given work for want of a warm one. */
+  public CompletableFuture<Void> available() {
+    return available;
+  }
+
+  /** Tells it what the group has said to practise on, if anything. For any thread. */
+  public void practiseOn(List<Integer> partitions) {
+    dryRunPartitions = partitions;
+    joinedMs = Math.min(joinedMs, context.clock().nowMs());
+    if (partitions.isEmpty()) {
+      available.complete(null);
+    }
+  }
+
+  @Override
+  public void step() {
+    if (warm || dryRunPartitions.isEmpty()) {
+      finish();
+    } else if (dryRun == null) {
+      LOG.info("Warming up on partitions {}, which other nodes still read", dryRunPartitions);
+      dryRun = new DryRun(context, cpu, plans, dryRunPartitions);
+    }
+    WorkerThread.rest(warm ? Long.MAX_VALUE : STEP_MS);
+    if (!warm) {
+      judge(context.clock().nowMs());
+    }
+  }
+
+  private void judge(long nowMs) {
+    if (Math.abs(nowMs - measuredMs) >= MEASURED_MS) {
+      long totalMs = compiledMs();
+      LOG.debug("The compiler was busy for {} of {} ms", totalMs - compiledMs, nowMs - measuredMs);
+      // The compiler is idle too while the node waits for its group.
+      compilerIsIdle |=
+          joinedMs <= measuredMs && totalMs - compiledMs < MOST_COMPILING * (nowMs - measuredMs);
+      compiledMs = totalMs;
+      measuredMs = nowMs;
+      if (dryRun != null) {
+        dryRun.merge();
+      }
+    }
+    boolean hasHadLongEnough = nowMs - startedMs > LONGEST_MS;
+    if ((compilerIsIdle || hasHadLongEnough) && isGoodMoment(nowMs)) {
+      LOG.info("The node is warm after {} ms", nowMs - startedMs);
+      finish();
+      warm = true;
+      available.complete(null);
+    }
+  }
+
+  /** Whether the last window's result is out, and the next close is still far off. */
+  private boolean isGoodMoment(long nowMs) {
+    long openWindowMs = context.layout().job().windowOf(nowMs);
+    long untilCloseMs = schedule.endMs(openWindowMs) - nowMs;
+    boolean published =
+        plans.get().settledBeforeMs() >= openWindowMs
+            || nowMs - openWindowMs
+                > Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 4);
+    return published
+        && untilCloseMs > Math.min(LONGEST_WAIT_FOR_CLOSE_MS, schedule.windowLengthMs() / 2);
+  }
+
+  /** Zero in a JVM that has no compiler, which is then as warm as it will get. */
+  private static long compiledMs() {
+    var compiler = ManagementFactory.getCompilationMXBean();
+    return compiler == null ? 0 : compiler.getTotalCompilationTime();
+  }
+
+  @Override
+  public void finish() {
+    if (dryRun != null) {
+      dryRun.close();
+      dryRun = null;
+    }
+  }
+}

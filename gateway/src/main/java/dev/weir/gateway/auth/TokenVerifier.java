@@ -1,0 +1,204 @@
+package dev.weir.gateway.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableSecret;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSKeySelector;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import dev.weir.core.job.SetupException;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.Date;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns bearer tokens into {@link Access}. {@link ClaimGrants} says what their claims mean. */
+public final class TokenVerifier implements AutoCloseable {
+
+  private static final int LEAST_SECRET_BYTES = 32;
+
+  /**
+   * What tokens must say about where they come from and whom they are for.
+   *
+   * @param rolesClaim where the issuer lists a user's groups or roles, if those grant anything
+   */
+  public record Parties(Optional<String> issuer, String audience, Optional<String> rolesClaim) {
+
+    public Parties(Optional<String> issuer, String audience) {
+      this(issuer, audience, Optional.empty());
+    }
+
+    public Parties withRolesIn(Optional<String> claim) {
+      return new Parties(issuer, audience, claim);
+    }
+  }
+
+  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+  private final Optional<IssuerKeys> publicKeys;
+  private final ClaimGrants grants;
+  private Optional<SignIn> signIn = Optional.empty();
+
+  private TokenVerifier(IssuerKeys keys, Parties parties) {
+    this(
+        new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys),
+        Optional.of(keys),
+        parties);
+  }
+
+  private TokenVerifier(
+      JWSKeySelector<SecurityContext> keys, Optional<IssuerKeys> publicKeys, Parties parties) {
+    this.publicKeys = publicKeys;
+    grants = new ClaimGrants(parties.rolesClaim());
+    var claims =
+        new DefaultJWTClaimsVerifier<SecurityContext>(
+            parties.audience(),
+            parties
+                .issuer()
+                .map(name -> new JWTClaimsSet.Builder().issuer(name).build())
+                .orElse(null),
+            Set.of("exp"));
+    processor.setJWSKeySelector(keys);
+    processor.setJWTClaimsSetVerifier(claims);
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+  }
+
+  /** Accepts tokens signed with HS256 and the secret in a file. */
+  public static TokenVerifier signedWith(Path secretFile, Parties parties) {
+    var secret = new ImmutableSecret<>(secret(secretFile));
+    return new TokenVerifier(
+        new JWSVerificationKeySelector<>(JWSAlgorithm.HS256, secret), Optional.empty(), parties);
+  }
+
+  /** Accepts tokens signed by an RSA or elliptic-curve key whose public half is in a JWK set. */
+  public static TokenVerifier verifiedBy(Path jwksFile, Parties parties) {
+    try {
+      File file = jwksFile.toFile();
+      return new TokenVerifier(
+          new IssuerKeys(jwksFile, JWKSet.load(file), () -> JWKSet.load(file), IssuerKeys.PERIOD),
+          parties);
+    } catch (IOException | ParseException e) {
+      throw new SetupException(
+          "Cannot read a JWK set from " + jwksFile + ". Check the file in --jwt-jwks-file.");
+    }
+  }
+
+  /** The same with the keys at an address, which need not answer yet. */
+  public static TokenVerifier verifiedBy(URI jwks, Parties parties) {
+    IssuerKeys.secure(jwks);
+    return new TokenVerifier(
+        new IssuerKeys(jwks, new JWKSet(), () -> IssuerKeys.fetch(jwks), IssuerKeys.PERIOD),
+        parties);
+  }
+
+  /** Accepts an OpenID Connect provider's access tokens. With a client, people can sign in. */
+  public static TokenVerifier issuedBy(
+      URI issuer, Parties parties, Optional<SignIn.Client> client) {
+    OidcProvider provider = new OidcProvider(issuer);
+    IssuerKeys keys = new IssuerKeys(issuer, new JWKSet(), provider::readKeys, IssuerKeys.PERIOD);
+    var named =
+        new Parties(Optional.of(issuer.toString()), parties.audience(), parties.rolesClaim());
+    TokenVerifier tokens = new TokenVerifier(keys, named);
+    tokens.signIn = client.map(registered -> new SignIn(provider, keys, tokens, registered));
+    return tokens;
+  }
+
+  public Optional<SignIn> signIn() {
+    return signIn;
+  }
+
+  /** False until the issuer's keys have been read, when no token can be told from a forgery. */
+  public boolean hasKeys() {
+    return publicKeys.map(IssuerKeys::areKnown).orElse(true);
+  }
+
+  /** If a token's key may be a new one, what to wait for before verifying it. */
+  public Optional<CompletableFuture<Void>> awaitKeyOf(String token) {
+    return publicKeys.flatMap(keys -> keys.awaitKeyOf(token));
+  }
+
+  /** The access that a token grants, or empty if it is forged, expired or meant for another. */
+  public Optional<Access> verify(String token) {
+    try {
+      return Optional.of(grants.in(processor.process(token, null)))
+          .filter(access -> access.expiresMs() > System.currentTimeMillis());
+    } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
+      // The parser throws unchecked exceptions too, as for a header that is the JSON value null.
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    publicKeys.ifPresent(IssuerKeys::close);
+  }
+
+  /** Makes a token that {@link #signedWith} the same secret and parties turns back into access. */
+  public static String sign(Path secretFile, Parties parties, Access access) {
+    var claims =
+        new JWTClaimsSet.Builder()
+            .issuer(parties.issuer().orElse(null))
+            .subject(access.subject().orElse(null))
+            .audience(parties.audience())
+            .expirationTime(Date.from(Instant.ofEpochMilli(access.expiresMs())));
+    if (access.reader()) {
+      claims.claim(
+          ClaimGrants.GROUPS, access.only().isEmpty() ? ClaimGrants.EVERY_GROUP : access.only());
+    }
+    if (access.operator()) {
+      claims.claim("scope", ClaimGrants.OPERATE);
+    }
+    try {
+      SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
+      token.sign(new MACSigner(secret(secretFile)));
+      return token.serialize();
+    } catch (JOSEException e) {
+      throw new IllegalStateException("HS256 is unavailable", e);
+    }
+  }
+
+  /** A secret, which is the whole text of the file that a flag names. */
+  static String text(Path file, String flag) {
+    try {
+      return Files.readString(file).strip();
+    } catch (AccessDeniedException e) {
+      throw new SetupException(
+          "The user %s may not read %s. Change the file's owner, group or mode."
+              .formatted(System.getProperty("user.name"), file),
+          e);
+    } catch (IOException e) {
+      throw new SetupException(
+          "Cannot read text from " + file + ". Check the path in " + flag + ".", e);
+    }
+  }
+
+  private static byte[] secret(Path file) {
+    byte[] secret = text(file, "--jwt-secret-file").getBytes(StandardCharsets.UTF_8);
+    if (secret.length < LEAST_SECRET_BYTES) {
+      throw new SetupException(
+          "The secret in %s is under %d bytes. Make one with: openssl rand -hex 32"
+              .formatted(file, LEAST_SECRET_BYTES));
+    }
+    return secret;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.weir.gateway.http;
+
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.health.Health;
+import dev.weir.gateway.store.ResultStore;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * What the API answers from.
+ *
+ * @param current whether the store has lately been seen to hold the end of the log
+ * @param clock the time by the log's clock, in milliseconds
+ */
+public record ApiDataSource(
+    ResultStore store, ClusterState cluster, BooleanSupplier current, LongSupplier clock) {
+
+  Health health() {
+    return new Health(store, cluster, current, clock);
+  }
+
+  static ApiError behind() {
+    return ApiError.catchingUp(
+        "This gateway is behind the results topic or cannot reach Kafka. Try again soon, or ask"
+            + " another gateway.");
+  }
+}

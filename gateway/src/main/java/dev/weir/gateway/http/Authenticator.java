@@ -1,0 +1,84 @@
+package dev.weir.gateway.http;
+
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.TokenVerifier;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+
+/** Decides who is asking. */
+record Authenticator(Optional<TokenVerifier> tokens) {
+
+  private static final String BEARER = "Bearer ";
+  private static final Pattern LOOPBACK =
+      Pattern.compile(
+          "(.+\\.)?localhost|127(\\.[0-9]{1,3}){3}|\\[(::|0:0:0:0:0:0:0:)1]",
+          Pattern.CASE_INSENSITIVE);
+
+  Access identify(Request request) {
+    if (MonitoringPort.carried(request)) {
+      return Access.MONITOR;
+    }
+    if (tokens.isEmpty()) {
+      // Any web page can point its own name at 127.0.0.1, and would then be allowed to read us.
+      if (!LOOPBACK.matcher(Request.getServerName(request)).matches()) {
+        throw ApiError.forbidden(
+            "Without authentication this gateway answers only as localhost or 127.0.0.1.");
+      }
+      return Access.FULL;
+    }
+    String token =
+        bearer(request)
+            .orElseThrow(
+                () ->
+                    new ApiError(
+                        401, "unauthorized", "Send a token, as 'Authorization: Bearer TOKEN'."));
+    requireKeys();
+    return tokens
+        .get()
+        .verify(token)
+        .orElseThrow(
+            () ->
+                new ApiError(
+                    401,
+                    "unauthorized",
+                    "The token has expired, is wrongly signed, or names another issuer or"
+                        + " audience. Get a new one."));
+  }
+
+  private static Optional<String> bearer(Request request) {
+    return Optional.ofNullable(request.getHeaders().get(HttpHeader.AUTHORIZATION))
+        .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
+        .map(header -> header.substring(BEARER.length()).strip());
+  }
+
+  /** If the request's token may be signed by a new key, what to wait for before identifying it. */
+  Optional<CompletableFuture<Void>> awaitKey(Request request) {
+    return tokens.flatMap(known -> bearer(request).flatMap(known::awaitKeyOf));
+  }
+
+  void requireKeys() {
+    if (!tokens.map(TokenVerifier::hasKeys).orElse(true)) {
+      throw noProvider("This gateway cannot read the identity provider's keys. Its log says why.");
+    }
+  }
+
+  static ApiError noProvider(String message) {
+    return new ApiError(503, "no_provider", message);
+  }
+
+  /** A browser lets another site set a header only if we allow it in a preflight. We never do. */
+  static void requireOwnPage(Request request) {
+    if (!request.getHeaders().contains("X-Requested-With")) {
+      throw ApiError.forbidden("Send the header X-Requested-With, with any value.");
+    }
+  }
+
+  static void requireOperator(Access access) {
+    if (!access.operator()) {
+      throw ApiError.forbidden("This is for operators. Use a token with the scope weir:operate.");
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.weir.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * A response that is rendered a chunk at a time, as the client takes it. However large it is and
+ * however slow the client, it holds one chunk and no thread. One thread uses it at a time.
+ */
+final class ChunkedBody {
+
+  static final String JSON = "application/json";
+
+  private static final int CHUNK_BYTES = 16 * 1024;
+
+  /** The chunk, its copy and the generator's buffers. */
+  private static final int BUFFER_BYTES = 4 * CHUNK_BYTES;
+
+  private static final JsonFactory FACTORY =
+      new JsonFactoryBuilder()
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .rootValueSeparator((String) null)
+          .build();
+
+  /** Writes something small. */
+  interface Piece {
+    void write(JsonGenerator out) throws IOException;
+  }
+
+  /** Writes one of a series of small things. */
+  interface Item {
+    void write(JsonGenerator out, int index) throws IOException;
+  }
+
+  private record Series(int count, Item item) {}
+
+  private final String contentType;
+  private final Deque<Series> rest = new ArrayDeque<>();
+  private final ByteArrayOutputStream chunk = new ByteArrayOutputStream(0);
+  private JsonGenerator generator;
+  private int index;
+  private long items;
+  private int bytesPerItem = Integer.BYTES;
+
+  ChunkedBody(String contentType) {
+    this.contentType = contentType;
+  }
+
+  static ChunkedBody json(Piece piece) {
+    return new ChunkedBody(JSON).then(piece);
+  }
+
+  ChunkedBody then(Piece piece) {
+    return then(1, (out, unused) -> piece.write(out));
+  }
+
+  ChunkedBody then(int count, Item item) {
+    if (count > 0) {
+      rest.add(new Series(count, item));
+      items += count;
+    }
+    return this;
+  }
+
+  /** Says that each item was made for this answer, instead of being an index into the store. */
+  ChunkedBody owningItemsOf(int bytes) {
+    bytesPerItem = bytes;
+    return this;
+  }
+
+  /** Roughly the memory that it keeps until it is finished. */
+  long heldBytes() {
+    return BUFFER_BYTES + 64L * rest.size() + items * bytesPerItem;
+  }
+
+  String contentType() {
+    return contentType;
+  }
+
+  boolean finished() {
+    return rest.isEmpty();
+  }
+
+  ByteBuffer nextChunk() {
+    chunk.reset();
+    try {
+      if (generator == null) {
+        generator = FACTORY.createGenerator(chunk);
+      }
+      while (!finished() && chunk.size() < CHUNK_BYTES) {
+        rest.getFirst().item().write(generator, index++);
+        if (index == rest.getFirst().count()) {
+          rest.removeFirst();
+          index = 0;
+        }
+      }
+      if (finished()) {
+        generator.close();
+      } else {
+        generator.flush();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteBuffer.wrap(chunk.toByteArray());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.weir.gateway.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.Request;
+
+/**
+ * Limits what connections hold by closing some, never by ceasing to accept: a port that stops
+ * accepting is closed to health checks too. Those that have shown a valid token are kept apart from
+ * those that have not, so no flood without a token can displace them. {@link EventStreams} limits
+ * the connections that carry streams.
+ */
+final class ConnectionLimiter implements Connection.Listener {
+
+  private static final int MOST_ANONYMOUS = 4000;
+  private static final int MOST_IDENTIFIED = 2000;
+  private static final long MOST_UNSENT_BYTES = 96L << 20;
+
+  /** By address. The oldest goes first, so a client has time to send its request. */
+  private final FairSharePool<Connection> anonymous;
+
+  /** By caller, least recently used first. */
+  private final FairSharePool<Connection> identified;
+
+  /** By caller and by the memory behind an answer that the client has not taken yet. */
+  private final FairSharePool<Connection> unsent;
+
+  ConnectionLimiter(MeterRegistry meters) {
+    // Kafka's clients need descriptors too, and must not find that strangers have taken them all.
+    long descriptors =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    anonymous =
+        new FairSharePool<>(
+            Math.min(MOST_ANONYMOUS, descriptors / 4), evictor(meters, "anonymous"));
+    identified =
+        new FairSharePool<>(
+            Math.min(MOST_IDENTIFIED, descriptors / 4), evictor(meters, "identified"));
+    unsent = new FairSharePool<>(MOST_UNSENT_BYTES, evictor(meters, "unsent"));
+    Gauge.builder("weir.gateway.connections", () -> anonymous.size() + identified.size())
+        .description("Open connections, apart from streams")
+        .register(meters);
+  }
+
+  /** Counts the evictions from one pool. */
+  static Counter evictions(MeterRegistry meters, String pool) {
+    return Counter.builder("weir.gateway.evictions")
+        .description("Connections that were closed to make room for others")
+        .tag("pool", pool)
+        .register(meters);
+  }
+
+  private static Consumer<Connection> evictor(MeterRegistry meters, String pool) {
+    Counter evictions = evictions(meters, pool);
+    return connection -> {
+      evictions.increment();
+      cut(connection);
+    };
+  }
+
+  static void cut(Connection connection) {
+    connection.getEndPoint().close(new EofException("Closed by the gateway"));
+  }
+
+  static Connection of(Request request) {
+    return request.getConnectionMetaData().getConnection();
+  }
+
+  /** Who is behind a connection, as far as can be told without a token. */
+  static Object addressOf(Connection connection) {
+    return connection.getEndPoint().getRemoteSocketAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress()
+        : "closed";
+  }
+
+  @Override
+  public void onOpened(Connection connection) {
+    hold(anonymous, addressOf(connection), connection, 1);
+  }
+
+  /** Notes that a connection has carried a caller's valid token. */
+  void identify(Connection connection, Object caller) {
+    anonymous.remove(connection);
+    hold(identified, caller, connection, 1);
+  }
+
+  /** Leaves a connection to {@link EventStreams}, which closes it when its stream ends. */
+  void handOver(Connection connection) {
+    identified.remove(connection);
+  }
+
+  /** Notes that an answer keeps some memory until {@link #sent}, and that it has just moved. */
+  void sending(Connection connection, Object caller, long heldBytes) {
+    hold(unsent, caller, connection, heldBytes);
+  }
+
+  void sent(Connection connection) {
+    unsent.remove(connection);
+  }
+
+  private static void hold(
+      FairSharePool<Connection> pool, Object owner, Connection connection, long weight) {
+    pool.add(owner, connection, weight);
+    if (!connection.getEndPoint().isOpen()) {
+      pool.remove(connection); // Its closing may have been reported already.
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    anonymous.remove(connection);
+    identified.remove(connection);
+    unsent.remove(connection);
+  }
+}

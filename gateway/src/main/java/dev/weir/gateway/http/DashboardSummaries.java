@@ -1,0 +1,210 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Query;
+import dev.weir.gateway.store.CoverageAudit;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.RunningTotals;
+import dev.weir.gateway.store.Unanswerable;
+import dev.weir.gateway.store.WindowCounts;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The totals that dashboards show, worked out once for all of them. Tabs differ in what they pick,
+ * but their periods have only a few starts: midnight in a few zones, and a few quarters of an hour.
+ * For each start this keeps running totals by the first group field, and adds each window to them.
+ * So the work for a window grows with neither the number of tabs nor the length of the period.
+ *
+ * <p>A recount, or a window that is published out of order, changes the past. The totals are then
+ * added up afresh half way between two windows, when no tab is waiting. Until then they are those
+ * of a moment ago, whose bounds still hold.
+ *
+ * <p>Thread safe.
+ */
+final class DashboardSummaries {
+
+  private static final Logger LOG = LoggerFactory.getLogger(DashboardSummaries.class);
+
+  /** Each takes about 600 bytes for each group. */
+  private static final int MOST_STARTS = 24;
+
+  /** While recounts keep coming, refreshing one start takes a hundredth of the time. */
+  private static final int REST_FACTOR = 100;
+
+  private record Key(String query, GroupFilter limits, long fromMs, boolean clipped) {}
+
+  private final ResultStore store;
+  private final RequestWorkers workers;
+  private final Map<Key, Start> byKey = new HashMap<>();
+  private final FairSharePool<Key> keys = new FairSharePool<>(MOST_STARTS, byKey::remove);
+
+  DashboardSummaries(ResultStore store, RequestWorkers workers) {
+    this.store = store;
+    this.workers = workers;
+  }
+
+  /** The summary of a view up to at least a window's end. It never fails, but may be a refusal. */
+  synchronized CompletableFuture<DashboardSummary> upTo(DashboardView view, long toMs) {
+    return startOf(view, toMs)
+        .map(start -> start.upTo(toMs, view))
+        .orElseGet(() -> CompletableFuture.completedFuture(tooMany()));
+  }
+
+  /** Empty if there is no room for another. */
+  private Optional<Start> startOf(DashboardView view, long toMs) {
+    WindowRange range = view.range(store.job(), store.firstWindowMs(), toMs);
+    Query query = view.covered().query();
+    Key key = new Key(query.name(), view.otherLimits(), range.fromMs(), range.clipped());
+    if (!byKey.containsKey(key) && keys.offer(view.covered().access().caller(), key)) {
+      byKey.put(key, new Start(key, query));
+    }
+    return Optional.ofNullable(byKey.get(key));
+  }
+
+  /** Adds up in advance the periods whose start will move with the next window. */
+  private synchronized void prepareNext(Start start) {
+    long toMs = start.wantedToMs;
+    for (DashboardView view : List.copyOf(start.views.values())) {
+      var unused =
+          startOf(view, toMs + store.job().windowLengthMs())
+              .filter(next -> next.key.fromMs < toMs)
+              .map(next -> next.upTo(toMs, view));
+    }
+    start.views.clear();
+  }
+
+  /** Frees the totals that no tab has wanted for a few windows. */
+  synchronized void forgetUnused() {
+    long sinceMs = System.currentTimeMillis() - 3 * store.job().windowLengthMs();
+    byKey.values().removeIf(start -> start.wantedAtMs < sinceMs && keys.remove(start.key));
+  }
+
+  private static DashboardSummary tooMany() {
+    return DashboardSummary.refusing(
+        ApiError.tooMany("This gateway follows too many different periods. Try another."));
+  }
+
+  /** The running totals from one start. */
+  private final class Start {
+    final Key key;
+    final Query query;
+
+    // Guarded by the outer lock.
+    final Map<WindowRange.Asked, DashboardView> views = new HashMap<>();
+    long wantedToMs;
+    long wantedAtMs = System.currentTimeMillis();
+    CompletableFuture<DashboardSummary> wanted;
+
+    // Guarded by this.
+    private RunningTotals running;
+    private CoverageAudit audit;
+    private long runningToMs;
+    private boolean refreshing;
+    private long restsUntilNs = System.nanoTime();
+
+    Start(Key key, Query query) {
+      this.key = key;
+      this.query = query;
+    }
+
+    CompletableFuture<DashboardSummary> upTo(long toMs, DashboardView view) {
+      views.putIfAbsent(view.period(), view);
+      if (toMs > wantedToMs) {
+        wantedAtMs = System.currentTimeMillis();
+        var summary = new CompletableFuture<DashboardSummary>();
+        wantedToMs = toMs;
+        wanted = summary;
+        // In a turn of its own: the first tab to ask may be behind a long queue of its own making.
+        workers.submit(
+            key, () -> summary.complete(summarize(toMs)), () -> summary.complete(tooMany()));
+      }
+      return wanted;
+    }
+
+    private synchronized DashboardSummary summarize(long toMs) {
+      try {
+        if (running == null) {
+          running = addUp(toMs);
+          audit = store.audit(query, key.fromMs, toMs);
+        } else if (toMs > runningToMs) {
+          running.add(store.span(query, runningToMs, toMs));
+        }
+        runningToMs = Math.max(runningToMs, toMs);
+        refreshLater();
+        WindowRange range = new WindowRange(key.fromMs, runningToMs, key.clipped);
+        return DashboardSummary.of(store, query, range, running, audit);
+      } catch (RuntimeException failure) {
+        running = null;
+        return DashboardSummary.refusing(explain(failure));
+      }
+    }
+
+    private RunningTotals addUp(long toMs) {
+      int[] by = query.groupBy().isEmpty() ? new int[0] : new int[] {0};
+      return store.span(query, key.fromMs, toMs).running(key.limits, by);
+    }
+
+    /** All refreshes are one caller, so they leave a worker free for questions. */
+    private void refreshLater() {
+      if (!refreshing) {
+        refreshing = true;
+        CompletableFuture.delayedExecutor(
+                store.job().windowLengthMs() / 2,
+                TimeUnit.MILLISECONDS,
+                task -> workers.submit(DashboardSummaries.this, task, this::refreshed))
+            .execute(this::refresh);
+      }
+    }
+
+    private void refresh() {
+      try {
+        prepareNext(this);
+        long toMs;
+        synchronized (this) {
+          toMs = runningToMs;
+          if (running == null || !isDue(running.counts(), store.counts(query, key.fromMs, toMs))) {
+            return;
+          }
+        }
+        long startNs = System.nanoTime();
+        RunningTotals fresh = addUp(toMs);
+        CoverageAudit freshAudit = store.audit(query, key.fromMs, toMs);
+        synchronized (this) {
+          running = fresh;
+          audit = freshAudit;
+          restsUntilNs = startNs + REST_FACTOR * (System.nanoTime() - startNs);
+          runningToMs = toMs;
+        }
+      } catch (RuntimeException failure) {
+        LOG.debug("Totals were not refreshed: {}", explain(failure).getMessage());
+      } finally {
+        refreshed();
+      }
+    }
+
+    /** An open total is of little use, so closing one does not wait. */
+    private boolean isDue(WindowCounts held, WindowCounts now) {
+      return held.open() != now.open()
+          || (!held.equals(now) && System.nanoTime() - restsUntilNs >= 0);
+    }
+
+    private synchronized void refreshed() {
+      refreshing = false;
+    }
+  }
+
+  private static ApiError explain(RuntimeException failure) {
+    if (failure instanceof Unanswerable cause) {
+      return ApiError.of(cause);
+    }
+    LOG.error("Failed to add up a dashboard's totals", failure);
+    return ApiError.internal();
+  }
+}

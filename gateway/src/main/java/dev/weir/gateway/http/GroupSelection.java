@@ -1,0 +1,74 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.store.GroupFilter;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The groups of a query that a caller asked for and may see. Every endpoint that returns results
+ * gets its filter from here, so this is the one place where a token's scope is applied.
+ *
+ * @param fields the query's group fields
+ */
+record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Access access) {
+
+  /** Takes the last of a request's parameters. */
+  static GroupSelection take(Job job, Query query, QueryParameters params, Access access) {
+    if (!mayRead(job, query, access)) {
+      throw ApiError.forbidden(
+          access.reader()
+              ? "Your token is limited by %s, and '%s' mixes their values. Use another query."
+                  .formatted(access.only().keySet(), query.name())
+              : "Your token grants no groups. Ask for one with a weir_groups claim.");
+    }
+    List<Field> fields = fields(job, query);
+    GroupFilter filter = GroupFilter.ALL;
+    for (int position = 0; position < fields.size(); position++) {
+      String name = fields.get(position).name();
+      Set<String> granted = access.only().get(name);
+      List<String> asked = params.field(name);
+      if (granted != null && !granted.containsAll(asked)) {
+        throw ApiError.forbidden(
+            "Your token does not cover that %s. Leave it out to get those that it does."
+                .formatted(name));
+      }
+      if (!asked.isEmpty()) {
+        Field field = fields.get(position);
+        filter = filter.and(position, asked.stream().flatMap(v -> meanings(field, v)).toList());
+      } else if (granted != null) {
+        filter = filter.and(position, granted);
+      }
+    }
+    params.rejectRest();
+    return new GroupSelection(query, fields, filter, access);
+  }
+
+  /** A value as results spell it. The empty one also stands for null, as it does in CSV. */
+  private static Stream<String> meanings(Field field, String value) {
+    if (value.isEmpty()) {
+      return Stream.of(null, "");
+    }
+    try {
+      return Stream.of(field.canonical(value));
+    } catch (NumberFormatException e) {
+      return Stream.of(value); // It matches no group.
+    }
+  }
+
+  static boolean mayRead(Job job, Query query, Access access) {
+    return access.reader() && names(job, query).containsAll(access.only().keySet());
+  }
+
+  static List<Field> fields(Job job, Query query) {
+    return job.groupFields(query);
+  }
+
+  static List<String> names(Job job, Query query) {
+    return fields(job, query).stream().map(Field::name).toList();
+  }
+}

@@ -1,0 +1,24 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.store.Total;
+import dev.weir.gateway.store.WindowCounts;
+import java.util.List;
+
+/**
+ * An answer about totals, before it is given a format.
+ *
+ * @param staleMs how long the window after the range has been overdue, if it was asked for
+ * @param groups how many totals matched, of which {@code rows} are the largest
+ */
+record TotalsResponse(
+    Query query,
+    WindowRange range,
+    long staleMs,
+    WindowCounts counts,
+    List<Field> by,
+    List<Measure> measures,
+    int groups,
+    List<Total> rows) {}

@@ -1,0 +1,113 @@
+package dev.weir.gateway.log;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.FetchedBatch;
+import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.ShardResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives out the results in one run of the results or recounts topic, each once its own
+ * transaction's commit marker has been seen. Mergers write only in transactions, so a record
+ * outside one is not a result, whatever it says. For one thread.
+ */
+final class CommittedResultReader {
+
+  private static final Logger LOG = LoggerFactory.getLogger(CommittedResultReader.class);
+
+  private static final long WARN_EVERY_MS = 60_000;
+
+  private final Job job;
+  private final boolean recounts;
+  private final GroupInterner groups;
+  private final Consumer<List<ShardResult>> onCommit;
+
+  /** For each shard, its open transactions by producer. */
+  private final List<Map<Long, ResultParser>> open = new ArrayList<>();
+
+  private final long[] wholeAfter;
+  private long warnAtMs;
+
+  CommittedResultReader(
+      Job job,
+      boolean recounts,
+      GroupInterner groups,
+      long[] starts,
+      Consumer<List<ShardResult>> onCommit) {
+    this.job = job;
+    this.recounts = recounts;
+    this.groups = groups;
+    this.onCommit = onCommit;
+    wholeAfter = Arrays.stream(starts).map(start -> start - 1).toArray();
+    Arrays.stream(starts).forEach(start -> open.add(new HashMap<>()));
+  }
+
+  void take(FetchedBatch batch, int shard) {
+    take(batch, shard, offset -> true);
+  }
+
+  void take(FetchedBatch batch, int shard, LongPredicate wanted) {
+    if (batch.isMarker()) {
+      ResultParser parser = open.get(shard).remove(batch.producerId());
+      if (parser != null && !batch.isAbortMarker()) {
+        wholeAfter[shard] = Math.max(wholeAfter[shard], parser.lastTornOffset());
+        onCommit.accept(parser.commit(batch.timestampMs()));
+      }
+    } else if (!batch.isTransactional()) {
+      warn(batch.baseOffset(), shard, "was written outside a transaction, so not by Weir");
+    } else if (batch.events() > 0) {
+      read(batch, shard, wanted);
+    }
+  }
+
+  private void read(FetchedBatch batch, int shard, LongPredicate wanted) {
+    ResultParser parser =
+        open.get(shard)
+            .computeIfAbsent(
+                batch.producerId(), id -> new ResultParser(job, recounts, shard, groups));
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
+      try {
+        if (wanted.test(at.offset())) {
+          parser.read(at.buffer(), at.valueStart(), at.valueLength(), at.offset());
+        }
+      } catch (IOException e) {
+        // The exception is left out because it quotes the record, which may be confidential.
+        warn(at.offset(), shard, "is not a result");
+      }
+    }
+  }
+
+  private void warn(long offset, int shard, String trouble) {
+    if (TopicTailer.nowMs() >= warnAtMs) {
+      warnAtMs = TopicTailer.nowMs() + WARN_EVERY_MS;
+      TopicNames topics = new TopicNames(job.namespace());
+      LOG.warn(
+          "Skipping offset {} of {}-{}, which {}. Let only Weir's nodes write to that topic.",
+          offset,
+          recounts ? topics.recounts() : topics.results(),
+          shard,
+          trouble);
+    }
+  }
+
+  /** Whether every record read from a shard has been given out in a result, or dropped. */
+  boolean isIdle(int shard) {
+    return open.get(shard).values().stream().allMatch(ResultParser::isIdle);
+  }
+
+  /** No result after this was passed over, although reading may have begun among its rows. */
+  ResultsCursor wholeAfter() {
+    return new ResultsCursor(wholeAfter);
+  }
+}

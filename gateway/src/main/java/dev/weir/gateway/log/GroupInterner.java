@@ -1,0 +1,31 @@
+package dev.weir.gateway.log;
+
+import dev.weir.gateway.store.GroupValues;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
+
+/**
+ * Lets all results share one object for each group, for as long as any of them is held. Without it
+ * a group's names would take several times the memory of its numbers. Thread safe.
+ */
+public final class GroupInterner {
+
+  private final Map<GroupValues, WeakReference<GroupValues>> known = new WeakHashMap<>();
+
+  /** The equal group that is already in use; or null, and this one will be shared from now on. */
+  synchronized GroupValues share(GroupValues group) {
+    WeakReference<GroupValues> reference = known.get(group);
+    GroupValues shared = reference == null ? null : reference.get();
+    if (shared == null) {
+      known.put(group, new WeakReference<>(group));
+    }
+    return shared;
+  }
+
+  /** The object to use for a group. */
+  GroupValues intern(GroupValues group) {
+    return Objects.requireNonNullElse(share(group), group);
+  }
+}

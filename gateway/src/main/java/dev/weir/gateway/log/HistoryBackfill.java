@@ -1,0 +1,107 @@
+package dev.weir.gateway.log;
+
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.engine.log.FetchedBatch;
+import dev.weir.gateway.store.ResultStore;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+
+/**
+ * Reads the time before a gateway's start into its store, newest first because that is the order in
+ * which people miss it: an hour if a snapshot gave the day's sums, and otherwise the day. That is
+ * gigabytes of JSON and a reader may share the process, so it keeps to a share of one core.
+ */
+final class HistoryBackfill implements RetryingThread.Work {
+
+  private static final long STEP_MS = 5 * 60_000;
+
+  /** A small job's whole day fits in this, and need not be drawn out. */
+  private static final long FREE_CPU_NS = 200_000_000;
+
+  private final KafkaSettings kafka;
+  private final ResultStore store;
+  private final GroupInterner groups;
+  private final DoubleSupplier cpus;
+  private final String topic;
+  private final long startMs;
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final long[] positions;
+
+  private CommittedResultReader loader;
+  private long[] loadedFrom;
+  private long loadedFromMs;
+  private long paidCpuNs = FREE_CPU_NS;
+
+  /** Reads backward from offsets, which were found for a time. */
+  HistoryBackfill(
+      KafkaSettings kafka,
+      ResultStore store,
+      GroupInterner groups,
+      DoubleSupplier cpus,
+      long[] from,
+      long fromMs) {
+    this.kafka = kafka;
+    this.store = store;
+    this.groups = groups;
+    this.cpus = cpus;
+    this.topic = new TopicNames(store.job().namespace()).results();
+    this.startMs = fromMs;
+    this.positions = new long[from.length];
+    this.loadedFrom = from;
+    this.loadedFromMs = fromMs;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    try (Admin admin = kafka.admin();
+        TopicTailer tail = new TopicTailer(kafka, topic, positions, this::take)) {
+      OffsetsByTime landmarks = new OffsetsByTime(admin, topic, store.shards());
+      while (store.rebuilding()) {
+        long fromMs = loadedFromMs - STEP_MS;
+        boolean summed = store.summed();
+        long[] earliest = landmarks.earliest();
+        long[] from = summed ? store.firstOffsets(fromMs) : landmarks.at(fromMs);
+        Arrays.setAll(from, s -> Math.max(earliest[s], Math.min(from[s], loadedFrom[s])));
+        long reachMs = summed ? store.resultHorizonMs() : store.horizonMs();
+        boolean last = fromMs < startMs - reachMs || Arrays.equals(from, earliest);
+        System.arraycopy(from, 0, positions, 0, from.length);
+        loader =
+            new CommittedResultReader(
+                store.job(), false, groups, from, results -> results.forEach(store::add));
+        while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
+          RetryingThread.stopIfClosed();
+          tail.poll(this::unfinished, TopicTailer.WAIT_MS);
+        }
+        store.loaded(loader.wholeAfter(), last ? 0 : fromMs);
+        loadedFrom = from;
+        loadedFromMs = fromMs;
+      }
+    }
+  }
+
+  /** A step reads up to what is loaded, and on to the end of any transaction that straddles it. */
+  private boolean unfinished(int shard) {
+    return positions[shard] < loadedFrom[shard] || !loader.isIdle(shard);
+  }
+
+  private void take(FetchedBatch batch, int shard) {
+    if (unfinished(shard)) {
+      loader.take(batch, shard);
+      rest();
+    }
+  }
+
+  private void rest() {
+    long owedNs = threads.getCurrentThreadCpuTime() - paidCpuNs;
+    if (owedNs > 0) {
+      paidCpuNs += owedNs;
+      LockSupport.parkNanos((long) (owedNs * (1 / cpus.getAsDouble() - 1)));
+    }
+  }
+}

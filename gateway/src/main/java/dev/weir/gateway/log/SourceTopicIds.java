@@ -1,0 +1,37 @@
+package dev.weir.gateway.log;
+
+import static dev.weir.engine.kafka.KafkaFutures.await;
+
+import dev.weir.engine.kafka.TopicNames;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * The topics to which a gateway's offsets refer. One that is deleted and made again has a new id.
+ *
+ * @param recountsId empty if that topic cannot be seen
+ */
+record SourceTopicIds(String resultsId, String recountsId) {
+
+  static SourceTopicIds of(Admin admin, TopicNames topics) {
+    String resultsId = idOf(admin, topics.results());
+    try {
+      return new SourceTopicIds(resultsId, idOf(admin, topics.recounts()));
+    } catch (UnknownTopicOrPartitionException | AuthorizationException e) {
+      return new SourceTopicIds(resultsId, "");
+    }
+  }
+
+  private static String idOf(Admin admin, String topic) {
+    var described = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+    return await(described).topicId().toString();
+  }
+
+  /** A broker that has not heard of a topic yet proves nothing. */
+  boolean replaces(SourceTopicIds earlier) {
+    return !resultsId.equals(earlier.resultsId)
+        || (!recountsId.isEmpty() && !recountsId.equals(earlier.recountsId));
+  }
+}

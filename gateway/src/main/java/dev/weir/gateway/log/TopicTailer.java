@@ -1,0 +1,163 @@
+package dev.weir.gateway.log;
+
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.log.BrokerClient;
+import dev.weir.engine.log.FetchedBatch;
+import dev.weir.engine.log.Fetcher;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+
+/**
+ * Reads a topic onward from given offsets. It uses the engine's fetcher because {@code
+ * KafkaConsumer} hides two things that a gateway needs: commit markers, whose timestamps say when a
+ * result became visible, and whether a quiet broker is idle or gone. It hands over a transaction's
+ * batches before their marker, so that they are parsed while Kafka commits them. For one thread.
+ */
+final class TopicTailer implements AutoCloseable {
+
+  /** How long an idle broker holds a fetch. New records end the wait at once. */
+  static final int WAIT_MS = 500;
+
+  private static final long BACKOFF_MS = 50;
+
+  /** A deposed leader may be frozen, or go on answering and show no new records. */
+  private static final long DOUBT_LEADERS_MS = 1000;
+
+  /** How long a first read waits for a second replica's word on who leads. */
+  private static final long SECONDING_MS = 3000;
+
+  private static final long ORIGIN_NS = System.nanoTime();
+
+  private final BrokerClient brokers;
+  private final Fetcher fetcher;
+  private final ObjIntConsumer<FetchedBatch> onBatch;
+  private final long[] positions;
+  private final long[] atEndMs;
+  private final Set<Node> asking = new HashSet<>();
+  private final Set<Node> consulted = new HashSet<>();
+  private final Set<Node> heard = new HashSet<>();
+  private long firstLeaderMs;
+  private long retryMs;
+  private long doubtedMs;
+
+  /** Advances {@code positions}, one for each partition, in place. */
+  TopicTailer(
+      KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<FetchedBatch> onBatch) {
+    this.brokers = new BrokerClient(kafka, topic);
+    this.fetcher = Fetcher.ofUncommitted(brokers);
+    this.onBatch = onBatch;
+    this.positions = positions;
+    this.atEndMs = new long[positions.length];
+  }
+
+  /** Above 0, and steady whatever is done to this machine's clock. */
+  static long nowMs() {
+    return 1 + (System.nanoTime() - ORIGIN_NS) / 1_000_000;
+  }
+
+  /** Asks for more of the wanted partitions, and hands over whatever arrives within a time. */
+  void poll(IntPredicate wanted, long timeoutMs) {
+    long nowMs = nowMs();
+    if (nowMs < retryMs) {
+      brokers.poll(Math.min(timeoutMs, BACKOFF_MS));
+      return;
+    }
+    Map<Node, List<Want>> wants = new HashMap<>();
+    for (int partition = 0; partition < positions.length; partition++) {
+      Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
+      if (leader.isPresent() && wanted.test(partition) && isSeconded(leader.get(), nowMs)) {
+        wants
+            .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
+            .add(new Want(partition, leader.get().epoch(), positions[partition], Optional.empty()));
+      }
+    }
+    wants.forEach((broker, itsWants) -> ask(broker, itsWants, nowMs));
+    if (nowMs - doubtedMs >= DOUBT_LEADERS_MS) {
+      doubtedMs = nowMs;
+      brokers.refreshFromReplicas();
+    }
+    brokers.poll(timeoutMs);
+  }
+
+  /** A new tail may have learnt all that it knows from a deposed leader, whose end is old. */
+  private boolean isSeconded(BrokerClient.Leader leader, long nowMs) {
+    firstLeaderMs = firstLeaderMs == 0 ? nowMs : firstLeaderMs;
+    if (nowMs - firstLeaderMs > SECONDING_MS) {
+      return true;
+    }
+    List<Node> others = leader.inSync().stream().filter(n -> !n.equals(leader.node())).toList();
+    for (Node other : others) {
+      if (consulted.add(other)) {
+        brokers.consult(other, () -> heard.add(other));
+      }
+    }
+    return others.isEmpty() || others.stream().anyMatch(heard::contains);
+  }
+
+  private void ask(Node broker, List<Want> wants, long nowMs) {
+    if (asking.add(broker)) {
+      fetcher.fetch(
+          broker,
+          wants,
+          WAIT_MS,
+          answers -> {
+            asking.remove(broker);
+            wants.forEach(want -> take(want, answers.get(want.partition()), nowMs));
+          });
+    }
+  }
+
+  private void take(Want want, Fetched<FetchedBatch> fetched, long askedAtMs) {
+    int partition = want.partition();
+    if (positions[partition] != want.offset()) {
+      return; // A new leader has answered meanwhile.
+    }
+    if (fetched != null && fetched.outcome() == Outcome.OUT_OF_RANGE) {
+      throw new OffsetOutOfRangeException(
+          "%s-%d has no offset %d".formatted(brokers.topic(), partition, want.offset()));
+    }
+    if (fetched == null || fetched.outcome() != Outcome.READ) {
+      retryMs = nowMs() + BACKOFF_MS;
+      return;
+    }
+    for (FetchedBatch batch : fetched.batches()) {
+      onBatch.accept(batch, partition);
+      positions[partition] = batch.nextOffset();
+    }
+    if (fetched
+        .endsInCorruption()) { // A result that loses rows is left out, and counts as missing.
+      positions[partition] = fetched.resumeOffset(want.offset());
+    }
+    if (positions[partition] >= fetched.visibleEnd()) {
+      atEndMs[partition] = askedAtMs;
+    }
+  }
+
+  /** Everything that was committed before this {@link #nowMs} has been handed over; 0 at first. */
+  long completeAsOfMs() {
+    return Arrays.stream(atEndMs).min().orElseThrow();
+  }
+
+  /** The same for one partition. */
+  long completeAsOfMs(int partition) {
+    return atEndMs[partition];
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
+  }
+}

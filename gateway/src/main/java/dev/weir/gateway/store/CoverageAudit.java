@@ -1,0 +1,137 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result.Basis;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * How often the bounds of some windows held, as their recounts showed.
+ *
+ * <p>Bounds of one window may all miss together, since they can share one draw. So the test for
+ * "more misses than chance allows" takes each window as one observation: its share of misses, m. At
+ * confidence 1 - a the promise is that m averages at most a, and nothing else is assumed about it.
+ * Someone who bets a fraction f of their wealth on each window, at odds that are fair if m averages
+ * a, multiplies it by 1 + f (m / a - 1). While the promise holds, the chance that they ever reach k
+ * times their stake is at most 1 / k (Ville's inequality), however often anyone looks. See
+ * Waudby-Smith and Ramdas, "Estimating means of bounded random variables by betting" (2024), and
+ * journal/self-audit.md.
+ *
+ * <p>Each measure is judged apart as well, since good counts would hide bad sums. So are the last
+ * few windows, since a day of good bounds would hide a new fault.
+ *
+ * @param windows how many have been checked
+ * @param byMeasure by name, in the query's order
+ * @param recent the same, for the last {@value #RECENT_WINDOWS} windows that were checked
+ */
+public record CoverageAudit(
+    int windows,
+    Map<Basis, Score> byBasis,
+    Map<String, Map<Slice, Score>> byMeasure,
+    Map<String, Map<Slice, Score>> recent) {
+
+  /** Enough to find that a fifth of the bounds miss. */
+  public static final int RECENT_WINDOWS = 12;
+
+  /** A bold bet finds a gross fault within a few windows, and a timid one a slight fault at all. */
+  private static final double[] FRACTIONS = {0.03, 0.1, 0.3, 0.6, 0.9};
+
+  private static final double ALARM_ODDS = 10_000;
+
+  /** Large sums miss more often, being large by surprise. They may miss twice the stated share. */
+  private static final double AMOUNT_LEEWAY = 2;
+
+  /** A way to count one measure's bounds. Only the last has windows that lack input. */
+  public enum Slice {
+    /** Each row counts once. */
+    ROWS,
+    /** Each row counts as much as its true value. It is empty for a ratio. */
+    AMOUNT,
+    /** The rows that were not degraded, which are the ones that people act on without looking. */
+    UNFLAGGED,
+    /** The rows of windows with unread input. Those of lost input would flatter any slice. */
+    UNREAD
+  }
+
+  /**
+   * Some bounds, by their number or by their amounts.
+   *
+   * @param alarm too few held for chance to explain; for exact answers, any one differed
+   */
+  public record Score(double checked, double held, boolean alarm) {
+
+    /** NaN if none has been checked. */
+    public double share() {
+      return held / checked;
+    }
+  }
+
+  /** Takes the windows in order of time. */
+  static CoverageAudit of(List<BoundChecks> windows, Query query) {
+    double allowed = 1 - query.confidence();
+    Map<Basis, Score> byBasis = new EnumMap<>(Basis.class);
+    for (Basis basis : Basis.values()) {
+      byBasis.put(
+          basis, score(windows, BoundChecks.cell(basis), basis == Basis.EXACT ? 0 : allowed));
+    }
+    List<BoundChecks> last =
+        windows.subList(Math.max(0, windows.size() - RECENT_WINDOWS), windows.size());
+    return new CoverageAudit(
+        windows.size(), byBasis, byMeasure(windows, query), byMeasure(last, query));
+  }
+
+  private static Map<String, Map<Slice, Score>> byMeasure(List<BoundChecks> windows, Query query) {
+    Map<String, Map<Slice, Score>> byMeasure = new LinkedHashMap<>();
+    for (int measure = 0; measure < query.measures().size(); measure++) {
+      Map<Slice, Score> scores = new EnumMap<>(Slice.class);
+      for (Slice slice : Slice.values()) {
+        double allowed = (1 - query.confidence()) * (slice == Slice.AMOUNT ? AMOUNT_LEEWAY : 1);
+        scores.put(slice, score(windows, BoundChecks.cell(measure, slice), allowed));
+      }
+      byMeasure.put(query.measures().get(measure).name(), scores);
+    }
+    return byMeasure;
+  }
+
+  private static Score score(List<BoundChecks> windows, int cell, double allowedShare) {
+    double checked = 0;
+    double missed = 0;
+    for (BoundChecks window : windows) {
+      checked += window.checked(cell);
+      missed += window.missed(cell);
+    }
+    boolean alarm =
+        missed > allowedShare * checked
+            && (allowedShare == 0 || wealth(windows, cell, allowedShare) >= ALARM_ODDS);
+    return new Score(checked, checked - missed, alarm);
+  }
+
+  /** What a stake of 1, split evenly between the fractions, has become. */
+  private static double wealth(List<BoundChecks> windows, int cell, double allowedShare) {
+    double[] logWealth = new double[FRACTIONS.length];
+    for (BoundChecks window : windows) {
+      if (window.checked(cell) > 0) {
+        double gain = window.missed(cell) / window.checked(cell) / allowedShare - 1;
+        Arrays.setAll(logWealth, bet -> logWealth[bet] + Math.log1p(FRACTIONS[bet] * gain));
+      }
+    }
+    return Arrays.stream(logWealth).map(Math::exp).average().orElseThrow();
+  }
+
+  /** The bounds that were not exact, and whether any score at all has raised its alarm. */
+  public Score overall() {
+    Score sampled = byBasis.get(Basis.SAMPLED);
+    Score extrapolated = byBasis.get(Basis.EXTRAPOLATED);
+    Stream<Score> ofMeasures =
+        Stream.concat(byMeasure.values().stream(), recent.values().stream())
+            .flatMap(scores -> scores.values().stream());
+    return new Score(
+        sampled.checked + extrapolated.checked,
+        sampled.held + extrapolated.held,
+        Stream.concat(byBasis.values().stream(), ofMeasures).anyMatch(Score::alarm));
+  }
+}

@@ -1,0 +1,32 @@
+package dev.weir.gateway.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A range cut into steps, for drawing a total as it grew. Immutable. */
+public final class CumulativeSeries {
+
+  /** The total from the start of the range up to a time, and the windows that are in it. */
+  public record Point(long toMs, Total total, WindowCounts counts) {}
+
+  private final TotalsRules totalling;
+  private final List<Long> endsMs;
+  private final List<RangeAddends> steps;
+
+  CumulativeSeries(TotalsRules totalling, List<Long> endsMs, List<RangeAddends> steps) {
+    this.totalling = totalling;
+    this.endsMs = endsMs;
+    this.steps = steps;
+  }
+
+  /** One point for each step, in one pass. There is at least one. */
+  public List<Point> cumulative(GroupFilter filter) {
+    RunningTotals running = new RunningTotals(totalling, filter, new int[0]);
+    List<Point> points = new ArrayList<>();
+    for (int step = 0; step < steps.size(); step++) {
+      running.add(steps.get(step));
+      points.add(new Point(endsMs.get(step), running.totals().get(0), running.counts()));
+    }
+    return points;
+  }
+}

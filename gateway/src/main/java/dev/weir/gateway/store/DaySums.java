@@ -1,0 +1,168 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One query's last day, as {@link QuarterHourSums}s. Guarded by the {@link ResultStore}; what it
+ * hands out is immutable.
+ */
+final class DaySums {
+
+  private final TotalsRules totalling;
+  private final int shards;
+  private final long windowMs;
+  private final NavigableMap<Long, QuarterHourSums> byStart = new TreeMap<>();
+  private long bytes;
+
+  DaySums(Job job, Query query, int shards) {
+    this.totalling = new TotalsRules(job, query);
+    this.shards = shards;
+    this.windowMs = job.windowLengthMs();
+  }
+
+  /** Enough for "today" on the day when the clocks go back. */
+  static long horizonMs(long windowMs) {
+    return Math.max(
+        25 * 3_600_000 + QuarterHourSums.LENGTH_MS, QueryHistory.resultHorizonMs(windowMs));
+  }
+
+  /** Adds a result, unless it is here already. */
+  void add(ShardResult result) {
+    ShardSums sums = sums(result);
+    if (sums.entry(result.startMs()).isEmpty()) {
+      put(sums.plus(result));
+    }
+  }
+
+  /** The sums to which a result or a recount belongs. */
+  ShardSums sums(ShardResult result) {
+    return period(QuarterHourSums.startOf(result.startMs())).shards().get(result.shard());
+  }
+
+  Optional<WindowIndexEntry> entry(long startMs, int shard) {
+    return Optional.ofNullable(byStart.get(QuarterHourSums.startOf(startMs)))
+        .flatMap(period -> period.shards().get(shard).entry(startMs));
+  }
+
+  void put(ShardSums sums) {
+    long startMs = sums.key().periodMs();
+    replace(startMs, period(startMs).with(sums));
+    while (byStart.firstKey()
+        < byStart.lastKey() - horizonMs(windowMs) - QuarterHourSums.LENGTH_MS) {
+      bytes -= byStart.pollFirstEntry().getValue().bytes();
+    }
+  }
+
+  private QuarterHourSums period(long startMs) {
+    QuarterHourSums period = byStart.get(startMs);
+    return period == null ? new QuarterHourSums(totalling, shards, startMs) : period;
+  }
+
+  private void replace(long startMs, QuarterHourSums period) {
+    QuarterHourSums before = byStart.put(startMs, period);
+    bytes += period.bytes() - (before == null ? 0 : before.bytes());
+  }
+
+  /** Gives up the oldest period's rollups, but not its entries. False if there are none left. */
+  boolean shrink() {
+    var oldest =
+        byStart.entrySet().stream()
+            .filter(period -> period.getValue().shards().stream().anyMatch(ShardSums::hasSums))
+            .findFirst();
+    oldest.ifPresent(period -> replace(period.getKey(), period.getValue().withoutSums()));
+    return oldest.isPresent();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  Stream<ShardSums> all() {
+    return byStart.values().stream().flatMap(period -> period.shards().stream());
+  }
+
+  /** For each window that starts in a range, the entries of the shards that have published it. */
+  List<List<WindowIndexEntry>> windows(long fromMs, long toMs) {
+    return periods(fromMs, toMs).stream().flatMap(p -> p.windows(fromMs, toMs).stream()).toList();
+  }
+
+  private Collection<QuarterHourSums> periods(long fromMs, long toMs) {
+    return byStart.subMap(QuarterHourSums.startOf(fromMs), toMs).values();
+  }
+
+  WindowCounts counts(long fromMs, long toMs) {
+    return QuarterHourSums.counts(windows(fromMs, toMs), shards)
+        .outOf((int) ((toMs - fromMs) / windowMs));
+  }
+
+  /**
+   * Covers each range between some window boundaries: with rollups where they fit, and with single
+   * windows at the edges.
+   *
+   * @param rows gives the rows of single windows, or throws {@link Unanswerable}
+   */
+  List<RangeAddends> spans(
+      List<Long> boundsMs, Function<List<ResultLocation>, List<ShardResult>> rows) {
+    List<RangeAddends> spans = new ArrayList<>();
+    List<List<List<WindowIndexEntry>>> edges = new ArrayList<>();
+    for (int index = 1; index < boundsMs.size(); index++) {
+      long fromMs = boundsMs.get(index - 1);
+      long toMs = boundsMs.get(index);
+      RangeAddends span = new RangeAddends(totalling);
+      List<List<WindowIndexEntry>> edge = new ArrayList<>();
+      for (QuarterHourSums period : periods(fromMs, toMs)) {
+        span.drawsOn(period);
+        if (period.fits(fromMs, toMs)) {
+          span.addAll(period.whole(totalling));
+        } else {
+          edge.addAll(period.windows(fromMs, toMs));
+        }
+      }
+      span.count(QuarterHourSums.counts(edge, shards));
+      span.countRestAsMissing((int) ((toMs - fromMs) / windowMs));
+      spans.add(span);
+      edges.add(edge);
+    }
+    // All are asked for at once, so that whatever must be read from Kafka is read in one go.
+    Iterator<ShardResult> found =
+        rows.apply(
+                edges.stream()
+                    .flatMap(List::stream)
+                    .flatMap(List::stream)
+                    .map(WindowIndexEntry::best)
+                    .toList())
+            .iterator();
+    for (int index = 0; index < spans.size(); index++) {
+      for (List<WindowIndexEntry> window : edges.get(index)) {
+        List<ShardAddend> pieces = new ArrayList<>();
+        window.forEach(
+            e -> pieces.add(new ShardAddend.Single(found.next(), e.certainty(), totalling)));
+        spans.get(index).add(pieces);
+      }
+    }
+    return spans;
+  }
+
+  CoverageAudit audit(long fromMs, long toMs) {
+    List<BoundChecks> checks =
+        windows(fromMs, toMs).stream()
+            .filter(window -> window.stream().anyMatch(WindowIndexEntry::isRecounted))
+            .map(
+                window ->
+                    window.stream()
+                        .map(WindowIndexEntry::checks)
+                        .reduce(BoundChecks.NONE, BoundChecks::plus))
+            .toList();
+    return CoverageAudit.of(checks, totalling.query());
+  }
+}

@@ -1,0 +1,125 @@
+package dev.weir.gateway.store;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Every shard's sums over the windows that start in one quarter of an hour. Immutable. */
+final class QuarterHourSums {
+
+  /** Every time zone's midnight falls on a multiple of this. */
+  static final long LENGTH_MS = 15 * 60_000;
+
+  private static final AtomicLong EDITIONS = new AtomicLong();
+
+  private final long edition = EDITIONS.incrementAndGet();
+  private final List<ShardSums> shards;
+
+  // Worked out when first needed, under the store's lock.
+  private NavigableMap<Long, List<WindowIndexEntry>> byWindow;
+  private RangeAddends whole;
+
+  QuarterHourSums(TotalsRules totalling, int shardCount, long startMs) {
+    this(
+        IntStream.range(0, shardCount)
+            .mapToObj(s -> new ShardSums(totalling, s, startMs))
+            .toList());
+  }
+
+  private QuarterHourSums(List<ShardSums> shards) {
+    this.shards = shards;
+  }
+
+  static long startOf(long timeMs) {
+    return Math.floorDiv(timeMs, LENGTH_MS) * LENGTH_MS;
+  }
+
+  /** Greater than that of any period that was made before. */
+  long edition() {
+    return edition;
+  }
+
+  List<ShardSums> shards() {
+    return shards;
+  }
+
+  QuarterHourSums with(ShardSums sums) {
+    List<ShardSums> changed = new ArrayList<>(shards);
+    changed.set(sums.key().shard(), sums);
+    return new QuarterHourSums(changed);
+  }
+
+  boolean hasSums() {
+    return shards.stream().allMatch(ShardSums::hasSums);
+  }
+
+  QuarterHourSums withoutSums() {
+    return new QuarterHourSums(shards.stream().map(ShardSums::withoutSums).toList());
+  }
+
+  /** For each window that starts in a range, the entries of the shards that have published it. */
+  Collection<List<WindowIndexEntry>> windows(long fromMs, long toMs) {
+    return byWindow().subMap(fromMs, toMs).values();
+  }
+
+  private NavigableMap<Long, List<WindowIndexEntry>> byWindow() {
+    if (byWindow == null) {
+      byWindow = new TreeMap<>();
+      for (ShardSums shard : shards) {
+        for (WindowIndexEntry entry : shard.entries()) {
+          byWindow.computeIfAbsent(entry.startMs(), start -> new ArrayList<>()).add(entry);
+        }
+      }
+    }
+    return byWindow;
+  }
+
+  /** Whether its sums can stand for its part of a range, since it has no window outside that. */
+  boolean fits(long fromMs, long toMs) {
+    return byWindow().lowerKey(fromMs) == null && byWindow().ceilingKey(toMs) == null && hasSums();
+  }
+
+  /** Covers all of its windows with its rollups. */
+  RangeAddends whole(TotalsRules totalling) {
+    if (whole == null) {
+      whole = new RangeAddends(totalling);
+      for (Certainty certainty : Certainty.values()) {
+        whole.add(
+            shards.stream()
+                .filter(shard -> shard.entries().stream().anyMatch(e -> e.certainty() == certainty))
+                .map(shard -> shard.rollup(certainty))
+                .toList());
+      }
+      whole.count(counts(byWindow().values(), shards.size()));
+    }
+    return whole;
+  }
+
+  /** Counts the windows that every shard has published. */
+  static WindowCounts counts(Collection<List<WindowIndexEntry>> windows, int shardCount) {
+    WindowCounts counts = WindowCounts.NONE;
+    for (List<WindowIndexEntry> window : windows) {
+      if (window.size() == shardCount) {
+        counts =
+            counts.plus(
+                WindowCounts.of(
+                    window.stream()
+                        .map(WindowIndexEntry::certainty)
+                        .max(Comparator.naturalOrder())
+                        .get(),
+                    window.stream().anyMatch(WindowIndexEntry::isRecounted),
+                    window.stream().anyMatch(WindowIndexEntry::late)));
+      }
+    }
+    return counts;
+  }
+
+  long bytes() {
+    return shards.stream().mapToLong(ShardSums::bytes).sum();
+  }
+}

@@ -1,0 +1,244 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * One query's results: every row of the last hour's commits, and a day of {@link DaySums}. Guarded
+ * by the {@link ResultStore}; what it hands out is immutable.
+ */
+final class QueryHistory {
+
+  private static final long HOUR_MS = 3_600_000;
+
+  private final Query query;
+  private final int shards;
+  private final long windowMs;
+
+  private final NavigableMap<Long, ShardResult[]> byWindow = new TreeMap<>();
+  private final List<NavigableMap<Long, ShardResult>> byOffset = new ArrayList<>();
+  private final DaySums periods;
+  private final List<ShardResult> notRolledUp = new ArrayList<>();
+  private WindowResult latest;
+  private long newestCommitMs;
+  private long resultBytes;
+
+  // Nothing after these has been forgotten.
+  private ResultsCursor forgotten;
+  private long resultsFromMs;
+
+  QueryHistory(Job job, Query query, int shards) {
+    this.query = query;
+    this.periods = new DaySums(job, query, shards);
+    this.shards = shards;
+    this.windowMs = job.windowLengthMs();
+    this.forgotten = ResultsCursor.start(shards);
+    for (int shard = 0; shard < shards; shard++) {
+      byOffset.add(new TreeMap<>());
+    }
+  }
+
+  /** Enough for "the last hour" and "the last 360 windows", with some to spare. */
+  static long resultHorizonMs(long windowMs) {
+    return Math.max(HOUR_MS, 360 * windowMs) + 6 * windowMs;
+  }
+
+  /** Says whether it completed a window. A window has one result, so any second is ignored. */
+  boolean add(ShardResult result) {
+    int shard = result.shard();
+    ShardResult[] held = byWindow.get(result.startMs());
+    Optional<ResultLocation> known =
+        periods.entry(result.startMs(), shard).map(WindowIndexEntry::result);
+    if ((held != null && held[shard] != null)
+        || !known.stream().allMatch(result.location()::equals)) {
+      return false;
+    }
+    ShardResult[] parts =
+        byWindow.computeIfAbsent(result.startMs(), start -> new ShardResult[shards]);
+    parts[shard] = result;
+    byOffset.get(shard).put(result.offset(), result);
+    resultBytes += result.bytes();
+    Optional<WindowResult> window = whole(parts);
+    if (window.isPresent() && (latest == null || result.startMs() > latest.startMs())) {
+      latest = window.get();
+    }
+    notRolledUp.add(result);
+    if (notRolledUp.size() > 2 * shards) {
+      periods();
+    }
+    newestCommitMs = Math.max(newestCommitMs, result.committedMs());
+    expire();
+    return window.isPresent();
+  }
+
+  /** The periods, brought up to date. That is put off so that subscribers need not wait for it. */
+  DaySums periods() {
+    notRolledUp.forEach(periods::add);
+    notRolledUp.clear();
+    return periods;
+  }
+
+  /** Notes that the results which are known only from a snapshot are not going to be added. */
+  void forgetUnread() {
+    periods()
+        .all()
+        .flatMap(sums -> sums.entries().stream())
+        .filter(entry -> rows(entry.result()).isEmpty())
+        .forEach(entry -> markForgotten(entry.result()));
+  }
+
+  /** The rows at a place in the log, if they are in memory. */
+  Optional<ShardResult> rows(ResultLocation location) {
+    return Optional.ofNullable(byOffset.get(location.shard()).get(location.lastOffset()))
+        .filter(result -> result.location().equals(location));
+  }
+
+  private void expire() {
+    long keepFromMs = newestCommitMs - resultHorizonMs(windowMs);
+    while (oldestResult().filter(result -> result.committedMs() < keepFromMs).isPresent()) {
+      forget(oldestResult().orElseThrow());
+    }
+  }
+
+  /** Forgets something old, keeping most of the bytes for sums. False if it cannot. */
+  boolean shrink() {
+    Optional<ShardResult> oldest = oldestResult();
+    if ((oldest.isEmpty() || periods.bytes() > 4 * resultBytes) && periods.shrink()) {
+      return true;
+    }
+    oldest.ifPresent(this::forget);
+    return oldest.isPresent();
+  }
+
+  /** Each shard's last two results always stay, because streams may not have sent them yet. */
+  private Optional<ShardResult> oldestResult() {
+    return byOffset.stream()
+        .filter(results -> results.size() > 2)
+        .map(results -> results.firstEntry().getValue())
+        .min(Comparator.comparingLong(ShardResult::committedMs));
+  }
+
+  private void forget(ShardResult result) {
+    if (notRolledUp.contains(result)) {
+      periods();
+    }
+    int shard = result.shard();
+    byOffset.get(shard).remove(result.offset());
+    ShardResult[] parts = byWindow.get(result.startMs());
+    parts[shard] = null;
+    if (Arrays.stream(parts).allMatch(Objects::isNull)) {
+      byWindow.remove(result.startMs());
+    }
+    resultBytes -= result.bytes();
+    markForgotten(result.location());
+  }
+
+  private void markForgotten(ResultLocation location) {
+    int shard = location.shard();
+    forgotten = forgotten.with(shard, Math.max(forgotten.offset(shard), location.lastOffset()));
+    resultsFromMs = Math.max(resultsFromMs, location.startMs() + windowMs);
+  }
+
+  long bytes() {
+    return resultBytes + periods.bytes();
+  }
+
+  Optional<WindowResult> latest() {
+    return Optional.ofNullable(latest);
+  }
+
+  List<WindowResult> windows(long fromMs, long toMs) {
+    requireResultsFrom(fromMs);
+    return held(fromMs, toMs);
+  }
+
+  List<WindowResult> held(long fromMs, long toMs) {
+    return byWindow.subMap(fromMs, toMs).values().stream()
+        .flatMap(parts -> whole(parts).stream())
+        .toList();
+  }
+
+  private void requireResultsFrom(long fromMs) {
+    if (fromMs < resultsFromMs) {
+      throw new Unanswerable(
+          Unanswerable.Why.FORGOTTEN,
+          "This gateway holds single windows from %s. Start there or later, or ask for totals."
+              .formatted(Instant.ofEpochMilli(resultsFromMs)));
+    }
+  }
+
+  /**
+   * The first window after a cursor. The cursor moves over one result at a time, so each move
+   * completes at most one window, and the cursor that comes with a window covers no other new one.
+   *
+   * @param loadedFromMs results of earlier windows may be in the log and not yet in this history
+   */
+  Optional<ResultStore.Step> next(ResultsCursor cursor, long loadedFromMs) {
+    requireResumable(cursor);
+    for (ShardResult result = after(cursor); result != null; result = after(cursor)) {
+      cursor = cursor.with(result.shard(), result.offset());
+      ShardResult[] parts = byWindow.get(result.startMs());
+      Optional<WindowResult> window = whole(parts);
+      if (window.isEmpty()) {
+        for (int shard = 0; shard < shards; shard++) {
+          if (parts[shard] == null && wasForgotten(result.startMs(), shard)) {
+            throw cannotResume();
+          }
+        }
+        if (result.startMs() < loadedFromMs) {
+          break;
+        }
+      } else if (Arrays.stream(parts).allMatch(cursor::covers)) {
+        return Optional.of(new ResultStore.Step(window.get(), cursor));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean wasForgotten(long startMs, int shard) {
+    return periods
+        .entry(startMs, shard)
+        .filter(entry -> entry.result().lastOffset() <= forgotten.offset(shard))
+        .isPresent();
+  }
+
+  void requireResumable(ResultsCursor cursor) {
+    if (!cursor.covers(forgotten)) {
+      throw cannotResume();
+    }
+  }
+
+  static Unanswerable cannotResume() {
+    return new Unanswerable(
+        Unanswerable.Why.FORGOTTEN,
+        "The windows after this event id are no longer held. Subscribe again without"
+            + " Last-Event-ID, and use totals for the gap.");
+  }
+
+  private ShardResult after(ResultsCursor cursor) {
+    ShardResult first = null;
+    for (int shard = 0; shard < shards; shard++) {
+      var entry = byOffset.get(shard).higherEntry(cursor.offset(shard));
+      if (entry != null
+          && (first == null || entry.getValue().committedMs() < first.committedMs())) {
+        first = entry.getValue();
+      }
+    }
+    return first;
+  }
+
+  private Optional<WindowResult> whole(ShardResult[] parts) {
+    return Arrays.asList(parts).contains(null)
+        ? Optional.empty()
+        : Optional.of(WindowResult.of(query, List.of(parts)));
+  }
+}

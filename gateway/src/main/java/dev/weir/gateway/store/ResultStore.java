@@ -1,0 +1,439 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The recent part of the results topic, in bounded memory. It knows which part that is, and refuses
+ * a question that reaches outside it, so two gateways give the same answer or one gives none.
+ *
+ * <p>Thread safe. The lock is held to find immutable pieces, never to add them up or send them.
+ */
+public final class ResultStore {
+
+  /** Breakdowns are large and are looked at briefly, so they give up memory first. */
+  private static final int BREAKDOWN_WEIGHT = 8;
+
+  /** A window, and the cursor of a subscriber that has received it. */
+  public record Step(WindowResult window, ResultsCursor cursor) {}
+
+  /** Where a new subscriber begins. */
+  public record Head(Optional<WindowResult> latest, ResultsCursor cursor) {}
+
+  private final Job job;
+  private final int shards;
+  private final long firstWindowMs;
+  private final long budgetBytes;
+  private final PrefixTotalsCache early = new PrefixTotalsCache();
+  private final RecountRate recountPace = new RecountRate();
+  private final Map<String, QueryHistory> histories = new HashMap<>();
+  private RowCache cache;
+
+  // Every result after the tail and up to the head has been added.
+  private ResultsCursor tail;
+  private ResultsCursor head;
+  private long loadedFromMs;
+
+  // The sums hold every result up to the first of these, and every recount up to the second.
+  private ResultsCursor restored;
+  private ResultsCursor recounted;
+
+  private boolean summed;
+  private boolean expectingRecounts;
+  private long version;
+  private long recounts;
+
+  public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
+    this.job = job;
+    this.shards = shards;
+    this.firstWindowMs = firstWindowMs;
+    this.budgetBytes = budgetBytes;
+    clear();
+  }
+
+  /** Forgets everything. */
+  public synchronized void clear() {
+    tail = ResultsCursor.start(shards);
+    head = tail;
+    recounted = tail;
+    restored = null;
+    loadedFromMs = Long.MAX_VALUE;
+    summed = false;
+    version++;
+    recounts++;
+    long windowsHeld = QueryHistory.resultHorizonMs(job.windowLengthMs()) / job.windowLengthMs();
+    cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
+    for (Query query : job.queries()) {
+      histories.put(query.name(), new QueryHistory(job, query, shards));
+    }
+  }
+
+  public Job job() {
+    return job;
+  }
+
+  public int shards() {
+    return shards;
+  }
+
+  public long firstWindowMs() {
+    return firstWindowMs;
+  }
+
+  /** How far back in the log there is anything worth adding. */
+  public long horizonMs() {
+    return DaySums.horizonMs(job.windowLengthMs());
+  }
+
+  /** How far back single windows are kept. */
+  public long resultHorizonMs() {
+    return QueryHistory.resultHorizonMs(job.windowLengthMs());
+  }
+
+  /** Lets totals and recounts use rows that are no longer in memory. */
+  public synchronized void readOldRowsFrom(RowArchive archive) {
+    cache.readFrom(archive);
+  }
+
+  /** Adds a result unless it is here already, and says whether it completed a window. */
+  public synchronized boolean add(ShardResult result) {
+    boolean completed = histories.get(result.summary().query()).add(result);
+    head = head.with(result.shard(), Math.max(head.offset(result.shard()), result.offset()));
+    version++;
+    fitBudget();
+    return completed;
+  }
+
+  public synchronized boolean hasResultOf(ShardResult recount) {
+    return periods(recount.summary().query()).entry(recount.startMs(), recount.shard()).isPresent();
+  }
+
+  /**
+   * Audits one query's results for a window by their recounts, which totals use from then on: all
+   * shards at once, so that no total has half of a recount. One is passed over if it is the
+   * window's second, has no result, or itself lacks input.
+   *
+   * @throws Unanswerable if old rows must be read first
+   */
+  public void addRecount(ShardResult... shardsOfWindow) {
+    String query = shardsOfWindow[0].summary().query();
+    Map<ShardResult, ShardSums> changes = new HashMap<>();
+    do {
+      changes.clear();
+      Map<ShardResult, ShardSums> before = new HashMap<>();
+      Stream.of(shardsOfWindow).forEach(recount -> before.put(recount, sumsOf(recount)));
+      before.entrySet().removeIf(each -> !each.getValue().canUse(each.getKey()));
+      List<ResultLocation> needed = new ArrayList<>();
+      before.forEach((recount, sums) -> needed.addAll(sums.neededFor(recount)));
+      Map<ResultLocation, ShardResult> rows = new HashMap<>();
+      rows(query, needed).forEach(result -> rows.put(result.location(), result));
+      before.forEach((recount, sums) -> changes.put(recount, sums.recounted(recount, rows)));
+    } while (!finishRecount(shardsOfWindow, changes));
+  }
+
+  private synchronized ShardSums sumsOf(ShardResult recount) {
+    return periods(recount.summary().query()).sums(recount);
+  }
+
+  /** False if results were added to the sums while the new ones were being worked out. */
+  private synchronized boolean finishRecount(
+      ShardResult[] all, Map<ShardResult, ShardSums> changes) {
+    if (!changes.keySet().stream().allMatch(each -> changes.get(each).follows(sumsOf(each)))) {
+      return false;
+    }
+    changes.values().forEach(sums -> periods(sums.key().query()).put(sums));
+    changes.keySet().forEach(cache::put);
+    if (all[0].summary().query().equals(job.queries().get(0).name())) {
+      recountPace.add(all[0].committedMs());
+    }
+    version += changes.size();
+    recounts += changes.size();
+    for (ShardResult each : all) {
+      recounted =
+          recounted.with(each.shard(), Math.max(recounted.offset(each.shard()), each.offset()));
+    }
+    fitBudget();
+    return true;
+  }
+
+  /** The rows at some places in the log, in order. */
+  private synchronized List<ShardResult> rows(String query, List<ResultLocation> wanted) {
+    QueryHistory history = histories.get(query);
+    Iterator<ShardResult> others =
+        cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
+    return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();
+  }
+
+  /** When recounts will have made some windows exact, if they keep their present pace. */
+  public synchronized Optional<Long> exactByMs(WindowCounts counts, long nowMs) {
+    return recountPace.doneByMs(counts.estimated() + counts.open(), nowMs);
+  }
+
+  /** Grows with each result and recount. */
+  public synchronized long version() {
+    return version;
+  }
+
+  /**
+   * Grows with each recount, after which any total that was worked out before may be out of date.
+   */
+  public synchronized long recounts() {
+    return recounts;
+  }
+
+  /** True of the log once the store is {@link #summed}. */
+  public synchronized Snapshot snapshot() {
+    List<ShardSums> all = job.queries().stream().flatMap(q -> periods(q.name()).all()).toList();
+    return new Snapshot(head, recounted, all);
+  }
+
+  /** Begins from a snapshot, before anything else is added. */
+  public synchronized void restore(Snapshot snapshot) {
+    snapshot.sums().forEach(sums -> periods(sums.key().query()).put(sums));
+    restored = snapshot.results();
+    recounted = snapshot.recounts();
+    version += snapshot.sums().stream().mapToLong(sums -> sums.entries().size()).sum();
+    fitBudget();
+  }
+
+  /** Where to read from, to get every result of the windows that start at or after a time. */
+  public synchronized long[] firstOffsets(long fromMs) {
+    long[] offsets = new long[shards];
+    Arrays.setAll(offsets, shard -> (summed ? head : restored).offset(shard) + 1);
+    for (Query query : job.queries()) {
+      for (List<WindowIndexEntry> window : periods(query.name()).windows(fromMs, Long.MAX_VALUE)) {
+        for (ResultLocation at : window.stream().map(WindowIndexEntry::result).toList()) {
+          offsets[at.shard()] = Math.min(offsets[at.shard()], at.firstOffset());
+        }
+      }
+    }
+    return offsets;
+  }
+
+  /** The start of the newest window that the sums have from every shard, or 0. */
+  public synchronized long newestSummedMs() {
+    return job.queries().stream()
+        .flatMap(query -> periods(query.name()).windows(0, Long.MAX_VALUE).stream())
+        .filter(window -> window.size() == shards)
+        .mapToLong(window -> window.get(0).startMs())
+        .max()
+        .orElse(0);
+  }
+
+  /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
+  public synchronized void tidy() {
+    histories.values().forEach(QueryHistory::periods);
+    fitBudget();
+  }
+
+  private void fitBudget() {
+    boolean shrunk = true;
+    while (shrunk && bytes() > budgetBytes) {
+      shrunk =
+          job.queries().stream()
+              .sorted(Comparator.comparingLong(this::weight).reversed())
+              .anyMatch(query -> history(query).shrink());
+    }
+  }
+
+  private long weight(Query query) {
+    return history(query).bytes() * (job.isBreakdown(query) ? BREAKDOWN_WEIGHT : 1);
+  }
+
+  /**
+   * Notes how far back the log has been read.
+   *
+   * @param after every result after this has been added
+   * @param fromMs and so has every result of a window that starts at or after this; zero once
+   *     nothing older is to come
+   */
+  public synchronized void loaded(ResultsCursor after, long fromMs) {
+    tail = after;
+    loadedFromMs = fromMs;
+    for (int shard = 0; shard < shards; shard++) {
+      head = head.with(shard, Math.max(head.offset(shard), after.offset(shard)));
+    }
+    summed = fromMs == 0 || (restored != null && restored.covers(after));
+    if (fromMs == 0) {
+      histories.values().forEach(QueryHistory::forgetUnread);
+    }
+  }
+
+  /** Whether the sums hold every result of the last day, from the log or from a snapshot. */
+  public synchronized boolean summed() {
+    return summed;
+  }
+
+  /**
+   * Says whether the log may hold recounts that were there before this store, and are not in it.
+   */
+  public synchronized void expectRecounts(boolean expecting) {
+    expectingRecounts = expecting;
+  }
+
+  /** Whether it can total any range of the last day. */
+  public synchronized boolean ready() {
+    return summed && !expectingRecounts;
+  }
+
+  public synchronized boolean rebuilding() {
+    return loadedFromMs > 0;
+  }
+
+  public synchronized long bytes() {
+    return histories.values().stream().mapToLong(QueryHistory::bytes).sum();
+  }
+
+  /** The newest window that every shard has published. */
+  public synchronized Optional<WindowResult> latest(Query query) {
+    Optional<WindowResult> latest = history(query).latest();
+    // A newer one could be hiding in what has not been read.
+    requireLoaded(latest.map(WindowResult::endMs).orElse(firstWindowMs));
+    return latest;
+  }
+
+  /** The complete windows that start in a range, oldest first. */
+  public synchronized List<WindowResult> windows(Query query, long fromMs, long toMs) {
+    requireLoaded(fromMs);
+    return history(query).windows(fromMs, toMs);
+  }
+
+  /** Whichever complete windows are held from some time on; for display, as some may be absent. */
+  public synchronized List<WindowResult> held(Query query, long fromMs) {
+    return history(query).held(fromMs, Long.MAX_VALUE);
+  }
+
+  /** The same windows, with the recount in place of each result that has one. */
+  public synchronized List<WindowResult> recountedWindows(Query query, long fromMs, long toMs) {
+    List<WindowResult> windows = windows(query, fromMs, toMs);
+    DaySums periods = totalled(query, fromMs);
+    List<ResultLocation> best =
+        windows.stream()
+            .flatMap(window -> window.shards().stream())
+            .map(
+                r ->
+                    periods
+                        .entry(r.startMs(), r.shard())
+                        .map(WindowIndexEntry::best)
+                        .orElse(r.location()))
+            .toList();
+    List<ShardResult> rows = rows(query.name(), best);
+    return IntStream.range(0, windows.size())
+        .mapToObj(nth -> WindowResult.of(query, rows.subList(nth * shards, (nth + 1) * shards)))
+        .toList();
+  }
+
+  public synchronized WindowCounts counts(Query query, long fromMs, long toMs) {
+    return totalled(query, fromMs).counts(fromMs, toMs);
+  }
+
+  /** What covers a range whose ends are window boundaries. */
+  public RangeAddends span(Query query, long fromMs, long toMs) {
+    return spans(query, List.of(fromMs, toMs)).get(0);
+  }
+
+  /** The totals of that span. It is quicker for a long range that is asked about again. */
+  public RunningTotals totals(Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
+    long cutMs =
+        job.windowOf(PrefixTotalsCache.cutMs(fromMs, toMs, filter) + job.windowLengthMs() - 1);
+    if (cutMs == fromMs || cutMs >= toMs) {
+      return span(query, fromMs, toMs).running(filter, by);
+    }
+    List<RangeAddends> parts = spans(query, List.of(fromMs, cutMs, toMs));
+    RunningTotals totals = early.running(query.name(), fromMs, cutMs, parts.get(0), filter, by);
+    totals.add(parts.get(1));
+    return totals;
+  }
+
+  /** The same span, cut at the first window boundary from each multiple of a step. */
+  public CumulativeSeries series(Query query, long fromMs, long toMs, long stepMs) {
+    List<Long> boundsMs = new ArrayList<>(List.of(fromMs));
+    long atMs = fromMs;
+    do {
+      long nextStepMs = (atMs / stepMs + 1) * stepMs;
+      atMs = Math.min(toMs, job.windowOf(nextStepMs + job.windowLengthMs() - 1));
+      boundsMs.add(atMs);
+    } while (atMs < toMs);
+    return new CumulativeSeries(
+        new TotalsRules(job, query), boundsMs.subList(1, boundsMs.size()), spans(query, boundsMs));
+  }
+
+  private synchronized List<RangeAddends> spans(Query query, List<Long> boundsMs) {
+    return totalled(query, boundsMs.get(0)).spans(boundsMs, wanted -> rows(query.name(), wanted));
+  }
+
+  /** How the bounds of the windows that start in a range have held, as far as recounts show. */
+  public synchronized CoverageAudit audit(Query query, long fromMs, long toMs) {
+    return totalled(query, fromMs).audit(fromMs, toMs);
+  }
+
+  /** A query's periods, if they have all that there is from a time on. */
+  private DaySums totalled(Query query, long fromMs) {
+    if (!summed) {
+      requireLoaded(fromMs);
+    } else if (expectingRecounts) {
+      throw stillRebuilding();
+    }
+    long oldestMs = history(query).latest().map(WindowResult::endMs).orElse(0L) - horizonMs();
+    if (fromMs < oldestMs) {
+      throw new Unanswerable(
+          Unanswerable.Why.FORGOTTEN,
+          "Totals reach back %d hours. Start after %s."
+              .formatted(horizonMs() / 3_600_000, Instant.ofEpochMilli(oldestMs)));
+    }
+    return periods(query.name());
+  }
+
+  public synchronized Head head(Query query) {
+    return new Head(latest(query), head);
+  }
+
+  /** Throws unless every window after a cursor can still be sent. */
+  public synchronized void requireResumable(Query query, ResultsCursor cursor) {
+    if (!cursor.covers(tail)) {
+      throw rebuilding() ? stillRebuilding() : QueryHistory.cannotResume();
+    }
+    history(query).requireResumable(cursor);
+  }
+
+  /** Whether a cursor comes from a gateway that has read further than this one. */
+  public synchronized boolean isBehind(ResultsCursor cursor) {
+    return !head.covers(cursor);
+  }
+
+  /** The first window after a resumable cursor, if there is one yet. */
+  public synchronized Optional<Step> next(Query query, ResultsCursor cursor) {
+    return isBehind(cursor) ? Optional.empty() : history(query).next(cursor, loadedFromMs);
+  }
+
+  private void requireLoaded(long fromMs) {
+    if (fromMs < loadedFromMs) {
+      throw stillRebuilding();
+    }
+  }
+
+  private static Unanswerable stillRebuilding() {
+    return new Unanswerable(
+        Unanswerable.Why.CATCHING_UP,
+        "This gateway is still reading that far back. Try again soon, or ask another gateway.");
+  }
+
+  private DaySums periods(String query) {
+    return histories.get(query).periods();
+  }
+
+  private QueryHistory history(Query query) {
+    return histories.get(query.name());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.merge.Result.Basis;
+
+/**
+ * One shard's committed result, or recount, for one query and window.
+ *
+ * @param committedMs the log's time for the commit marker of its transaction
+ */
+public record ShardResult(
+    WindowRecord summary, Rows rows, ResultLocation location, long committedMs) {
+
+  public int shard() {
+    return summary.shard();
+  }
+
+  public long startMs() {
+    return summary.startMs();
+  }
+
+  /** That of its {@code window} record. */
+  public long offset() {
+    return location.lastOffset();
+  }
+
+  /** What a row says that it rests on. One from before rows said so is judged by its looks. */
+  public Basis basis(int row) {
+    Basis stated = rows.basis(row);
+    if (stated != null) {
+      return stated;
+    }
+    return summary.hasUnseen()
+        ? Basis.EXTRAPOLATED
+        : rows.isExact(row) ? Basis.EXACT : Basis.SAMPLED;
+  }
+
+  /** The merger knows only when it asked to commit; the log knows when the commit took place. */
+  boolean late(long deadlineMs) {
+    return summary.late() || committedMs > summary.endMs() + deadlineMs;
+  }
+
+  long bytes() {
+    return rows.bytes() + 1024;
+  }
+}

@@ -1,0 +1,276 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result.Basis;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * How a query's measures are totalled. Sums and counts add up, each in a <em>slot</em> of its own
+ * and in the events' own whole units, in which exact terms add exactly. A ratio is the ratio of two
+ * totals, so it has a total only if the query also lists its numerator and its denominator.
+ */
+public final class TotalsRules {
+
+  static final String MISSING_INPUT = "missing_input";
+  private static final String ACCURACY = "accuracy";
+
+  private final Query query;
+  private final boolean breakdown;
+  private final double z;
+  private final int[] measureOfSlot;
+  private final List<Measure> totalled;
+
+  public TotalsRules(Job job, Query query) {
+    this.query = query;
+    breakdown = job.isBreakdown(query);
+    z = ConfidenceConstants.stated(query.confidence()).z();
+    measureOfSlot =
+        IntStream.range(0, query.measures().size())
+            .filter(m -> query.measures().get(m).denominator().isEmpty())
+            .filter(m -> !job.isSigned(query.measures().get(m))) // The rule for totals floors at 0.
+            .toArray();
+    totalled =
+        query.measures().stream()
+            .filter(m -> slotOf(m.numerator()) >= 0)
+            .filter(m -> m.denominator().map(d -> slotOf(d) >= 0).orElse(true))
+            .toList();
+  }
+
+  /** The measures that have totals. */
+  public List<Measure> measures() {
+    return totalled;
+  }
+
+  Query query() {
+    return query;
+  }
+
+  Certainty certainty(ShardResult result) {
+    if (result.summary().reasons().contains(MISSING_INPUT)) {
+      return Certainty.OPEN;
+    }
+    Rows rows = result.rows();
+    boolean exact = unlisted(result.summary()).isNone();
+    for (int row = 0; row < rows.size(); row++) {
+      for (int measure : measureOfSlot) {
+        double width = rows.bound(row, measure).orZero().width();
+        if (Double.isInfinite(width)) {
+          return Certainty.OPEN;
+        }
+        exact &= width == 0;
+      }
+    }
+    return exact ? Certainty.EXACT : Certainty.ESTIMATED;
+  }
+
+  double[] zero() {
+    return BoundAccumulator.zero(measureOfSlot.length);
+  }
+
+  void addRow(double[] sums, ShardResult result, int row) {
+    BoundAccumulator.Kind kind = kind(result, row);
+    for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      boolean exact = result.rows().bound(row, measureOfSlot[slot]).isExact();
+      double error = unscaled(result.rows().standardError(row, measureOfSlot[slot]), slot);
+      BoundAccumulator.add(
+          sums,
+          slot,
+          term(result.rows(), row, slot),
+          exact ? BoundAccumulator.Kind.EXACT : kind,
+          z * error);
+    }
+  }
+
+  void raisePeaks(double[] peaks, Rows rows, int row) {
+    for (int slot = 0; slot < peaks.length; slot++) {
+      double estimate = unscaled(rows.bound(row, measureOfSlot[slot]).estimate(), slot);
+      peaks[slot] = estimate > peaks[slot] ? estimate : peaks[slot];
+    }
+  }
+
+  /**
+   * Whether a row's error is luck alone, and whose. Groups share the luck of a skipped block. A
+   * sampled row that is off target may rest on too few decodes to be unbiased, except in a
+   * breakdown, whose estimator is unbiased at any size.
+   */
+  private BoundAccumulator.Kind kind(ShardResult result, int row) {
+    WindowRecord window = result.summary();
+    List<String> reasons = result.rows().reasons(row);
+    boolean luckAlone = reasons.isEmpty() || reasons.equals(List.of(ACCURACY));
+    if (window.eventsUnopened() > 0) {
+      return luckAlone && !breakdown
+          ? BoundAccumulator.Kind.SHARED
+          : BoundAccumulator.Kind.WORST_CASE;
+    }
+    boolean independent = breakdown ? luckAlone : reasons.isEmpty() && window.listsEveryGroup();
+    return independent ? BoundAccumulator.Kind.INDEPENDENT : BoundAccumulator.Kind.WORST_CASE;
+  }
+
+  /** A breakdown's row allows for what its own group's sample missed, but not for other groups'. */
+  boolean rowsAllowForUnlisted() {
+    return !breakdown;
+  }
+
+  // Ceilings are upper limits on something unseen, one for each slot.
+
+  double[] noCeilings() {
+    return new double[measureOfSlot.length];
+  }
+
+  int slots() {
+    return measureOfSlot.length;
+  }
+
+  UnlistedAllowance noneUnlisted() {
+    return UnlistedAllowance.none(slots());
+  }
+
+  /** Takes a window's learned figures where it gives them, and else its worst cases. */
+  UnlistedAllowance unlisted(WindowRecord summary) {
+    double[] ceilings = noCeilings();
+    double[] allowances = noCeilings();
+    boolean drawn = !summary.reasons().contains(MISSING_INPUT);
+    for (int slot = 0; slot < ceilings.length; slot++) {
+      String name = measure(slot).name();
+      OptionalDouble likely = summary.likelyUnlisted(name);
+      double amount = unscaled(likely.orElse(summary.unlisted(name)), slot);
+      (drawn && likely.isPresent() ? allowances : ceilings)[slot] = amount;
+    }
+    return UnlistedAllowance.of(ceilings, allowances);
+  }
+
+  double[] highs(Rows rows, int row) {
+    return bySlot(slot -> term(rows, row, slot).orZero().high());
+  }
+
+  double[] widths(Rows rows, int row) {
+    return bySlot(slot -> term(rows, row, slot).orZero().width());
+  }
+
+  void addCeilings(double[] sums, double[] ceilings) {
+    for (int slot = 0; slot < ceilings.length; slot++) {
+      BoundAccumulator.addCeiling(sums, slot, ceilings[slot]);
+    }
+  }
+
+  boolean hasAllOf(TotalsRules other) {
+    return other.totalled.stream().allMatch(measure -> slotOf(measure.numerator()) >= 0);
+  }
+
+  /** Puts ceilings in the slots of a query that this one {@link #hasAllOf}. */
+  double[] rearrange(double[] ceilings, TotalsRules other) {
+    return other.bySlot(slot -> ceilings[slotOf(other.measure(slot).numerator())]);
+  }
+
+  /** Totals inherit their windows' trouble with input, but accuracy is judged on their own. */
+  Total finish(
+      GroupValues key,
+      double[] sums,
+      Set<String> windowReasons,
+      boolean hasUnseen,
+      int missingWindows) {
+    Set<String> reasons = new TreeSet<>(windowReasons);
+    reasons.remove(ACCURACY);
+    if (missingWindows > 0) {
+      addCeilings(sums, bySlot(slot -> Double.POSITIVE_INFINITY));
+      reasons.add(MISSING_INPUT);
+    }
+    List<Bound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
+    if (bounds.stream().anyMatch(this::offTarget)) {
+      reasons.add(ACCURACY);
+    }
+    Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
+    Basis basis = bounds.stream().allMatch(Bound::isExact) ? Basis.EXACT : inexact;
+    return new Total(key, bounds, basis, List.copyOf(reasons), Map.of());
+  }
+
+  /**
+   * Adds what a bot can pace on while a worst case makes the upper bound useless. It is the upper
+   * bound of the rows of the other windows, plus what was seen in the open ones, plus for each open
+   * one as much again as each group had in its busiest window. That is an assumption and not a
+   * promise. It is never more than the upper bound, and equal to it where that has no worst case.
+   */
+  Total withPace(Total total, double[] bounded, double[] open, double[] peaks, int openWindows) {
+    Map<String, Double> pace = new LinkedHashMap<>();
+    for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      double known = sum(bounded, slot).orZero().high() + BoundAccumulator.estimate(open, slot);
+      double assumed =
+          measure(slot).factor().apply(BoundAccumulator.tidy(known + openWindows * peaks[slot]), 1);
+      double high = total.bounds().get(totalled.indexOf(measure(slot))).orZero().high();
+      pace.put(measure(slot).name(), Math.min(high, assumed));
+    }
+    return new Total(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
+  }
+
+  private boolean offTarget(Bound bound) {
+    if (Double.isNaN(bound.estimate())) {
+      return !bound.isNull();
+    }
+    double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
+    return arm > query.target() * bound.estimate();
+  }
+
+  /** Scales and divides as a merger does, so that a total of one window is that window. */
+  private Bound bound(double[] sums, Measure measure) {
+    Bound top = sum(sums, slotOf(measure.numerator()));
+    Optional<Bound> bottom = measure.denominator().map(d -> sum(sums, slotOf(d)));
+    if (top.isNull() || bottom.filter(Bound::isNull).isPresent()) {
+      return Bound.UNDEFINED;
+    }
+    return Bound.of(
+        bottom.isEmpty()
+            ? top.inCore().times(measure.factor())
+            : top.inCore().over(bottom.get().inCore(), measure.factor()));
+  }
+
+  /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
+  private Bound sum(double[] sums, int slot) {
+    return BoundAccumulator.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50);
+  }
+
+  private Bound term(Rows rows, int row, int slot) {
+    Bound bound = rows.bound(row, measureOfSlot[slot]);
+    return new Bound(
+        unscaled(bound.estimate(), slot),
+        unscaled(bound.low(), slot),
+        unscaled(bound.high(), slot));
+  }
+
+  private double unscaled(double value, int slot) {
+    double units = value / measure(slot).scale();
+    double whole = Math.rint(units);
+    return Math.abs(units - whole) <= 4 * Math.ulp(units) ? whole : units;
+  }
+
+  private double[] bySlot(IntToDoubleFunction value) {
+    double[] values = noCeilings();
+    Arrays.setAll(values, value);
+    return values;
+  }
+
+  private Measure measure(int slot) {
+    return query.measures().get(measureOfSlot[slot]);
+  }
+
+  private int slotOf(Aggregate aggregate) {
+    for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      if (measure(slot).numerator().equals(aggregate)) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+}

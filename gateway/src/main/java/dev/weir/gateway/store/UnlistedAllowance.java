@@ -1,0 +1,119 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Arrays;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * What a total must allow for the groups that have no row, in each slot. Immutable.
+ *
+ * <p>A <em>ceiling</em> is a worst case, or is for input that no draw left out. Ceilings add up.
+ *
+ * <p>An <em>allowance</em> is for groups whose events were all in skipped ranges. On average the
+ * rows of other groups and windows make up for those, since each event that was read stands for
+ * some that were not. What remains is the chance that a part of the total was never sampled at all.
+ * That chance depends only on the size of the part, and not on how it is spread over groups and
+ * windows, so a total needs only the largest of its windows' allowances.
+ */
+final class UnlistedAllowance {
+
+  /** The ceilings, and then the allowances. */
+  private final double[] cells;
+
+  private UnlistedAllowance(double[] cells) {
+    this.cells = cells;
+  }
+
+  static UnlistedAllowance none(int slots) {
+    return new UnlistedAllowance(new double[2 * slots]);
+  }
+
+  static UnlistedAllowance of(double[] ceilings, double[] allowances) {
+    double[] cells = Arrays.copyOf(ceilings, 2 * ceilings.length);
+    System.arraycopy(allowances, 0, cells, ceilings.length, allowances.length);
+    return new UnlistedAllowance(cells);
+  }
+
+  /** From the cells that {@link #copyTo} stored. */
+  static UnlistedAllowance ofCells(int slots, IntToDoubleFunction cell) {
+    UnlistedAllowance unlisted = none(slots);
+    Arrays.setAll(unlisted.cells, cell);
+    return unlisted;
+  }
+
+  private int slots() {
+    return cells.length / 2;
+  }
+
+  boolean isNone() {
+    for (double cell : cells) {
+      if (cell != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasCeilingsOf(UnlistedAllowance other) {
+    return Arrays.equals(cells, 0, slots(), other.cells, 0, slots());
+  }
+
+  /** For these unseen events and some others. */
+  UnlistedAllowance plus(UnlistedAllowance other) {
+    return other.isNone() ? this : with(other, Double::sum);
+  }
+
+  /** For unseen events that both are about. */
+  UnlistedAllowance max(UnlistedAllowance other) {
+    return with(other, Math::max);
+  }
+
+  private UnlistedAllowance with(UnlistedAllowance other, DoubleBinaryOperator ofCeilings) {
+    return ofCells(
+        slots(),
+        i ->
+            i < slots()
+                ? ofCeilings.applyAsDouble(cells[i], other.cells[i])
+                : Math.max(cells[i], other.cells[i]));
+  }
+
+  /** Widens a total's {@link BoundAccumulator}, once all its rows are in them. */
+  void addTo(double[] sums) {
+    for (int slot = 0; slot < slots(); slot++) {
+      BoundAccumulator.addCeiling(sums, slot, cells[slot]);
+    }
+    addAllowancesTo(sums);
+  }
+
+  /** The same without the worst cases. */
+  void addAllowancesTo(double[] sums) {
+    for (int slot = 0; slot < slots(); slot++) {
+      BoundAccumulator.addAllowance(sums, slot, cells[slots() + slot]);
+    }
+  }
+
+  /** For each slot, the ceiling and the allowance together. */
+  double[] amounts() {
+    double[] amounts = new double[slots()];
+    Arrays.setAll(amounts, slot -> cells[slot] + cells[slots() + slot]);
+    return amounts;
+  }
+
+  int width() {
+    return cells.length;
+  }
+
+  void copyTo(double[] row, int column) {
+    System.arraycopy(cells, 0, row, column, cells.length);
+  }
+
+  void write(WireWriter out) {
+    Arrays.stream(cells).forEach(out::real);
+  }
+
+  static UnlistedAllowance read(WireReader in, int slots) {
+    return ofCells(slots, cell -> in.real());
+  }
+}

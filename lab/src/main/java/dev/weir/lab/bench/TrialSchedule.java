@@ -1,0 +1,56 @@
+package dev.weir.lab.bench;
+
+/**
+ * When everything happens in a trial, in epoch milliseconds.
+ *
+ * <pre>
+ *  start   rehearsal   warm         burstStart       burstEnd  end
+ *    |________|‾|_______|_______________|‾‾‾‾‾‾‾‾‾‾‾‾‾‾‾‾|_______|
+ * </pre>
+ *
+ * The rehearsal is a short burst that gets the code for overload compiled. The real burst ends on a
+ * window's close, which leaves no quiet time in which to work off a backlog before the deadline.
+ */
+record TrialSchedule(long startMs, long warmMs, long burstStartMs, long burstEndMs) {
+
+  static final long WINDOW_MS = 10_000;
+  static final long DEADLINE_MS = 2_000;
+
+  /** What a generator is given to start in. */
+  static final long BOOT_MS = 8000;
+
+  /** At least this much normal load comes between the warm-up and the burst. */
+  private static final long NORMAL_MS = 15_000;
+
+  static TrialSchedule startingAfter(long readyMs, long warmUpMs, long burstMs) {
+    long warmMs = nextClose(readyMs + warmUpMs);
+    long burstEndMs = nextClose(warmMs + NORMAL_MS + burstMs);
+    return new TrialSchedule(readyMs, warmMs, burstEndMs - burstMs, burstEndMs);
+  }
+
+  /** The start of the first window that is full of traffic. */
+  long firstWindowMs() {
+    return nextClose(startMs);
+  }
+
+  /** The start of the window in which the burst starts. */
+  long firstBurstWindowMs() {
+    return burstStartMs / WINDOW_MS * WINDOW_MS;
+  }
+
+  /**
+   * Traffic outlasts the last deadline, since some engines close a window only on a later event.
+   */
+  long endMs() {
+    return burstEndMs + DEADLINE_MS + 1000;
+  }
+
+  /** When to stop waiting for a contender that is behind. */
+  long giveUpMs() {
+    return burstEndMs + 2 * WINDOW_MS;
+  }
+
+  private static long nextClose(long timeMs) {
+    return (timeMs + WINDOW_MS - 1) / WINDOW_MS * WINDOW_MS;
+  }
+}

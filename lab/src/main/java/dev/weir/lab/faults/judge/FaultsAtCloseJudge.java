@@ -1,0 +1,119 @@
+package dev.weir.lab.faults.judge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Judges faults that were aimed at closes. Shares are of the struck windows alone, one for each
+ * fault, so that the easier windows in which a victim stays away do not thin the bad ones out.
+ */
+final class FaultsAtCloseJudge {
+
+  private static final double MOST_WIDENING = 1.5;
+
+  private record Struck(RunLog run, InjectedFault strike, WindowOutcome window) {
+    Stream<WindowOutcome> neighbours(int step) {
+      long endMs = window.endMs() + step * RunLog.WINDOW_MS;
+      return run.windows().stream().filter(other -> other.endMs() == endMs);
+    }
+  }
+
+  private final List<RunLog> runs;
+  private final List<Struck> struck = new ArrayList<>();
+
+  FaultsAtCloseJudge(List<RunLog> runs) {
+    this.runs = runs;
+    for (RunLog run : runs) {
+      for (InjectedFault strike : run.strikes()) {
+        run.touchedBy(strike).stream()
+            .findFirst()
+            .ifPresent(window -> struck.add(new Struck(run, strike, window)));
+      }
+    }
+  }
+
+  /** {@code touchedOnTime} is about every window until a victim was back. */
+  List<Finding> costNoAnswer(Finding touchedOnTime) {
+    return List.of(
+        atMost(1, WindowOutcome::wasLate, "99% of the struck windows are on time"),
+        touchedOnTime,
+        atMost(5, WindowOutcome::missesInput, "95% of the struck windows have no missing input"),
+        noneIsOpen(),
+        staysNarrow());
+  }
+
+  List<Finding> onTimeAndFinite() {
+    return List.of(
+        atMost(0, WindowOutcome::wasLate, "Every struck window is on time"), noneIsOpen());
+  }
+
+  private Finding atMost(int percent, Predicate<WindowOutcome> bad, String claim) {
+    List<String> breaches =
+        struck.stream()
+            .filter(each -> bad.test(each.window()))
+            .map(each -> Goal.blame(each.run(), each.strike(), List.of(each.window())))
+            .toList();
+    return new Finding(
+        claim,
+        !struck.isEmpty() && 100 * breaches.size() <= percent * struck.size(),
+        "%d of %d".formatted(struck.size() - breaches.size(), struck.size()),
+        breaches);
+  }
+
+  private Finding noneIsOpen() {
+    List<String> breaches = new ArrayList<>();
+    int windows = 0;
+    int missing = 0;
+    for (RunLog run : runs) {
+      for (WindowOutcome window : run.warmWindows()) {
+        windows++;
+        missing += window.missesInput() ? 1 : 0;
+        if (window.wasOpen()) {
+          breaches.add(run.name() + ": " + window.toText());
+        }
+      }
+    }
+    return Finding.unless(
+        breaches,
+        "No window has an open bound",
+        "%d of %d are finite; %d miss input"
+            .formatted(windows - breaches.size(), windows, missing));
+  }
+
+  private Finding staysNarrow() {
+    double own = medianArm(struck.stream().map(Struck::window));
+    double before = medianArm(struck.stream().flatMap(each -> each.neighbours(-1)));
+    double around =
+        medianArm(struck.stream().flatMap(s -> Stream.concat(s.neighbours(-1), s.neighbours(1))));
+    String cpus =
+        runs.stream()
+            .map(
+                run ->
+                    "a node used %.3f CPUs and was %s %.3f"
+                        .formatted(
+                            run.cpusUsedIn(run.warmWindows()),
+                            run.setup().quota() ? "held to" : "told",
+                            run.setup().cpus()))
+            .distinct()
+            .toList()
+            .toString();
+    return new Finding(
+        "The struck windows' median spend bound is at most 1.5 times that of those around them",
+        own <= MOST_WIDENING * around,
+        "%.2f%% against %.2f%%, and %.2f%% in those just before; %s"
+            .formatted(100 * own, 100 * around, 100 * before, cpus),
+        List.of());
+  }
+
+  static double medianArm(Stream<WindowOutcome> windows) {
+    double[] arms =
+        windows
+            .mapToDouble(w -> Objects.requireNonNullElse(w.spendArm(), Double.POSITIVE_INFINITY))
+            .sorted()
+            .toArray();
+    return arms.length == 0 ? Double.NaN : arms[arms.length / 2];
+  }
+}

@@ -1,0 +1,64 @@
+package dev.weir.lab.firehose;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** The batches that the log has acknowledged, by the window of their stamps. For any thread. */
+final class AckedBatches {
+
+  private static final class Window {
+    final Map<PrebuiltBatch, Integer> copies = new HashMap<>();
+    boolean unsure;
+    long behindMs;
+  }
+
+  private final int groups;
+  private final Map<Long, Window> windows = new HashMap<>();
+  private long takenBeforeMs;
+
+  AckedBatches(int groups) {
+    this.groups = groups;
+  }
+
+  synchronized void acknowledged(PrebuiltBatch batch, long stampMs, long behindMs) {
+    if (stampMs < takenBeforeMs) {
+      throw new IllegalStateException(
+          "A batch was stamped in a window whose truth is out. Is the broker's clock right?");
+    }
+    Window window = windowAt(stampMs);
+    window.copies.merge(batch, 1, Integer::sum);
+    window.behindMs = Math.max(window.behindMs, behindMs);
+  }
+
+  /** Notes a batch that the log may or may not have taken between two times. */
+  synchronized void unanswered(long fromMs, long toMs) {
+    for (long timeMs = AckedTruth.windowOf(fromMs);
+        timeMs <= toMs;
+        timeMs += AckedTruth.WINDOW_MS) {
+      windowAt(timeMs).unsure = true;
+    }
+  }
+
+  /** Adds a window up and forgets it. Call it once no further batch can be stamped in it. */
+  AckedTruth take(long windowMs, boolean last) {
+    Window window = remove(windowMs);
+    long[] sums = new long[groups * SumsArrayLayout.PER_GROUP];
+    long events = 0;
+    for (var batch : window.copies.entrySet()) {
+      batch.getKey().addTo(sums, batch.getValue());
+      events += (long) batch.getKey().events() * batch.getValue();
+    }
+    return new AckedTruth(windowMs, 1, events, window.unsure, last, window.behindMs, sums);
+  }
+
+  private synchronized Window remove(long windowMs) {
+    Window window = windowAt(windowMs);
+    windows.remove(windowMs);
+    takenBeforeMs = windowMs + AckedTruth.WINDOW_MS;
+    return window;
+  }
+
+  private Window windowAt(long timeMs) {
+    return windows.computeIfAbsent(AckedTruth.windowOf(timeMs), start -> new Window());
+  }
+}

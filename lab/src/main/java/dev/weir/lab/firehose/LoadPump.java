@@ -1,0 +1,126 @@
+package dev.weir.lab.firehose;
+
+import static dev.weir.engine.kafka.KafkaFutures.await;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.kafka.KafkaSettings;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+
+/**
+ * Sends the load of some partitions, and writes each window's {@link AckedTruth} once it is known.
+ */
+final class LoadPump implements AutoCloseable {
+
+  /** By then a window's results are due, so adding it up takes no CPU from them. */
+  private static final long TELL_AFTER_MS = 2500;
+
+  /** How far a broker's clock may be behind this one. */
+  private static final long CLOCK_SLACK_MS = 1000;
+
+  private static final long CHECK_EVERY_MS = 100;
+
+  private final KafkaSettings kafka;
+  private final LoadOptions load;
+  private final Admin admin;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<PartitionSender> senders = new ArrayList<>();
+  private final List<Future<Void>> sending = new ArrayList<>();
+
+  LoadPump(KafkaSettings kafka, LoadOptions load) {
+    this.kafka = kafka;
+    this.load = load;
+    admin = kafka.admin();
+  }
+
+  /**
+   * Runs the whole load, and prints a line for each window.
+   *
+   * @param broker if given, only the partitions that it is the preferred leader of are fed
+   * @param start if not given, the load starts with the next window once the pool is made
+   */
+  void run(OptionalInt broker, OptionalLong start, PrintWriter out)
+      throws InterruptedException, ExecutionException {
+    Map<Integer, BatchPool> pools = BatchPool.forPartitions(partitionsOf(broker), load);
+    long startMs =
+        start.orElse(AckedTruth.windowOf(System.currentTimeMillis()) + AckedTruth.WINDOW_MS);
+    long endMs = startMs + load.lengthMs();
+    AckedBatches receipts = new AckedBatches(SumsArrayLayout.groups(load.campaigns));
+    PartitionSender.Shared shared = new PartitionSender.Shared(load, startMs, receipts);
+    pools.forEach(
+        (p, pool) -> senders.add(new PartitionSender(shared, p, pool, () -> leaderOf(p))));
+    senders.forEach(sender -> sending.add(threads.submit(sender)));
+    out.printf("Feeding %d partitions from %tT to %tT%n", senders.size(), startMs, endMs);
+    try (var producer = kafka.producer(Map.of("compression.type", "lz4"))) {
+      for (long fromMs = AckedTruth.windowOf(startMs);
+          fromMs < endMs;
+          fromMs += AckedTruth.WINDOW_MS) {
+        long toMs = fromMs + AckedTruth.WINDOW_MS;
+        awaitAnswersBefore(toMs);
+        AckedTruth truth = receipts.take(fromMs, toMs >= endMs);
+        producer.send(new ProducerRecord<>(AckedTruth.topicFor(load.topic), truth.toBytes())).get();
+        out.printf(
+            "%tT %,d events, at most %d ms behind%s%n",
+            toMs, truth.events(), truth.behindMs(), truth.unsure() ? "; a send failed" : "");
+      }
+    }
+  }
+
+  private void awaitAnswersBefore(long timeMs) throws InterruptedException, ExecutionException {
+    while (System.currentTimeMillis() < timeMs + TELL_AFTER_MS
+        || senders.stream().anyMatch(s -> s.unansweredSinceMs() < timeMs + CLOCK_SLACK_MS)) {
+      Thread.sleep(CHECK_EVERY_MS);
+    }
+    for (Future<Void> sender : sending) {
+      if (sender.isDone()) {
+        sender.get(); // Throws what it died of, if anything.
+      }
+    }
+  }
+
+  private List<Integer> partitionsOf(OptionalInt broker) {
+    List<TopicPartitionInfo> all = describe();
+    if (all.size() != load.partitions) {
+      throw new SetupException(
+          "%s has %d partitions. Say so with --partitions.".formatted(load.topic, all.size()));
+    }
+    return all.stream()
+        .filter(p -> broker.isEmpty() || p.replicas().get(0).id() == broker.getAsInt())
+        .map(TopicPartitionInfo::partition)
+        .toList();
+  }
+
+  private Optional<Node> leaderOf(int partition) {
+    try {
+      return Optional.ofNullable(describe().get(partition).leader());
+    } catch (KafkaException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  private List<TopicPartitionInfo> describe() {
+    return await(admin.describeTopics(List.of(load.topic)).allTopicNames())
+        .get(load.topic)
+        .partitions();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    admin.close();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.weir.lab.firehose;
+
+import dev.weir.lab.traffic.AdEvent;
+import java.util.List;
+
+/**
+ * The layout of an array of the pacing query's sums: spend, impressions and clicks, for one group
+ * after another.
+ */
+final class SumsArrayLayout {
+
+  /** In the order of the query's measures. */
+  static final List<String> NAMES = List.of("spend", "impressions", "clicks");
+
+  static final int SPEND = 0;
+  static final int IMPRESSIONS = 1;
+  static final int CLICKS = 2;
+  static final int PER_GROUP = 3;
+
+  private SumsArrayLayout() {}
+
+  static int groups(int campaigns) {
+    return campaigns * AdEvent.REGIONS.size();
+  }
+
+  static int groupOf(AdEvent event) {
+    return (int) event.campaign() * AdEvent.REGIONS.size() + event.region();
+  }
+
+  /** A group's campaign and region, as results spell them. */
+  static List<String> nameOf(int group) {
+    int regions = AdEvent.REGIONS.size();
+    return List.of(AdEvent.campaignId(group / regions), AdEvent.REGIONS.get(group % regions));
+  }
+
+  static int at(int group, int measure) {
+    return group * PER_GROUP + measure;
+  }
+}

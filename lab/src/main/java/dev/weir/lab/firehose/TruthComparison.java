@@ -1,0 +1,176 @@
+package dev.weir.lab.firehose;
+
+import static dev.weir.lab.firehose.WindowReport.quantile;
+
+import dev.weir.lab.verify.audit.Bound;
+import dev.weir.lab.verify.audit.Result.Closing;
+import dev.weir.lab.verify.audit.Result.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Holds each bound of one window to the truth, also for the groups that have no row. */
+final class TruthComparison {
+
+  private static final double TARGET = 0.01;
+  private static final int CTR = SumsArrayLayout.PER_GROUP;
+
+  /** Results give a ratio to about six digits. */
+  private static final double RATIO_ROUNDING = 1e-5;
+
+  private final boolean compares;
+  private final List<Double> spendWidths = new ArrayList<>();
+  private final List<Double> ctrWidths = new ArrayList<>();
+  private final List<Double> widestWidths = new ArrayList<>();
+  private final List<Double> spendErrors = new ArrayList<>();
+  private final List<Double> armsNeeded = new ArrayList<>();
+  private final List<String> wrong = new ArrayList<>();
+  private int groups;
+  private int tightGroups;
+  private int unlistedGroups;
+  private double spend;
+  private double spendOfTightGroups;
+  private double spendWithinTarget;
+  private long bounds;
+  private long covered;
+  private boolean open;
+
+  /**
+   * Goes through every group.
+   *
+   * @param compares false if the truth is in doubt, and only widths are to be measured
+   */
+  TruthComparison(
+      AckedTruth truth,
+      boolean compares,
+      Map<List<String>, Row> rows,
+      Collection<Closing> closings) {
+    this.compares = compares;
+    List<Bound> unlisted =
+        SumsArrayLayout.NAMES.stream().map(name -> widest(closings, name)).toList();
+    open = unlisted.stream().anyMatch(Bound::isOpen);
+    Map<List<String>, Row> left = new HashMap<>(rows);
+    for (int group = 0; group < truth.groups(); group++) {
+      long[] sums =
+          Arrays.copyOfRange(
+              truth.sums(), SumsArrayLayout.at(group, 0), SumsArrayLayout.at(group + 1, 0));
+      List<String> name = SumsArrayLayout.nameOf(group);
+      Row row = left.remove(name);
+      boolean exists = sums[SumsArrayLayout.IMPRESSIONS] + sums[SumsArrayLayout.CLICKS] > 0;
+      groups += exists ? 1 : 0;
+      spend += (double) sums[SumsArrayLayout.SPEND];
+      if (row != null) {
+        checkRow(row, sums, exists);
+      } else if (exists) {
+        checkUnlisted(name, unlisted, sums);
+      }
+    }
+    left.values()
+        .forEach(stranger -> checkRow(stranger, new long[SumsArrayLayout.PER_GROUP], false));
+  }
+
+  /** The judge does not know which shard a group belongs to, so it takes the widest bound. */
+  private static Bound widest(Collection<Closing> closings, String measure) {
+    double high = closings.isEmpty() ? Double.NaN : 0;
+    for (Closing closing : closings) {
+      high = Math.max(high, closing.unlisted().get(measure).high());
+    }
+    return new Bound(0, 0, high);
+  }
+
+  private void checkRow(Row row, long[] sums, boolean exists) {
+    List<Bound> measures = row.measures();
+    for (int measure = 0; measure < SumsArrayLayout.PER_GROUP; measure++) {
+      check(
+          row.group(),
+          SumsArrayLayout.NAMES.get(measure),
+          measures.get(measure),
+          (double) sums[measure],
+          0);
+      open |= measures.get(measure).isOpen();
+    }
+    if (sums[SumsArrayLayout.IMPRESSIONS] > 0) {
+      double ctr =
+          (double) sums[SumsArrayLayout.CLICKS] / (double) sums[SumsArrayLayout.IMPRESSIONS];
+      check(row.group(), "ctr", measures.get(CTR), ctr, RATIO_ROUNDING * ctr);
+    }
+    if (!exists) {
+      return;
+    }
+    Bound spendBound = measures.get(SumsArrayLayout.SPEND);
+    double trueSpend = (double) sums[SumsArrayLayout.SPEND];
+    spendWidths.add(spendBound.arm());
+    ctrWidths.add(measures.get(CTR).arm());
+    spendErrors.add(Math.abs(spendBound.estimate() - trueSpend) / Math.max(1, trueSpend));
+    if (!spendBound.isExact() && !spendBound.isOpen()) {
+      double error = trueSpend - spendBound.estimate();
+      double arm = (error > 0 ? spendBound.high() : spendBound.low()) - spendBound.estimate();
+      armsNeeded.add(error == 0 ? 0 : Math.abs(error / arm));
+    }
+    spendWithinTarget += spendBound.arm() <= TARGET ? trueSpend : 0;
+    double widest = measures.stream().mapToDouble(Bound::arm).max().orElseThrow();
+    widestWidths.add(widest);
+    if (widest <= TARGET) {
+      tightGroups++;
+      spendOfTightGroups += trueSpend;
+    }
+  }
+
+  /** With no estimate, a group is taken to be known to ±100% at best. */
+  private void checkUnlisted(List<String> name, List<Bound> unlisted, long[] sums) {
+    unlistedGroups++;
+    for (int measure = 0; measure < SumsArrayLayout.PER_GROUP; measure++) {
+      String what = "unlisted " + SumsArrayLayout.NAMES.get(measure);
+      check(name, what, unlisted.get(measure), (double) sums[measure], 0);
+    }
+    double width =
+        unlisted.get(SumsArrayLayout.SPEND).high()
+            / (double) Math.max(1, sums[SumsArrayLayout.SPEND]);
+    spendWidths.add(Double.isNaN(width) ? Double.POSITIVE_INFINITY : Math.max(1, width));
+    ctrWidths.add(Double.POSITIVE_INFINITY);
+    widestWidths.add(Double.POSITIVE_INFINITY);
+    spendErrors.add(1.0);
+  }
+
+  private void check(List<String> group, String measure, Bound bound, double truth, double slack) {
+    if (!compares) {
+      return;
+    }
+    boolean outside = truth + slack < bound.low() || truth - slack > bound.high();
+    if (!bound.isExact()) {
+      bounds++;
+      covered += outside ? 0 : 1;
+    } else if (outside || Double.isNaN(bound.low())) {
+      wrong.add("%s of %s is %s, not %s".formatted(measure, group, truth, bound.low()));
+    }
+  }
+
+  boolean hasOpenBound() {
+    return open;
+  }
+
+  List<String> breaches() {
+    return wrong.isEmpty()
+        ? List.of()
+        : List.of("%d exact values are wrong: %s".formatted(wrong.size(), wrong.get(0)));
+  }
+
+  WindowReport.Accuracy accuracy(boolean onTime) {
+    return new WindowReport.Accuracy(
+        quantile(spendWidths, 0.5),
+        quantile(spendWidths, 0.99),
+        quantile(ctrWidths, 0.5),
+        quantile(widestWidths, 0.5),
+        spendWithinTarget / spend,
+        onTime ? (double) tightGroups / groups : 0,
+        onTime ? spendOfTightGroups / spend : 0,
+        quantile(spendErrors, 0.95),
+        quantile(armsNeeded, 0.95),
+        bounds,
+        covered,
+        unlistedGroups);
+  }
+}

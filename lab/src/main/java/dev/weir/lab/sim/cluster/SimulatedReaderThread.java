@@ -1,0 +1,187 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.control.SamplePlans;
+import dev.weir.core.fetch.InputFeed;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.PartitionCursor;
+import dev.weir.core.read.Reader;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.Partial;
+import dev.weir.lab.sim.model.PackedDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Runs the engine's own {@link Reader} and {@link InputFeed}, on a clock that their work advances.
+ */
+final class SimulatedReaderThread {
+
+  /** What a turn of the loop takes, for its system calls. */
+  private static final double TURN_MS = 0.05;
+
+  /** A response of 4 MB is about this much work for a core, so a smaller core gets less. */
+  private static final double RESPONSE_MS = 15;
+
+  private final Cluster cluster;
+  private final Node node;
+  private final CpuCosts prices;
+  private final PackedDecoder decoder;
+  private final ThreadClock clock = new ThreadClock(this::cpuNs);
+  private final Reader reader;
+  private final SimulatedOutbox outbox;
+  private final SimulatedInputLog log;
+  private final InputFeed feed;
+  private final Map<Integer, Checkpoint> saved = new TreeMap<>();
+  private long chargedNs;
+  private long tickedMs;
+  private double waitedMs;
+  private boolean ticksNext;
+  private long nextAskMs;
+
+  SimulatedReaderThread(Cluster cluster, Node node, SplittableRandom ids) {
+    this.cluster = cluster;
+    this.node = node;
+    SimulationConfig blueprint = cluster.blueprint();
+    prices = blueprint.prices();
+    decoder = new PackedDecoder(blueprint.job());
+    outbox = new SimulatedOutbox(cluster, node, this::reached);
+    reader =
+        new Reader(new Reader.Setup(cluster.scanning(decoder), false, this::post, ids::nextLong));
+    reader.room(node.machine().room());
+    long offsets = (long) (node.machine().cores() * RESPONSE_MS * 1e6 / prices.exactNs());
+    log = new SimulatedInputLog(cluster, node, clock, offsets, ns -> chargedNs += ns);
+    feed =
+        new InputFeed(
+            reader,
+            log,
+            (partition, from, to, why) -> cluster.mark(NotableEvent.INPUT_DELETED_UNREAD));
+  }
+
+  Reader reader() {
+    return reader;
+  }
+
+  /** The last saved checkpoint of each of its partitions. */
+  Map<Integer, Checkpoint> saved() {
+    return Map.copyOf(saved);
+  }
+
+  /** Those that it has been given and not told to release. */
+  List<Integer> partitions() {
+    return List.copyOf(saved.keySet());
+  }
+
+  long cpuNs() {
+    return chargedNs + decoder.decodes() * prices.decodeNs();
+  }
+
+  /** How long the oldest event that it could read for a live window has waited. */
+  long lagMs(long nowMs) {
+    long lagMs = 0;
+    for (PartitionCursor cursor : reader.liveCursors()) {
+      Partition input = cluster.partition(cursor.partition());
+      if (cursor.isLocated() && cursor.position() < input.visibleEnd()) {
+        lagMs = Math.max(lagMs, nowMs - input.blockAt(cursor.position()).timestampMs());
+      }
+    }
+    return lagMs;
+  }
+
+  void assign(int partition, Checkpoint checkpoint) {
+    saved.put(partition, checkpoint);
+    reader.assign(partition, checkpoint);
+    ticksNext = true;
+  }
+
+  /** Gives up partitions, and says where to carry on once what it has read is saved. */
+  void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
+    saved.keySet().removeAll(partitions);
+    reader.releaseSoon(partitions, next -> outbox.whenSaved(() -> successor.accept(next)));
+  }
+
+  /** See {@link Reader#rescue}. */
+  void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished, long nowMs) {
+    reader.rescue(tasks, unfinished, nowMs);
+    ticksNext = true;
+  }
+
+  /** Does a step's work with so many cores. It writes to nothing that is shared. */
+  void work(long nowMs, double cores) {
+    clock.runOn(cores);
+    clock.waitUntil((double) nowMs);
+    log.serve();
+    double endMs = (double) (nowMs + Cluster.STEP_MS);
+    while (clock.nowMs() < endMs) {
+      if (turn()) {
+        clock.waitUntil(clock.nowMs() + TURN_MS);
+      } else {
+        double dueMs = Math.min(log.nextArrivalMs(), (double) nextAskMs);
+        double untilMs = Math.min(endMs, Math.max(dueMs, clock.nowMs() + TURN_MS));
+        waitedMs += Math.max(0, untilMs - clock.nowMs());
+        clock.waitUntil(untilMs);
+      }
+    }
+  }
+
+  /** One turn of the engine's loop. Says whether anything happened. */
+  private boolean turn() {
+    attend();
+    if (log.nowMs() >= nextAskMs) {
+      nextAskMs = Math.min(tickedMs + Reader.TICK_MS, feed.ask(log.nowMs()));
+    }
+    boolean scans = feed.hasArrivals();
+    long windowsBefore = sumOfWindows();
+    boolean heard = log.exchange();
+    if (heard && sumOfWindows() > windowsBefore) {
+      cluster.mark(NotableEvent.CLOSED_BY_IDLE_PROOF); // No block is taken before the scan.
+    }
+    if (scans) {
+      feed.scan(this::attend);
+    }
+    nextAskMs = scans || heard ? 0 : nextAskMs;
+    return scans || heard;
+  }
+
+  private long sumOfWindows() {
+    long sum = 0;
+    for (PartitionCursor cursor : reader.liveCursors()) {
+      sum += cursor.windowMs();
+    }
+    return sum;
+  }
+
+  private void attend() {
+    if (ticksNext || log.nowMs() - tickedMs >= Reader.TICK_MS) {
+      ticksNext = false;
+      double busyShare = Math.max(0, 1 - waitedMs / (double) Math.max(1, log.nowMs() - tickedMs));
+      waitedMs = 0;
+      tickedMs = log.nowMs();
+      nextAskMs = 0;
+      SamplePlans plans = node.plans();
+      reader.follow(plans, plans.settledBeforeMs());
+      reader.tick(tickedMs, busyShare);
+    }
+  }
+
+  private void post(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+    long bytes = output.samplingRecord().reservoirs().length;
+    bytes += output.partials().stream().mapToLong(partial -> partial.toBytes().length).sum();
+    chargedNs +=
+        prices.partialsNs(output.partials().stream().mapToLong(Partial::strata).sum(), bytes);
+    outbox.send(output, checkpoints, Math.max((double) cluster.nowMs(), clock.nowMs()));
+  }
+
+  void send(long nowMs) {
+    outbox.pump(nowMs);
+  }
+
+  private void reached(int partition, Checkpoint checkpoint) {
+    if (saved.replace(partition, checkpoint) != null) {
+      node.membership().reached(partition, checkpoint);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.job.Job;
+import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.network.Hardware;
+import java.util.List;
+
+/**
+ * Everything that decides a run.
+ *
+ * @param planDelayMs how long a plan takes to reach the readers, or {@link #NEVER}
+ * @param keepsLog whether to keep all input, which faults and the check of replay need
+ */
+public record SimulationConfig(
+    Job job,
+    Producers producers,
+    List<MachineSpec> machines,
+    int shards,
+    CpuCosts prices,
+    Hardware hardware,
+    long planDelayMs,
+    boolean keepsLog,
+    long seed) {
+
+  public static final long NEVER = 1L << 40;
+
+  /** With a steady network, prompt plans, and no memory of input once it is read. */
+  public static SimulationConfig of(
+      Job job,
+      Producers producers,
+      List<MachineSpec> machines,
+      int shards,
+      CpuCosts prices,
+      long seed) {
+    return new SimulationConfig(
+        job, producers, machines, shards, prices, Hardware.STEADY, 0, false, seed);
+  }
+
+  public SimulationConfig on(Hardware other) {
+    return new SimulationConfig(
+        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
+  }
+
+  public SimulationConfig withPlanDelayMs(long ms) {
+    return new SimulationConfig(
+        job, producers, machines, shards, prices, hardware, ms, keepsLog, seed);
+  }
+
+  public SimulationConfig keepingLog() {
+    return new SimulationConfig(
+        job, producers, machines, shards, prices, hardware, planDelayMs, true, seed);
+  }
+
+  int partitions() {
+    return producers.traffic().load().partitions();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.verify.audit.Report;
+import java.util.List;
+import java.util.Objects;
+
+/** Some windows of the pacing query, as the studies of timeliness count them. */
+record WindowTimeliness(List<Report.Window> all) {
+
+  /** The median over a window's groups of the longer arm of spend. Infinite if that is open. */
+  static double spendArm(Report.Window window) {
+    return Objects.requireNonNullElse(window.medianArms().get("spend"), Double.POSITIVE_INFINITY);
+  }
+
+  int count() {
+    return all.size();
+  }
+
+  long late() {
+    return all.stream().filter(window -> window.timing() != Report.Timing.ON_TIME).count();
+  }
+
+  long missingInput() {
+    return all.stream().filter(window -> window.reasons().contains("missing_input")).count();
+  }
+
+  long open() {
+    return all.stream().filter(window -> Double.isInfinite(spendArm(window))).count();
+  }
+
+  long widerThan(double arm) {
+    return all.stream().filter(window -> spendArm(window) > arm).count();
+  }
+
+  double medianArm() {
+    return all.stream().mapToDouble(WindowTimeliness::spendArm).sorted().toArray()[all.size() / 2];
+  }
+
+  double widestArm() {
+    return all.stream().mapToDouble(WindowTimeliness::spendArm).max().orElseThrow();
+  }
+
+  /** Of those that have a result. */
+  long longestDelayMs() {
+    return Report.Summary.of("pacing", all).longestDelayMs();
+  }
+}

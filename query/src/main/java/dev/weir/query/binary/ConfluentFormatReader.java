@@ -1,0 +1,97 @@
+package dev.weir.query.binary;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import dev.weir.core.job.Encoding;
+import dev.weir.query.message.InvalidReasons;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Reads Confluent's wire format: a zero byte, the schema's id in four, and then the event. Each
+ * event is read by its own schema, so schemas can change while a job runs.
+ */
+final class ConfluentFormatReader implements RecordReader {
+
+  private static final int HEADER_BYTES = 5;
+  private static final int MOST_SCHEMAS = 1000;
+
+  private final Encoding.Kind kind;
+  private final SchemaRegistry registry;
+  private final FieldPathNode top;
+  private final Map<Integer, RecordReader> byId = new HashMap<>();
+
+  ConfluentFormatReader(Encoding.Kind kind, SchemaRegistry registry, FieldPathNode top) {
+    this.kind = kind;
+    this.registry = registry;
+    this.top = top;
+  }
+
+  @Override
+  public String read(byte[] buffer, int start, int length, Object[] into) {
+    if (length < HEADER_BYTES || buffer[start] != 0) {
+      return "no schema id at the start";
+    }
+    int id = ByteBuffer.wrap(buffer).getInt(start + 1);
+    RecordReader reader = byId.get(id);
+    if (reader == null) {
+      Optional<SchemaRegistry.Registered> schema = id < 0 ? Optional.empty() : registry.find(id);
+      if (schema.isEmpty()) {
+        return "the registry has no schema " + id;
+      }
+      if (byId.size() >= MOST_SCHEMAS) {
+        byId.clear();
+      }
+      reader = readerOf(id, schema.get());
+      byId.put(id, reader);
+    }
+    return reader.read(buffer, start + HEADER_BYTES, length - HEADER_BYTES, into);
+  }
+
+  private RecordReader readerOf(int id, SchemaRegistry.Registered schema) {
+    if (!schema.kind().equals(kind.name())) {
+      return refusing("schema " + id + " is " + schema.kind() + ", and not " + kind);
+    }
+    try {
+      if (kind == Encoding.Kind.AVRO) {
+        return new AvroReader(AvroReader.parse(schema.references().values(), schema.text()), top);
+      }
+      FileDescriptor file = ProtoSchemaParser.parse(schema.references(), schema.text());
+      return (buffer, start, length, into) -> readMessage(file, buffer, start, length, into);
+    } catch (RuntimeException e) {
+      return refusing(
+          "schema " + id + " cannot be read: " + InvalidReasons.value("" + e.getMessage()));
+    }
+  }
+
+  private static RecordReader refusing(String reason) {
+    return (buffer, start, length, into) -> reason;
+  }
+
+  /**
+   * A list of indexes says which of the file's messages follows. An empty one means the first. They
+   * count the messages that the text declares, which come before those made for maps.
+   */
+  private String readMessage(
+      FileDescriptor file, byte[] buffer, int start, int length, Object[] into) {
+    CodedInputStream in = CodedInputStream.newInstance(buffer, start, length);
+    Descriptor type;
+    try {
+      int indexes = in.readSInt32();
+      List<Descriptor> outermost = file.getMessageTypes();
+      type = outermost.get(indexes == 0 ? 0 : in.readSInt32());
+      for (int i = 1; i < indexes; i++) {
+        type = type.getNestedTypes().get(in.readSInt32());
+      }
+    } catch (IOException | IndexOutOfBoundsException e) {
+      return "no such message in the schema";
+    }
+    int passed = in.getTotalBytesRead();
+    return new ProtobufReader(type, top).read(buffer, start + passed, length - passed, into);
+  }
+}

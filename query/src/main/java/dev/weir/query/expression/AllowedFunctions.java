@@ -1,0 +1,177 @@
+package dev.weir.query.expression;
+
+import static org.apache.calcite.sql.type.SqlTypeFamily.INTEGER;
+import static org.apache.calcite.sql.type.SqlTypeFamily.STRING;
+import static org.apache.calcite.sql.type.SqlTypeFamily.TIMESTAMP;
+
+import com.google.re2j.PatternSyntaxException;
+import dev.weir.query.message.SpellingSuggestions;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.calcite.schema.impl.ScalarFunctionImpl;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.fun.SqlLibraryOperators;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeFamily;
+import org.apache.calcite.sql.type.SqlTypeTransforms;
+import org.apache.calcite.sql.util.SqlBasicVisitor;
+import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.apache.calcite.sql.validate.SqlUserDefinedFunction;
+import org.apache.calcite.util.NlsString;
+
+/**
+ * The functions that an expression may call. Calcite has many more, but each of these depends on
+ * the event alone, and no event can make one use much more memory than its own size.
+ */
+final class AllowedFunctions {
+
+  static final List<String> NAMES =
+      List.of(
+          """
+          CAST TRY_CAST COALESCE NULLIF IF IFNULL GREATEST LEAST
+          ABS SIGN MOD FLOOR CEIL ROUND TRUNCATE POWER SQRT EXP LN LOG10
+          UPPER LOWER CHAR_LENGTH TRIM LTRIM RTRIM SUBSTRING SUBSTR LEFT RIGHT POSITION REPLACE
+          CONCAT SPLIT_INDEX MD5 SHA256 REGEXP REGEXP_EXTRACT REGEXP_REPLACE
+          EXTRACT YEAR QUARTER MONTH WEEK DAYOFYEAR DAYOFMONTH DAYOFWEEK HOUR MINUTE SECOND
+          TIMESTAMPADD TIMESTAMPDIFF DATE_FORMAT"""
+              .split("\\s", -1));
+
+  /**
+   * An event could make these take any time or memory, if it chose more than their first operand.
+   */
+  private static final Set<String> WITH_CONSTANTS =
+      Set.of(
+          "ROUND",
+          "TRUNCATE",
+          "REPLACE",
+          "REGEXP",
+          "REGEXP_EXTRACT",
+          "REGEXP_REPLACE",
+          "DATE_FORMAT",
+          "LIKE",
+          "NOT LIKE",
+          "ILIKE",
+          "NOT ILIKE");
+
+  private static final SqlReturnTypeInference TEXT = ReturnTypes.VARCHAR_NULLABLE;
+  private static final SqlReturnTypeInference TEXT_OR_NULL =
+      ReturnTypes.VARCHAR.andThen(SqlTypeTransforms.FORCE_NULLABLE);
+
+  static final SqlOperator MODEST_NUMBER = own("NUMBER", "modestNumber", TEXT, STRING);
+
+  static final SqlOperatorTable TABLE =
+      SqlOperatorTables.chain(
+          SqlStdOperatorTable.instance(),
+          SqlOperatorTables.of(
+              SqlLibraryOperators.TRY_CAST,
+              SqlLibraryOperators.IF,
+              SqlLibraryOperators.IFNULL,
+              SqlLibraryOperators.GREATEST,
+              SqlLibraryOperators.LEAST,
+              SqlLibraryOperators.LTRIM,
+              SqlLibraryOperators.RTRIM,
+              SqlLibraryOperators.SUBSTR_POSTGRESQL,
+              SqlLibraryOperators.LEFT,
+              SqlLibraryOperators.RIGHT,
+              SqlLibraryOperators.CONCAT_FUNCTION,
+              SqlLibraryOperators.MD5,
+              SqlLibraryOperators.SHA256,
+              SqlLibraryOperators.ILIKE,
+              SqlLibraryOperators.NOT_ILIKE,
+              own("REGEXP", "regexp", ReturnTypes.BOOLEAN_NULLABLE, STRING, STRING),
+              own("REGEXP_EXTRACT", "regexpMatch", TEXT_OR_NULL, STRING, STRING),
+              own("REGEXP_EXTRACT", "regexpExtract", TEXT_OR_NULL, STRING, STRING, INTEGER),
+              own("REGEXP_REPLACE", "regexpReplace", TEXT, STRING, STRING, STRING),
+              own("SPLIT_INDEX", "splitIndex", TEXT_OR_NULL, STRING, STRING, INTEGER),
+              own("DATE_FORMAT", "dateFormat", TEXT, TIMESTAMP, STRING)));
+
+  private AllowedFunctions() {}
+
+  private static SqlOperator own(
+      String name, String method, SqlReturnTypeInference result, SqlTypeFamily... operands) {
+    List<SqlTypeFamily> families = List.of(operands);
+    return new SqlUserDefinedFunction(
+        new SqlIdentifier(name, SqlParserPos.ZERO),
+        SqlKind.OTHER_FUNCTION,
+        result,
+        null,
+        OperandTypes.operandMetadata(
+            families,
+            types -> families.stream().map(family -> family.getDefaultConcreteType(types)).toList(),
+            i -> "operand" + i,
+            i -> false),
+        ScalarFunctionImpl.create(FlinkFunctions.class, method));
+  }
+
+  /** Refuses whatever a parsed expression calls that it may not. */
+  static void check(SqlNode expression) {
+    expression.accept(
+        new SqlBasicVisitor<Void>() {
+          @Override
+          public Void visit(SqlCall call) {
+            checkCall(call);
+            return super.visit(call);
+          }
+        });
+  }
+
+  private static void checkCall(SqlCall call) {
+    String name = call.getOperator().getName().toUpperCase(Locale.ROOT);
+    if (call.isA(SqlKind.QUERY) || call.getKind() == SqlKind.OVER) {
+      throw new ExpressionException(
+          "an expression sees one event, so it can have no subquery and no OVER. Remove it.");
+    }
+    if (call.getKind() == SqlKind.SIMILAR) {
+      throw new ExpressionException("SIMILAR TO is not supported. Use REGEXP(text, pattern).");
+    }
+    if (call.getOperator() instanceof SqlFunction && !NAMES.contains(name)) {
+      throw new ExpressionException(
+          "Weir has no function " + name + ". " + SpellingSuggestions.hint(name, NAMES));
+    }
+    if (WITH_CONSTANTS.contains(name)) {
+      if (!call.getOperandList().stream().skip(1).allMatch(SqlLiteral.class::isInstance)) {
+        throw new ExpressionException(
+            "an event must not choose how much work %s does. Give it constants after the first operand."
+                .formatted(name));
+      }
+      checkPattern(name, call.getOperandList());
+    }
+  }
+
+  /** A bad pattern would otherwise make every event invalid. */
+  private static void checkPattern(String name, List<SqlNode> operands) {
+    if (operands.size() < 2
+        || !(((SqlLiteral) operands.get(1)).getValue() instanceof NlsString text)) {
+      return;
+    }
+    try {
+      if (name.equals("DATE_FORMAT")) {
+        FlinkFunctions.dateFormat(0, text.getValue());
+      } else if (name.startsWith("REGEXP")) {
+        int groups = FlinkFunctions.pattern(text.getValue()).groupCount();
+        if (operands.size() > 2
+            && ((SqlLiteral) operands.get(2)).getValue() instanceof Number group
+            && (group.doubleValue() < 0 || group.doubleValue() > groups)) {
+          throw new ExpressionException("the pattern has no group " + group + ". Count from 1.");
+        }
+      }
+    } catch (PatternSyntaxException e) {
+      throw new ExpressionException(
+          e.getMessage() + ". Patterns are in RE2's syntax, with no lookaround or backreference.");
+    } catch (IllegalArgumentException e) {
+      throw new ExpressionException(e.getMessage() + ". Use a format such as 'yyyy-MM-dd HH:mm'.");
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.weir.query.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Fixed text that is compared with a buffer sixteen bytes at a time. */
+final class ByteLiteral {
+
+  private static final int HEAD = 2 * Long.BYTES;
+
+  private final byte[] bytes;
+  private final long firstWord;
+  private final long secondWord;
+  private final long firstMask;
+  private final long secondMask;
+  private final int length;
+
+  ByteLiteral(String text) {
+    bytes = text.getBytes(UTF_8);
+    byte[] head = Arrays.copyOf(bytes, HEAD);
+    firstWord = LongWords.load(head, 0);
+    secondWord = LongWords.load(head, Long.BYTES);
+    length = bytes.length;
+    Arrays.fill(head, 0, Math.min(length, HEAD), (byte) 0xFF);
+    firstMask = LongWords.load(head, 0);
+    secondMask = LongWords.load(head, Long.BYTES);
+  }
+
+  int length() {
+    return length;
+  }
+
+  byte byteAt(int index) {
+    return bytes[index];
+  }
+
+  boolean contains(int character) {
+    for (byte each : bytes) {
+      if (each == character) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the text is at a position, and stops by {@code end}. */
+  boolean isAt(byte[] buffer, int at, int end) {
+    long differences =
+        ((LongWords.load(buffer, at) ^ firstWord) & firstMask)
+            | ((LongWords.load(buffer, at + Long.BYTES) ^ secondWord) & secondMask);
+    return differences == 0
+        && at + length <= end
+        && (length <= HEAD || Arrays.equals(bytes, HEAD, length, buffer, at + HEAD, at + length));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.weir.query.json;
+
+/**
+ * JSON's tokens, strictly as in RFC 8259. Each method takes the position of a token's first byte
+ * and the end of the event, and returns the position after the token, or {@link #BAD}.
+ */
+final class JsonTokens {
+
+  static final int BAD = -1;
+
+  private JsonTokens() {}
+
+  static int skipSpace(byte[] buffer, int start, int end) {
+    int at = start;
+    while (at < end && isSpace(buffer[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  static boolean isSpace(byte b) {
+    return b <= ' ' && (b == ' ' || b == '\n' || b == '\r' || b == '\t');
+  }
+
+  /** Anything but an object or an array. */
+  static int scalar(byte[] buffer, int at, int end) {
+    return switch (buffer[at]) {
+      case '"' -> string(buffer, at, end);
+      case 't' -> literal("true", buffer, at, end);
+      case 'f' -> literal("false", buffer, at, end);
+      case 'n' -> literal("null", buffer, at, end);
+      default -> number(buffer, at, end);
+    };
+  }
+
+  static int string(byte[] buffer, int start, int end) {
+    int at = plainText(buffer, start + 1, end);
+    while (at < end && buffer[at] != '"') {
+      int length = specialLength(buffer, at, end);
+      if (length < 0) {
+        return BAD;
+      }
+      at = plainText(buffer, at + length, end);
+    }
+    return at < end ? at + 1 : BAD;
+  }
+
+  /** Passes ASCII that stands for itself inside a string. It may stop beyond the end. */
+  static int plainText(byte[] buffer, int start, int end) {
+    for (int at = start; ; at += Long.BYTES) {
+      long special = firstSpecial(LongWords.load(buffer, at));
+      if (special != 0 || at >= end) {
+        return at + LongWords.first(special);
+      }
+    }
+  }
+
+  private static long firstSpecial(long word) {
+    // Flipping one bit puts the quote next to the control characters, so one test finds them all.
+    long quoteOrControl = (word ^ (LongWords.ONES * 2)) - LongWords.ONES * 0x21;
+    long backslash = (word ^ (LongWords.ONES * '\\')) - LongWords.ONES;
+    return (quoteOrControl | backslash | word) & LongWords.HIGHS;
+  }
+
+  /** Passes a comma or a colon, and any space around it. */
+  static int sign(char sign, byte[] buffer, int start, int end) {
+    int at = skipSpace(buffer, start, end);
+    return at < end && buffer[at] == sign ? skipSpace(buffer, at + 1, end) : BAD;
+  }
+
+  private static int specialLength(byte[] buffer, int at, int end) {
+    if (buffer[at] == '\\') {
+      return Escapes.unit(buffer, at, end) < 0 ? BAD : Escapes.length(buffer, at);
+    }
+    return Utf8.sequenceLength(buffer, at, end);
+  }
+
+  /** A number with no fraction or exponent. */
+  static int integer(byte[] buffer, int start, int end) {
+    int at = buffer[start] == '-' ? start + 1 : start;
+    return at < end && buffer[at] == '0' ? at + 1 : digits(buffer, at, end);
+  }
+
+  private static int number(byte[] buffer, int start, int end) {
+    int at = integer(buffer, start, end);
+    if (at != BAD && at < end && buffer[at] == '.') {
+      at = digits(buffer, at + 1, end);
+    }
+    if (at != BAD && at < end && (buffer[at] == 'e' || buffer[at] == 'E')) {
+      boolean signed = buffer[at + 1] == '+' || buffer[at + 1] == '-';
+      at = digits(buffer, signed ? at + 2 : at + 1, end);
+    }
+    return at;
+  }
+
+  private static int digits(byte[] buffer, int start, int end) {
+    int at = start;
+    for (int run = Long.BYTES; run == Long.BYTES && at < end; at += run) {
+      run = LongWords.leadingDigits(LongWords.load(buffer, at));
+    }
+    return at > start ? Math.min(at, end) : BAD;
+  }
+
+  private static int literal(String text, byte[] buffer, int at, int end) {
+    for (int i = 1; i < text.length(); i++) {
+      if (at + i >= end || buffer[at + i] != text.charAt(i)) {
+        return BAD;
+      }
+    }
+    return at + text.length();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.weir.query.json;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Checks that an event is one JSON object, and notes where the values of the job's fields begin. It
+ * keeps its own stack, so depth costs neither recursion nor allocation. One thread owns it.
+ */
+public final class JsonValidator {
+
+  public static final int ABSENT = -1;
+
+  private static final int MAX_DEPTH = 1000;
+  private static final String MALFORMED = "malformed JSON";
+
+  private final FieldNameMatcher names;
+  private final int[] valueStarts;
+
+  /** For each open object or array, the byte that closes it. */
+  private final byte[] closers = new byte[MAX_DEPTH];
+
+  public JsonValidator(List<String> members) {
+    names = new FieldNameMatcher(members);
+    valueStarts = new int[members.size()];
+  }
+
+  /** Where a field's last top-level value begins in the event just checked, or {@link #ABSENT}. */
+  public int valueStart(int field) {
+    return valueStarts[field];
+  }
+
+  /** Returns null if the bytes are one JSON object, and otherwise why not. */
+  public String check(byte[] buffer, int start, int end) {
+    Arrays.fill(valueStarts, ABSENT);
+    int at = JsonTokens.skipSpace(buffer, start, end);
+    if (at >= end || buffer[at] != '{') {
+      return "not a JSON object";
+    }
+    int depth = 0;
+    while (true) { // Each turn begins at a value and ends at the next one.
+      byte first = buffer[at];
+      boolean opens = first == '{' || first == '[';
+      if (opens) {
+        if (depth == MAX_DEPTH) {
+          return "nested too deeply";
+        }
+        closers[depth++] = (byte) (first == '{' ? '}' : ']');
+        at++;
+      } else if ((at = JsonTokens.scalar(buffer, at, end)) == JsonTokens.BAD) {
+        return first == '"' ? "malformed string or UTF-8" : MALFORMED;
+      }
+
+      boolean needsComma = !opens;
+      at = JsonTokens.skipSpace(buffer, at, end);
+      while (at < end && buffer[at] == closers[depth - 1]) {
+        at = JsonTokens.skipSpace(buffer, at + 1, end);
+        if (--depth == 0) {
+          return at == end ? null : "more after the JSON object";
+        }
+        needsComma = true;
+      }
+      if (needsComma) {
+        at = JsonTokens.sign(',', buffer, at, end);
+      }
+      if (at != JsonTokens.BAD && closers[depth - 1] == '}') {
+        at = name(buffer, at, end, depth == 1);
+      }
+      if (at == JsonTokens.BAD || at >= end) {
+        return MALFORMED;
+      }
+    }
+  }
+
+  /** Passes a member's name and its colon. */
+  private int name(byte[] buffer, int quote, int end, boolean topLevel) {
+    int at =
+        quote < end && buffer[quote] == '"'
+            ? JsonTokens.string(buffer, quote, end)
+            : JsonTokens.BAD;
+    if (at == JsonTokens.BAD) {
+      return JsonTokens.BAD;
+    }
+    at = JsonTokens.sign(':', buffer, at, end);
+    int field = topLevel ? names.find(buffer, quote, end) : FieldNameMatcher.NONE;
+    if (field != FieldNameMatcher.NONE) {
+      valueStarts[field] = at;
+    }
+    return at;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.weir.query.json;
+
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.Year;
+
+/**
+ * Reads a time in the form of RFC 3339, such as {@code 2027-01-15T08:00:00.25+01:00}. The JDK's
+ * parser makes a map and a dozen objects for each, and throws on every bad one.
+ */
+public final class TimestampParser {
+
+  static final long ILLEGAL = Long.MIN_VALUE;
+
+  private static final String SHAPE = "0000-00-00T00:00:00";
+  private static final String OFFSET_SHAPE = "00:00";
+
+  private TimestampParser() {}
+
+  /** Milliseconds since the epoch, with finer digits dropped, or ILLEGAL. */
+  public static long epochMs(byte[] text, int start, int end) {
+    if (end - start <= SHAPE.length() || !hasShape(SHAPE, text, start)) {
+      return ILLEGAL;
+    }
+    int year = 100 * pair(text, start) + pair(text, start + 2);
+    int month = pair(text, start + 5);
+    int day = pair(text, start + 8);
+    int minutes = minutes(text, start + 11);
+    int second = pair(text, start + 17);
+    if (month < 1 || month > 12 || day < 1 || day > Month.of(month).length(Year.isLeap(year))) {
+      return ILLEGAL;
+    }
+    int at = start + SHAPE.length();
+    int millis = 0;
+    if (text[at] == '.' && at + 1 < end && isDigit(text[at + 1])) {
+      for (int worth = 100; ++at < end && isDigit(text[at]); worth /= 10) {
+        millis += worth * (text[at] - '0');
+      }
+    }
+    long offset = offsetMinutes(text, at, end);
+    if (minutes < 0 || second > 59 || offset == ILLEGAL) {
+      return ILLEGAL;
+    }
+    long epochMinute = LocalDate.of(year, month, day).toEpochDay() * 1440 + minutes - offset;
+    return (epochMinute * 60 + second) * 1000 + millis;
+  }
+
+  private static long offsetMinutes(byte[] text, int at, int end) {
+    if (end - at == 1 && (text[at] == 'Z' || text[at] == 'z')) {
+      return 0;
+    }
+    if (end - at != 1 + OFFSET_SHAPE.length()
+        || (text[at] != '+' && text[at] != '-')
+        || !hasShape(OFFSET_SHAPE, text, at + 1)
+        || minutes(text, at + 1) < 0) {
+      return ILLEGAL;
+    }
+    return text[at] == '+' ? minutes(text, at + 1) : -minutes(text, at + 1);
+  }
+
+  /** The minutes in hh:mm, or -1 if that is no time of day. */
+  private static int minutes(byte[] text, int at) {
+    int hour = pair(text, at);
+    int minute = pair(text, at + 3);
+    return hour < 24 && minute < 60 ? 60 * hour + minute : -1;
+  }
+
+  private static boolean hasShape(String shape, byte[] text, int start) {
+    for (int i = 0; i < shape.length(); i++) {
+      byte found = text[start + i];
+      boolean fits =
+          switch (shape.charAt(i)) {
+            case '0' -> isDigit(found);
+            case 'T' -> found == 'T' || found == 't' || found == ' ';
+            default -> found == shape.charAt(i);
+          };
+      if (!fits) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int pair(byte[] text, int at) {
+    return 10 * (text[at] - '0') + text[at + 1] - '0';
+  }
+
+  private static boolean isDigit(byte b) {
+    return b >= '0' && b <= '9';
+  }
+}

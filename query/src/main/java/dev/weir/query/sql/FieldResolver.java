@@ -1,0 +1,124 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.query.expression.ExpressionException;
+import dev.weir.query.expression.ScalarExpressions;
+import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.schema.Column;
+
+/**
+ * Finds the field that an expression of one query stands for: a declared one, or one computed.
+ *
+ * @param table the name that may be put before a column: the topic's, or its alias
+ */
+record FieldResolver(Schema schema, String table) {
+
+  private static final String NAME = "(?:\"[^\"]*+\"|`[^`]*+`|[A-Za-z_@$][\\w@$]*+)";
+
+  /** A string, a number, or a name that may be qualified (group 1) and may be called (group 2). */
+  private static final Pattern TOKEN =
+      Pattern.compile("'[^']*+'|\\d[\\w.]*+|(" + NAME + "(?:\\." + NAME + ")*+)( ?\\()?");
+
+  private static final Set<String> AGGREGATES =
+      Set.of(
+          """
+          SUM COUNT AVG MIN MAX STDDEV STDDEV_POP STDDEV_SAMP VARIANCE VAR_POP VAR_SAMP MEDIAN
+          PERCENTILE PERCENTILE_CONT PERCENTILE_DISC APPROX_COUNT_DISTINCT FIRST_VALUE LAST_VALUE
+          LISTAGG COLLECT ARRAY_AGG"""
+              .split("\\s", -1));
+
+  static boolean isAggregate(String function) {
+    return AGGREGATES.contains(function.toUpperCase(Locale.ROOT));
+  }
+
+  static boolean hasAggregate(Expression expression) {
+    return TOKEN
+        .matcher(expression.toString())
+        .results()
+        .anyMatch(token -> token.group(2) != null && isAggregate(token.group(1)));
+  }
+
+  Field field(int index) {
+    return schema.fields().get(index);
+  }
+
+  /** The declared field that a name refers to, or -1. */
+  int find(String written) {
+    String name = SqlParsing.unquote(written);
+    int index = schema.names().indexOf(name);
+    return index < 0 && name.startsWith(table + ".")
+        ? schema.names().indexOf(name.substring(table.length() + 1))
+        : index;
+  }
+
+  /** The declared field that an expression names, or empty if it is more than a name. */
+  OptionalInt column(Expression expression) {
+    return SqlParsing.unwrap(expression) instanceof Column column
+        ? OptionalInt.of(require(column.toString()))
+        : OptionalInt.empty();
+  }
+
+  private int require(String name) {
+    if (SqlParsing.unquote(name).equals(Schema.LOG_TIME)) {
+      throw new SqlException(
+          Schema.LOG_TIME + " places an event in its window, but is not a value of the event",
+          "Declare a timestamp field, or use a result's window_start.");
+    }
+    if (find(name) < 0) {
+      throw new SqlException(schema.noSuchField(SqlParsing.unquote(name)));
+    }
+    return find(name);
+  }
+
+  /**
+   * The field that holds an expression's value.
+   *
+   * @param needed passed by the events for which the query uses it
+   */
+  int fieldOf(Expression expression, Condition needed) {
+    return column(expression).orElseGet(() -> compute(SqlParsing.unwrap(expression), needed));
+  }
+
+  private int compute(Expression expression, Condition needed) {
+    if (hasAggregate(expression)) {
+      throw new SqlException(
+          "`" + expression + "` has an aggregate where a value of one event is needed",
+          "Use aggregates only in the SELECT list, and not inside each other.");
+    }
+    String text = expression.toString();
+    String sql = TOKEN.matcher(text).replaceAll(token -> Matcher.quoteReplacement(respell(token)));
+    try {
+      return schema.add(ScalarExpressions.compile(text, sql, schema.declared(), needed));
+    } catch (ExpressionException e) {
+      Matcher unknown = Pattern.compile("Column '(.*)' not found").matcher(e.getMessage());
+      if (unknown.find()) {
+        TOKEN
+            .matcher(text)
+            .results()
+            .map(MatchResult::group)
+            .filter(name -> SqlParsing.unquote(name).equalsIgnoreCase(unknown.group(1)))
+            .forEach(this::require);
+      }
+      throw new SqlException("in `" + text + "`, " + e.getMessage());
+    }
+  }
+
+  /** Quotes a field's name, since Calcite reserves many everyday words, such as value and user. */
+  private String respell(MatchResult token) {
+    String name = token.group(1);
+    if (name == null || token.group(2) != null) {
+      return token.group();
+    }
+    if (find(name) >= 0 || !name.equals(SqlParsing.unquote(name)) || name.contains(".")) {
+      return '"' + schema.names().get(require(name)) + '"';
+    }
+    return name.equalsIgnoreCase("STRING") ? "VARCHAR" : name;
+  }
+}

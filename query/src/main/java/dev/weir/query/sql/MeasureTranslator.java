@@ -1,0 +1,223 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.RationalFactor;
+import dev.weir.core.job.SignedPart;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.expression.AnalyticExpression;
+import net.sf.jsqlparser.expression.AnalyticType;
+import net.sf.jsqlparser.expression.CastExpression;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.operators.arithmetic.Division;
+import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
+import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
+
+/** Reduces a selected expression to a constant, times one aggregate, over at most one other. */
+final class MeasureTranslator {
+
+  private static final Pattern REAL_TYPE = Pattern.compile("(?i)DOUBLE( PRECISION)?|FLOAT|REAL");
+
+  private final FieldResolver scope;
+  private final Condition where;
+
+  /** {@code scale} times the product of {@code above}, over the product of {@code below}. */
+  private record Fraction(RationalFactor scale, List<Aggregate> above, List<Aggregate> below) {
+    static Fraction of(Aggregate aggregate) {
+      return new Fraction(RationalFactor.ONE, List.of(aggregate), List.of());
+    }
+
+    Fraction times(Fraction other) {
+      return new Fraction(
+          scale.times(other.scale), join(above, other.above), join(below, other.below));
+    }
+
+    Fraction over(Fraction other) {
+      return new Fraction(
+          scale.times(other.scale.inverse()), join(above, other.below), join(below, other.above));
+    }
+
+    private static List<Aggregate> join(List<Aggregate> first, List<Aggregate> second) {
+      List<Aggregate> all = new ArrayList<>(first);
+      all.addAll(second);
+      return all;
+    }
+  }
+
+  MeasureTranslator(FieldResolver scope, Condition where) {
+    this.scope = scope;
+    this.where = where;
+  }
+
+  Measure of(String name, Expression expression) {
+    Fraction fraction = fraction(expression);
+    if (fraction.above.size() != 1 || fraction.below.size() > 1) {
+      throw unsupported(expression);
+    }
+    if (fraction.below.stream().anyMatch(this::isSigned)) {
+      throw new SqlException(
+          "`" + expression + "` divides by a sum that may be negative, so its bound may span 0",
+          "Give what is summed there a min of 0 or more, or select the two sums.");
+    }
+    double scale = fraction.scale.apply(1, 1);
+    if (scale == 0 || Double.isInfinite(scale)) {
+      throw notPositive(expression);
+    }
+    return new Measure(
+        name, fraction.above.get(0), fraction.below.stream().findFirst(), fraction.scale);
+  }
+
+  private Fraction fraction(Expression wrapped) {
+    Expression expression = SqlParsing.unwrap(wrapped);
+    Optional<BigDecimal> constant = SqlParsing.number(expression);
+    if (constant.isPresent()) {
+      if (constant.get().signum() <= 0) {
+        throw notPositive(expression);
+      }
+      return new Fraction(RationalFactor.of(constant.get()), List.of(), List.of());
+    }
+    if (expression instanceof Multiplication product) {
+      return fraction(product.getLeftExpression()).times(fraction(product.getRightExpression()));
+    }
+    if (expression instanceof Division ratio) {
+      return fraction(ratio.getLeftExpression()).over(divisor(ratio.getRightExpression()));
+    }
+    if (expression instanceof CastExpression cast
+        && REAL_TYPE.matcher(cast.getColDataType().toString()).matches()) {
+      return fraction(cast.getLeftExpression()); // Division is never integer division here.
+    }
+    if (expression instanceof Function call) {
+      var arguments = call.getParameters();
+      Expression argument = arguments == null || arguments.isEmpty() ? null : arguments.get(0);
+      // The parser takes a second pair of brackets for part of the list.
+      argument = arguments instanceof ParenthesedExpressionList ? arguments : argument;
+      return aggregate(call, call.getName(), argument, null);
+    }
+    if (expression instanceof AnalyticExpression call
+        && call.getType() == AnalyticType.FILTER_ONLY) {
+      return aggregate(call, call.getName(), call.getExpression(), call.getFilterExpression());
+    }
+    throw unsupported(expression);
+  }
+
+  /** A ratio over zero is null here anyway, so NULLIF(..., 0) changes nothing. */
+  private Fraction divisor(Expression expression) {
+    if (SqlParsing.unwrap(expression) instanceof Function call
+        && call.getName().equalsIgnoreCase("NULLIF")
+        && call.getParameters() != null
+        && call.getParameters().size() == 2
+        && SqlParsing.number(call.getParameters().get(1))
+            .filter(n -> n.signum() == 0)
+            .isPresent()) {
+      return fraction(call.getParameters().get(0));
+    }
+    return fraction(expression);
+  }
+
+  private Fraction aggregate(Expression call, String name, Expression argument, Expression clause) {
+    String function = name.toUpperCase(Locale.ROOT);
+    if (!FieldResolver.isAggregate(function)) {
+      throw unsupported(call);
+    }
+    if (call.toString().startsWith(name + "(DISTINCT ") || function.contains("DISTINCT")) {
+      throw new SqlException(
+          "`" + call + "` cannot be bounded from a sample, as any event left out could be new",
+          "Remove DISTINCT, or GROUP BY that field.");
+    }
+    if (!List.of("SUM", "COUNT", "AVG").contains(function)) {
+      throw otherAggregate(function);
+    }
+    String plain =
+        name + "(" + argument + ")" + (clause == null ? "" : " FILTER (WHERE " + clause + ")");
+    if (argument == null || !call.toString().strip().equals(plain)) {
+      throw unsupported(call);
+    }
+
+    Condition filter = new ConditionTranslator(scope).of(clause, where);
+    if (function.equals("COUNT") && List.of("*", "1").contains(argument.toString())) {
+      return Fraction.of(Aggregate.count(filter));
+    }
+    Condition needed = ConditionTranslator.all(List.of(where, filter));
+    int field = scope.fieldOf(withoutCastToReal(argument), needed);
+    Condition present =
+        ConditionTranslator.all(List.of(filter, new Condition.Present(field, false)));
+    Fraction count = Fraction.of(Aggregate.count(present));
+    if (function.equals("COUNT")) {
+      return count;
+    }
+    Field summed = scope.field(field);
+    checkSummable(summed);
+    if (summed.min() < 0) {
+      scope.schema().add(new SignedPart(field, false).of(summed));
+      scope.schema().add(new SignedPart(field, true).of(summed));
+    }
+    RationalFactor unit = RationalFactor.of(BigDecimal.ONE.movePointLeft(summed.scale()));
+    Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
+    return function.equals("SUM") ? sum : sum.over(count);
+  }
+
+  /** A number is cast to a double only to make its average a fraction, as it always is here. */
+  private Expression withoutCastToReal(Expression argument) {
+    if (SqlParsing.unwrap(argument) instanceof CastExpression cast
+        && REAL_TYPE.matcher(cast.getColDataType().toString()).matches()
+        && scope.column(cast.getLeftExpression()).stream()
+            .anyMatch(f -> scope.field(f).isNumeric())) {
+      return cast.getLeftExpression();
+    }
+    return argument;
+  }
+
+  private static SqlException otherAggregate(String function) {
+    if (function.equals("MIN") || function.equals("MAX")) {
+      return new SqlException(
+          function
+              + " is not supported: a sample bounds it on one side only, and Weir keeps only sums",
+          "Count the events beyond a limit, with COUNT(*) FILTER (WHERE field > limit).");
+    }
+    if (function.startsWith("STDDEV") || function.startsWith("VAR")) {
+      return new SqlException(
+          function
+              + " is not supported: it joins three sums, and Weir bounds one or a ratio of two",
+          "Select AVG(x) and AVG(x * x), and work it out from those.");
+    }
+    return new SqlException(
+        function + " is not supported: it needs the values themselves, and Weir keeps only sums",
+        "Group by a band of the value, such as x / 100, and count the events in each.");
+  }
+
+  private static void checkSummable(Field field) {
+    if (!field.isNumeric()) {
+      throw new SqlException(
+          field.name() + " is " + field.type().word() + " and cannot be summed",
+          "Count it, or declare it an integer or a decimal.");
+    }
+    if (field.min() == 0 && field.max() == 0) {
+      throw new SqlException(field.name() + " is always 0", "Give it no max or one above 0.");
+    }
+  }
+
+  private boolean isSigned(Aggregate sum) {
+    return sum.field() != Aggregate.COUNT && scope.field(sum.field()).min() < 0;
+  }
+
+  private static SqlException notPositive(Expression expression) {
+    return new SqlException(
+        "`" + expression + "` does not scale by a positive number", "Use constants above 0.");
+  }
+
+  private static SqlException unsupported(Expression expression) {
+    return new SqlException(
+        "Weir cannot bound `" + expression + "`",
+        "A measure is a SUM, COUNT or AVG with an optional FILTER, or one sum or count divided by"
+            + " another, and may be scaled by a constant. Move other arithmetic inside the"
+            + " aggregate, as in SUM(a + b), or apply it to the results.");
+  }
+}
