@@ -1,6 +1,6 @@
 # Meeting a burst in time
 
-The governor described here has since been replaced by [a simpler controller](load-shedder.md).
+The design described here has since been replaced first by [a simpler controller](load-shedder.md), and then by [one that goes by the clock](clock-ends-reading.md).
 
 **Problem.** A burst is five times the load from one moment to the next, and the deadline is 2 s. A
 controller that learns of it from late results learns too late, and one that over-corrects rings.

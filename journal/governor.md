@@ -1,6 +1,6 @@
 # One governor for a node
 
-The governor described here has since been replaced by [a simpler controller](load-shedder.md).
+The design described here has since been replaced first by [a simpler controller](load-shedder.md), and then by [one that goes by the clock](clock-ends-reading.md).
 
 **Problem.** On real CPUs the fast loop shed blocks that it need not have. `weir:1.3` was 95.5%, 0%
 and 98% good in three runs of the reference burst, and results came up to 1.5 s after the close.

@@ -1,5 +1,7 @@
 # A controller with four modes
 
+The design described here has since been replaced by [one that goes by the clock](clock-ends-reading.md).
+
 **Problem.** [The governor](governor.md) had 41 constants and about 19 special cases. Most were there to
 keep a node from shedding even one batch, because that made its bounds thousands of times wider. Many
 were in seconds, and had been tried only on 10 s windows with a 2 s deadline. Once skipping costs

@@ -1,5 +1,7 @@
 # Shedding before the fetch
 
+The design described here has since been replaced by [one that goes by the clock](clock-ends-reading.md).
+
 **Problem.** A skipped batch was still fetched and checksummed, at 188 ns an event against about 480
 for one that was read. So a node on a fifth of the CPU that exact answers need could not even fetch
 its input, and the broker did as much work as ever. With [learned bounds](learned-bounds.md), a thin

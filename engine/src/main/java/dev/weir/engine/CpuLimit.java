@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.weir.core.control.ExponentialDecay;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,7 +20,8 @@ public final class CpuLimit {
   private static final double OVERHEAD_HALF_LIFE_S = 4;
 
   /**
-   * Shedding cannot make a cold JVM compile less, so reader threads are never squeezed beyond this.
+   * The largest share of the CPU that is set aside for other work than reading. Shedding would not
+   * make a cold JVM compile any less.
    */
   private static final double MOST_OVERHEAD = 0.4;
 
@@ -79,7 +81,7 @@ public final class CpuLimit {
     usedInForeground = used - (double) (backgroundNs - measuredBackgroundNs) / elapsedNs;
     measuredBackgroundNs = backgroundNs;
     double others = Math.min(cpus(), usedInForeground - readerThreadCpuNs.getAndSet(0) / elapsedNs);
-    double kept = Math.pow(0.5, elapsedNs / 1e9 / OVERHEAD_HALF_LIFE_S);
+    double kept = ExponentialDecay.kept(elapsedNs / 1e9, OVERHEAD_HALF_LIFE_S);
     overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
     measuredNs = nowNs;
     processCpuNs = totalNs;

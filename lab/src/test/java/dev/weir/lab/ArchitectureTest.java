@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -58,6 +59,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.weir.(**)").should().beFreeOfCycles().check(WEIR);
+  }
+
+  @Test
   void coreKnowsNothingOfKafkaOrTheOutsideWorld() {
     noClasses()
         .that()
@@ -69,7 +75,7 @@ class ArchitectureTest {
         .check(WEIR);
   }
 
-  /** The lab is exempt: its load generators write batches themselves, and it is not shipped. */
+  /** The lab is exempt: its load generators write batches themselves, and no node runs them. */
   @Test
   void onlyOnePackageUsesKafkasNonPublicClasses() {
     noClasses()

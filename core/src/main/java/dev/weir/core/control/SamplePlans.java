@@ -14,7 +14,10 @@ import java.util.Map;
  */
 public final class SamplePlans implements SampleAllocation {
 
-  /** Reservoirs aim under the target; otherwise the answers that just pass are the lucky ones. */
+  /**
+   * Samples are sized for this share of the target. Sized for the target itself, only those that
+   * happened to understate their error would meet it.
+   */
   public static final double AIM = 0.75;
 
   /** Keyed events need no decode to be counted. A few get one anyway, to find invalid input. */

@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Blocks of sampled ranges that follow each other in time, and the variance that skipping within
- * them causes.
+ * The variance that skipping offsets causes, estimated as in cluster sampling from the differences
+ * between clusters (Cochran, <i>Sampling Techniques</i>, 1977, chapter 9). Here a cluster is a
+ * <i>block</i>: the ranges that one reader sampled in one stretch of time. An instance holds one
+ * <i>series</i> of consecutive blocks.
  *
  * <p>A block skipped K offsets, and a group's estimate for those is S. Its ranges had odds of
  * skipping whose mean, over the skipped offsets, is a. So it behaves like one range in which L =
@@ -72,7 +74,10 @@ public final class BlockVarianceEstimator {
   /** Its length over that of its neighbours. */
   private final double[] ofNeighbours;
 
-  /** Scales a residual to the block's own deviation, since what it is measured from varies too. */
+  /**
+   * A residual varies more than its block does, since the neighbours' rate is noisy too. This
+   * factor removes that extra variance.
+   */
   private final double[] correction;
 
   /** Scales the chance part of a residual down to that of a block of the usual length. */
@@ -82,7 +87,7 @@ public final class BlockVarianceEstimator {
   private final double[] worthBefore;
 
   /**
-   * There must be at least one block.
+   * Takes a series of at least one block, in order of time.
    *
    * @param usualLength the {@link #meanLength} of the blocks in which a phantom could be
    */
@@ -200,7 +205,10 @@ public final class BlockVarianceEstimator {
     }
   }
 
-  /** A block that is nearly all that was read cannot be compared, and may be wholly off. */
+  /**
+   * The residual of a block from the group's rate in the whole window. If the block is nearly all
+   * that was read, there is nothing to compare it with, so its whole value counts as residual.
+   */
   private static double fromRate(double worth, double length, double rate, double offsetsRead) {
     double others = 1 - length / offsetsRead;
     return others < 1.0 / FEW_BLOCKS ? worth : (worth - rate * length) / Math.sqrt(others);

@@ -51,7 +51,10 @@ public record Bound(double estimate, double low, double high, double standardErr
         : new Bound(estimate, low * (1 - ROUNDING), high * (1 + ROUNDING));
   }
 
-  /** Allows for input that was never seen. The estimate stays: missing is not sampled. */
+  /**
+   * Raises the upper end by the worst case for missing input. The estimate is unchanged, since that
+   * input had no known keep probability.
+   */
   public Bound plusAtMost(double worstCase) {
     return worstCase == 0 ? this : new Bound(estimate, low, high + worstCase);
   }

@@ -10,7 +10,10 @@ import org.apache.commons.math3.special.Erf;
  */
 public record ConfidenceConstants(double z, double phantoms) {
 
-  /** Bounds are computed at 97% and stated at 95%: the plain constants fell short when attacked. */
+  /**
+   * The stated miss rate is multiplied by this, so a 95% bound is computed at 97%. Without that
+   * margin, coverage fell short on adversarial traffic (journal/estimator.md).
+   */
   private static final double SAFETY = 0.6;
 
   public static ConfidenceConstants stated(double confidence) {
@@ -19,7 +22,10 @@ public record ConfidenceConstants(double z, double phantoms) {
         Math.sqrt(2) * Erf.erfInv(1 - miss), Math.max(2, -StrictMath.log(miss)));
   }
 
-  /** What each of two bounds needs so that both hold together at the stated confidence. */
+  /**
+   * The constants for each of two bounds that must hold together at the stated confidence
+   * (Bonferroni).
+   */
   public static ConfidenceConstants statedForPair(double confidence) {
     return stated(1 - (1 - confidence) / 2);
   }

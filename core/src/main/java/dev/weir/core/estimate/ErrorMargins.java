@@ -1,6 +1,9 @@
 package dev.weir.core.estimate;
 
-/** An estimate with its two arms, before they are cut to what is possible. */
+/**
+ * An estimate and its arms: its distances to the low and the high end of its interval. The interval
+ * is not yet cut to the values that are possible.
+ */
 public record ErrorMargins(double estimate, double below, double above) {
 
   /** Cuts the interval down to what is possible. It is never a point unless the truth is known. */

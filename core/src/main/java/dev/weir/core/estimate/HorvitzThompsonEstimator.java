@@ -4,9 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * One sum of a breakdown query, estimated from the rows that survived all three stages. Nothing is
- * known here of the events that were shed, not even which subgroup they were in, so each row simply
- * stands for 1/p of its kind and bounds are wider than a {@link RatioEstimator}'s.
+ * The Horvitz-Thompson estimator (1952) of one sum of a breakdown query: each sampled row is
+ * divided by its keep probability over all three sampling stages. Nothing is known of the events
+ * that were shed, not even which part they belong to, so there is no auxiliary variable and bounds
+ * are wider than a {@link RatioEstimator}'s.
  */
 public final class HorvitzThompsonEstimator {
 
@@ -26,7 +27,7 @@ public final class HorvitzThompsonEstimator {
   /** From decoding and from the sampling of rows. */
   private double variance;
 
-  /** The part of that which differences between blocks do not show. */
+  /** The part of {@link #variance} that the differences between blocks do not already include. */
   private double varianceWithinBlocks;
 
   private Map<Long, InBlock> blocks = Map.of();
@@ -63,7 +64,9 @@ public final class HorvitzThompsonEstimator {
     return estimate;
   }
 
-  /** The upper arm that rows as heavy as these give when they stand for a given total. */
+  /**
+   * The upper arm to expect if the true total were {@code total}, with rows weighted as these are.
+   */
   public double plannedArm(ConfidenceConstants confidence, double reach, double total) {
     double scaled = estimate == 0 ? 0 : variance * total / estimate;
     return confidence.arm(scaled, 0) + confidence.arm(0, reach);

@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What groups of about the same size say of each other's skipped blocks, for one sum in one window.
+ * An allowance for outliers that a group may have in its skipped blocks, judged from the outliers
+ * that groups of about its size did show. It is for one sum in one window.
  *
  * <p>A group's own sample cannot show an outlier that was skipped. But each outlier that some group
- * did see stands for 1/q − 1 that others did not, which is the argument of Good and Turing. So each
- * pool of groups gets a floor under its phantom allowance: the least that would cover nearly all of
- * them, if those unseen outliers were dealt out at random.
+ * did see stands for 1/q − 1 that others did not, which is the Good-Turing argument (Good, 1953).
+ * So each pool of groups gets a floor under its phantom allowance: the least that would cover
+ * nearly all of them, if those unseen outliers were dealt out at random.
  */
 public final class PeerOutlierAllowance {
 
@@ -86,7 +87,10 @@ public final class PeerOutlierAllowance {
     return confidence.phantoms() * group.exposure() * residual;
   }
 
-  /** Without the highest block, so that a group's class does not depend on its having seen one. */
+  /**
+   * A group's size class. Its highest block is left out, so that seeing an outlier cannot change
+   * its class.
+   */
   private static SizeClass classOf(SkippedSumEstimate group, double estimate, boolean isNew) {
     double size = estimate - group.highestAmount();
     return new SizeClass(Math.getExponent(Math.max(1, size)) / CLASS_BITS, isNew);

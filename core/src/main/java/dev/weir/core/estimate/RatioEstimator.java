@@ -4,7 +4,9 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 
 /**
- * Everything that the estimator needs to know about one sum, in a form that merges by addition.
+ * The ratio estimator of one sum (Cochran, <i>Sampling Techniques</i>, 1977, chapter 6), with an
+ * event's peeked size as the auxiliary variable. It holds only sums, so instances merge by
+ * addition.
  *
  * <p>Each scanned event has a size g, seen without a decode, and a value x with 0 ≤ x ≤ g, seen
  * only if it is decoded, which happens with a known keep probability p. Decoded events count as
@@ -15,8 +17,8 @@ import dev.weir.core.wire.WireWriter;
  * <i>phantoms</i>: a few events as far from r·g as their sizes permit, none of which was drawn. It
  * is that part which keeps the bound honest when the sample looks perfectly regular.
  *
- * <p>A estimator knows only of the blocks that were opened. An {@link SkippedSumEstimate} stands in
- * for the rest. {@code docs/bounds.md} has the formulas.
+ * <p>It knows only of the offsets that were read. A {@link SkippedSumEstimate} stands in for the
+ * rest. {@code docs/bounds.md} has the formulas.
  */
 public final class RatioEstimator {
 
@@ -45,21 +47,23 @@ public final class RatioEstimator {
   private double aagg;
 
   /**
-   * What one phantom is worth. If k things of a size are each kept with probability p, all escape
-   * with probability (1−p)^k, which is e^−c at k = c / −ln(1−p). This is at least size·k/c, and
-   * needs no logarithm.
+   * The reach of a shed event: how much one phantom like it adds to an arm.
+   *
+   * <p>If k events are each kept with probability p, the sample misses them all with probability
+   * (1−p)^k, which equals e^−c at k = c / −ln(1−p). The value returned is an upper limit on
+   * size·k/c that needs no logarithm. The "rule of three" is the case c = 3.
    */
   public static double reach(double size, double keep) {
     return size * (1 / keep - 0.5);
   }
 
-  /** An event whose value was certain to be seen, and is its whole size. */
+  /** Adds events that were decoded with probability 1, and whose values equal their sizes. */
   public void addKnown(double known) {
     value += known;
     decodedSize += known;
   }
 
-  /** Shed events, by their total size and a {@link #reach} that none of them exceeds. */
+  /** Adds events that were not decoded, given their total size and the largest of their reaches. */
   public void addShed(double size, double mostReach) {
     shedSize += size;
     if (mostReach > reach) {
@@ -101,13 +105,14 @@ public final class RatioEstimator {
     return largest;
   }
 
-  /** The bound from sampling alone, when no block was skipped. */
+  /** The bound for a window in which no offset was skipped. */
   public Bound bound(ConfidenceConstants confidence) {
     return shedSize == 0 ? Bound.exact(value) : arms(confidence, 1).within(value, most());
   }
 
   /**
-   * The estimate for the opened blocks, and the error from decoding only some of their events.
+   * The estimate for the offsets that were read, with the error from decoding only some of their
+   * events.
    *
    * @param scale how many events each one that was scanned stands for. The variance takes it only
    *     once, because the differences between blocks hold the rest.
@@ -148,7 +153,9 @@ public final class RatioEstimator {
   }
 
   /**
-   * The arm that this sample's design gives on data of a known ratio variance, whatever it drew.
+   * The arm that these keep probabilities should give if x/g has the given variance. Unlike {@link
+   * #arms}, it does not depend on the sample's own variance, which is smallest when the sample is
+   * unlucky.
    */
   public double plannedArm(ConfidenceConstants confidence, double ratioVariance) {
     double r = ratio();
@@ -161,7 +168,7 @@ public final class RatioEstimator {
     return shedSize == 0;
   }
 
-  /** The point estimate for the opened blocks alone. */
+  /** The point estimate for the offsets that were read. */
   public double scannedEstimate() {
     return value + ratio() * shedSize;
   }
@@ -258,7 +265,7 @@ public final class RatioEstimator {
     return wide ? in.real() : in.shortReal();
   }
 
-  /** Adds a estimator that {@link #write} wrote. */
+  /** Adds an estimator that {@link #write} wrote. */
   public void add(WireReader in) {
     long parts = in.number();
     double decoded = (double) in.number();

@@ -4,8 +4,8 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 
 /**
- * The blocks that intake shed. Only their lengths are known, so any of their events might belong to
- * any group and be worth the cap.
+ * The offsets that readers skipped without fetching them. Only their number is known, so each might
+ * hold an event of any group, worth up to the cap.
  *
  * @param reach the largest {@link RatioEstimator#reach} of a shed block, in events
  * @param leastKeep the lowest keep probability that any block had, shed or not

@@ -1,8 +1,8 @@
 package dev.weir.core.estimate;
 
 /**
- * What skipped offsets are taken to add to one sum of one group, and what the opened blocks show of
- * the error in that. Each {@link BlockVarianceEstimator} in which the group was seen adds to it.
+ * The estimate of what the skipped offsets add to one sum of one group, with its error. Each {@link
+ * BlockVarianceEstimator} in which the group was seen adds to it.
  *
  * <p>As in a {@link RatioEstimator}, an arm has a variance and an allowance for phantoms. Here a
  * phantom is a skipped block that is as far from the average as the furthest that was opened. Its
@@ -70,7 +70,10 @@ public final class SkippedSumEstimate {
     return Math.min(secondHighest, reachAbove / partitionExposure);
   }
 
-  /** The residual is that of a block as long as those that stand for most skipped offsets. */
+  /**
+   * Notes a block with a large residual, which the caller has scaled to a block of the usual
+   * length.
+   */
   void addBlock(double worth, double residual, double standsFor, double partitionExposure) {
     if (residual * partitionExposure > reachAbove) {
       reachAbove = residual * partitionExposure;
@@ -109,7 +112,10 @@ public final class SkippedSumEstimate {
     borrowedDispersion = unsteadiness * BORROWED_DEGREES > variance * variance ? dispersion : 0;
   }
 
-  /** Allows for blocks of any size that was seen, in partitions with such an exposure. */
+  /**
+   * Widens the reach to allow for a skipped block as extreme as any that was seen, in partitions
+   * with the given exposure.
+   */
   public void allowForBlocks(double partitionExposure) {
     exposure = Math.max(exposure, partitionExposure);
     reachAbove = Math.max(reachAbove, highest * partitionExposure);
@@ -122,7 +128,7 @@ public final class SkippedSumEstimate {
     reachAbove = Math.max(reachAbove, events * eventWorth * partitionExposure);
   }
 
-  /** Allows for a number of events, wherever they may be. */
+  /** Widens the reach so that the upper arm allows for at least this many average events. */
   public void allowForUpTo(double events, ConfidenceConstants confidence) {
     reachAbove = Math.max(reachAbove, events * eventWorth / confidence.phantoms());
   }
@@ -195,7 +201,10 @@ public final class SkippedSumEstimate {
     return reachAbove;
   }
 
-  /** The highest of the partitions where the group could be; 0 if those were read in full. */
+  /**
+   * The highest exposure among the partitions where the group could be; 0 if those were read in
+   * full.
+   */
   public double exposure() {
     return exposure;
   }
@@ -225,7 +234,10 @@ public final class SkippedSumEstimate {
     return highestStandsFor;
   }
 
-  /** The largest residual that would be known had the largest one's block been skipped. */
+  /**
+   * The second-largest residual: what would be known if the block with the largest had been
+   * skipped.
+   */
   double highestOfTheRest(double remembered) {
     double ofChance = Math.sqrt(eventWorth * Math.max(eventWorth, highestWorth - highest));
     return Math.max(Math.max(secondHighest, ofChance), remembered);
@@ -236,7 +248,9 @@ public final class SkippedSumEstimate {
     return residual <= highestOfTheRest(0);
   }
 
-  /** Whether nothing else that is known of the group foretold its highest block. */
+  /**
+   * Whether the largest residual is far above the group's other blocks and its remembered outlier.
+   */
   public boolean hasOutlier(double remembered) {
     return highest > OUTLIER * highestOfTheRest(remembered);
   }

@@ -8,13 +8,14 @@ import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
 
 /**
- * How often, among all the groups of one sum, an event is far larger than anything in its own group
- * foretold. Such an event is a <i>surprise</i>.
+ * How often, among all the groups of one sum, an event is far larger than anything that its own
+ * group's history predicted. Such an event is a <i>surprise</i>.
  *
  * <p>Only each group's largest event in a window is known. A surprise of some size could have been
- * seen only among the events of groups that had nothing larger and foretold nothing larger, so its
- * rate is taken over those. This is the Nelson-Aalen estimator for censored data, run from large
- * values to small ones. Light-tailed values have no surprises, however much groups' prices differ.
+ * seen only among the events of groups that had nothing larger and were predicted to have nothing
+ * larger, so its rate is taken over those. This is the Nelson-Aalen estimator (Aalen, 1978) for
+ * censored data, run from large values to small ones. Light-tailed values have no surprises,
+ * however much groups' prices differ.
  *
  * <p>Sizes are kept in bins, two for each doubling.
  */

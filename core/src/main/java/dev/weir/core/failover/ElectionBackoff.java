@@ -19,7 +19,7 @@ final class ElectionBackoff {
     random = new SplittableRandom(seed);
   }
 
-  /** Leaves a new leader in peace. */
+  /** Starts a backoff, so that the replica which has just claimed is not fenced at once. */
   void rivalClaimed(long nowMs) {
     extend(nowMs, BASE_MS);
   }

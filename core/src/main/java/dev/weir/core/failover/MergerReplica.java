@@ -107,7 +107,10 @@ public final class MergerReplica {
   private long abortedWindowMs;
   private Optional<Long> rewrite = Optional.empty();
 
-  /** When the last commit that it considered would have shown, until a commit succeeds. */
+  /**
+   * The earliest time at which the last commit that it considered could have become visible. It is
+   * cleared when a commit succeeds.
+   */
   private long commitNoEarlierThanMs;
 
   /** The replicas are the names of the nodes that now merge this shard, the senior first. */

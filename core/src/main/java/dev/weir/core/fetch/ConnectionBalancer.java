@@ -31,7 +31,7 @@ final class ConnectionBalancer {
    * Moves at most one of a broker's partitions away, or all of them back.
    *
    * @param demands by partition: its events a second, and its backlog
-   * @param isIdle whether a way has no fetch under way, which a move would repeat
+   * @param isIdle whether a connection has no fetch under way, which a move would repeat
    */
   void spread(Map<Integer, Double> demands, IntPredicate isIdle) {
     double[] loads = new double[MOST_WAYS];

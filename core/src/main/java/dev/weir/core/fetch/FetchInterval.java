@@ -14,7 +14,10 @@ final class FetchInterval {
   private static final long PAUSE_FOR_EACH_CONNECTION_MS = 6;
   private static final double EVENTS_WORTH_A_FETCH = 10_000;
 
-  /** A burst is not seen until the next fetch. At 180 ms, one that barely fitted cost samples. */
+  /**
+   * The longest pause between fetches. A burst is not noticed until the next fetch, and at 180 ms
+   * that delay made a reader sample a burst that it could have read in full.
+   */
   private static final long LONGEST_GATHERING_MS = 120;
 
   /** From this long before a close, it no longer waits for events to gather. */

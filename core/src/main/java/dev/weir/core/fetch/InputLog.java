@@ -110,7 +110,7 @@ public interface InputLog {
   /** A time that a broker's own clock is known to have passed. */
   long passedMs(int broker);
 
-  /** If there is none, it is being looked for. */
+  /** A partition's leader. If none is known, this starts a metadata refresh. */
   Optional<Leader> leaderOf(int partition);
 
   /** Asks any broker again who leads what. */

@@ -13,7 +13,10 @@ package dev.weir.core.job;
  */
 public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
 
-  /** The stated margin: a commit takes time, and nobody knows beforehand how much. */
+  /**
+   * A commit requested closer to the deadline than this is marked late, since it may not finish in
+   * time.
+   */
   public static final long LATE_MARGIN_MS = 100;
 
   private static final long SETTLING_IN_MS = 4000;

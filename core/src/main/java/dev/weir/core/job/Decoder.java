@@ -1,7 +1,8 @@
 package dev.weir.core.job;
 
 /**
- * Reads a job's fields from an event's bytes, at three prices. One thread owns an instance.
+ * Reads a job's fields from an event's bytes, at three levels of cost: the key alone, a peek, or a
+ * full decode. One thread owns an instance.
  *
  * <p>No method throws on any input, and each is a pure function of the bytes that it is given,
  * because replay must see what the reader saw. Buffers have at least {@link #PADDING} readable

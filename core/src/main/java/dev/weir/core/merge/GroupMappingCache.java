@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What each stratum is to each query: its group, and the sources that it adds to. That follows from
- * its name alone, and strata mostly come back, so it is kept from window to window and not worked
- * out again against a deadline. Being only a cache, it cannot change a result.
+ * A cache of each stratum's place in each query: its group, and the sources that it adds to. That
+ * follows from its name alone, and strata mostly come back, so it is kept from window to window and
+ * not worked out again against a deadline. Being only a cache, it cannot change a result.
  */
 final class GroupMappingCache {
 
@@ -49,7 +49,10 @@ final class GroupMappingCache {
     }
   }
 
-  /** A stratum's room pays for this many bytes of names, in all its rows together. */
+  /**
+   * A stratum counts once more against the limit on strata for each so many bytes of names in its
+   * rows.
+   */
   private static final int NAME_BYTES_PER_ROOM = 1024;
 
   private final CompiledJob layout;

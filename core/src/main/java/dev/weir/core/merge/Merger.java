@@ -35,7 +35,10 @@ public final class Merger {
   /** A new node may have started with all the readers, who need this long to find their places. */
   private static final long START_GRACE_MS = 10_000;
 
-  /** At the cutoff it must have read all but the partials of this last moment. */
+  /**
+   * To publish at the cutoff, a merger must have consumed the partials topic to within this of the
+   * cutoff.
+   */
   private static final long UNREAD_AT_CUTOFF_MS = 250;
 
   /** A merger that was held up until the cutoff gives leaders this long to say what is missing. */
@@ -151,7 +154,10 @@ public final class Merger {
     }
   }
 
-  /** The last resort: a dropped partial is a gap. The oldest window can always use the reserve. */
+  /**
+   * Whether memory is so full that a partial must be dropped, which makes its offsets missing. The
+   * oldest window gets half as much again, so that it can always be published.
+   */
   private boolean isOverfull(long windowMs) {
     return bytesHeld > settings.maxBytes() * (windowMs == ledger.settledBeforeMs() ? 3 : 2) / 2
         && !pending.isEmpty();
@@ -283,9 +289,9 @@ public final class Merger {
   }
 
   /**
-   * A draft of a little of an open window, which is of no use. The first draft takes several times
-   * as long as later ones, and so does the first that extrapolates, since their code is new. So it
-   * gives one of each, while there is time.
+   * A throwaway draft from one partial, to warm up the JIT before the first close. The first draft
+   * takes several times as long as later ones, and so does the first that extrapolates, so it gives
+   * one of each.
    */
   public Optional<Draft> rehearsal(long windowMs) {
     PendingWindow window = pending.get(windowMs);

@@ -32,7 +32,7 @@ final class OffsetCoverage {
   private boolean gapsAreAll = true;
 
   /**
-   * Takes stock.
+   * Counts each partition's offsets.
    *
    * @param learns whether any offset may count as unread; if not, each has its worst case
    */

@@ -33,10 +33,16 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
 
   private static final int VERSION = 3;
 
-  /** An outlier halves in about the time it would take to open this many, if one came a window. */
+  /**
+   * A remembered outlier halves in this many windows times (exposure + ½), so more slowly the more
+   * is skipped.
+   */
   private static final double HALF_LIFE = 4;
 
-  /** Windows without one show that outliers are rarer than a single window's sample can tell. */
+  /**
+   * Only this share of a remembered outlier is allowed for, since the windows without one show that
+   * it is rare.
+   */
   private static final double SHARE_RECALLED = 0.5;
 
   /** The share of empty offsets that each window leaves of the last: half after 23 windows. */

@@ -11,9 +11,10 @@ import java.util.Map;
 /**
  * The share of its group that each part of a breakdown had in earlier windows.
  *
- * <p>A part that draws more rows than its due gets both an estimate that is too high and a bound
- * that is tighter for its size. So among parts that are just too small for the target, those that
- * meet it are the ones that are wrong. Earlier windows had other luck, and can tell them apart.
+ * <p>A part that happens to draw too many rows gets an estimate that is too high, and also a
+ * relatively tighter bound. So among parts that are just too small for the target, those that meet
+ * it are the ones that are wrong. Earlier windows were sampled independently, so their shares can
+ * judge a part's size without that bias.
  */
 final class PastBreakdownShares {
 

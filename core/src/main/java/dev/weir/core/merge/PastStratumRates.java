@@ -23,7 +23,7 @@ public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, Li
   private static final int MOST_BYTES = 4 << 20;
 
   /**
-   * One stratum's.
+   * One stratum's rates.
    *
    * @param home its partition, or {@link KeyPartitioningDetector#NONE} if the rates are for offsets
    *     of all partitions

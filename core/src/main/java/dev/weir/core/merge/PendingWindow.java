@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 /** What a merger holds of a window that is not yet published. */
 final class PendingWindow {
 
-  /** A window with fewer covered offsets for each missing one teaches nothing. */
+  /** A window needs this many covered offsets for each missing one, or no plan is made from it. */
   private static final int COVERED_PER_MISSING = 10;
 
   private final List<Partial> partials = new ArrayList<>();

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * How rough each group of one query was in earlier windows, meaning how badly sizes predicted
- * values, and so how large a sample it needs.
+ * The variance of value over size in each of one query's groups, remembered from earlier windows.
+ * The higher it is, the worse peeked sizes predict values, and the larger a sample the group needs.
  */
 final class RatioVarianceHistory {
 
@@ -25,7 +25,7 @@ final class RatioVarianceHistory {
     void atLeast(GroupSums group, int source, double capacity);
   }
 
-  /** The weight of a new window in remembered ratio variance, when it is smoother than before. */
+  /** The weight of a new window in the remembered variance, when its own is lower. */
   private static final double FORGETTING = 0.2;
 
   /** Thresholds climb through a window, so the variance is about half that of their last value. */
@@ -146,7 +146,10 @@ final class RatioVarianceHistory {
     return Math.max(left, SHARE_OF_SKIPPING * ofTarget / SamplePlans.AIM);
   }
 
-  /** Quick to believe that a group has become rough, and slow to believe that it has not. */
+  /**
+   * Blends a window's variance into the remembered one. A rise is taken at once, and a fall
+   * gradually.
+   */
   private double[] blend(double[] before, GroupSums group, double invalidShare) {
     double[] rough = new double[typical.length];
     for (int source = 0; source < rough.length; source++) {

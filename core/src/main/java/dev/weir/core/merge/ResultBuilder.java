@@ -172,7 +172,10 @@ public final class ResultBuilder {
         scale.apply(together, 1), scale.apply(each, 1), scale.apply(likely, 1));
   }
 
-  /** Totals take {@code likely} to be a matter of luck alone, unless the window lacks input. */
+  /**
+   * Whether there is a worst case that no flag reveals. Totals treat {@code likely} as random error
+   * unless the window is flagged as missing input, so it must then stay at the worst case.
+   */
   private boolean hasUnflaggedWorstCase(int source) {
     return worstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
   }
@@ -245,7 +248,7 @@ public final class ResultBuilder {
         : sum.ofValues(widened(sampled.bound(formula.values(), alone), formula.values()));
   }
 
-  /** Allows for what sampling does not know of. */
+  /** Widens a bound for rounding, and by the worst case for missing and overflowed events. */
   private Bound widened(Bound sampled, int source) {
     return sampled.allowingForRounding().plusAtMost(worstCases[source]);
   }

@@ -67,7 +67,7 @@ public final class SamplePlanner {
     shares = layout.outputs().stream().map(PastBreakdownShares::new).toList();
   }
 
-  /** What earlier windows say against this one. Changes nothing. */
+  /** The evidence from earlier windows by which this one is flagged or widened. Changes nothing. */
   public PriorWindowEvidence priorEvidence(WindowSums sums, OutlierMemory outliers) {
     List<BitSet> tooSmall = new ArrayList<>();
     List<GroupHistory> histories = new ArrayList<>();

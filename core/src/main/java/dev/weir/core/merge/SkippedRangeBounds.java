@@ -105,7 +105,10 @@ final class SkippedRangeBounds {
     }
   }
 
-  /** A group has as many more events as were extrapolated, and perhaps a few that none showed. */
+  /**
+   * Sets each group's allowance for large events among its skipped ones. Those number as many as
+   * were extrapolated, plus a few that the sample may not have shown.
+   */
   private void learnTailReaches(List<GroupSums> groups, int source, TailAllowance tail) {
     double phantoms = ConfidenceConstants.stated(output.query().confidence()).phantoms();
     for (GroupSums group : groups) {
@@ -188,7 +191,7 @@ final class SkippedRangeBounds {
     return learned ? bound.withStandardError(standardError(group, source, confidence)) : bound;
   }
 
-  /** It is rounded up, to keep results short. */
+  /** The standard error of a group's estimate, rounded up to few digits to keep results short. */
   private static double standardError(GroupSums group, int source, ConfidenceConstants confidence) {
     ErrorMargins decoded = ofDecoding(group, source, confidence);
     double ofDecoding = Math.max(decoded.below(), decoded.above()) / confidence.z();

@@ -84,7 +84,10 @@ public final class StratumSums {
     }
   }
 
-  /** The count is never too high, and is right if one partition has nearly all the events. */
+  /**
+   * A weighted Boyer-Moore majority vote for the home partition. The count is never too high, and
+   * is right if one partition has nearly all the events.
+   */
   private void vote(int partition, double votes) {
     if (partition == home) {
       eventsAtHome += votes;

@@ -23,7 +23,10 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRateEst
 
   static final TailMemory EMPTY = new TailMemory(Map.of(), Map.of());
 
-  /** They take sixteen bytes each. The smallest are dropped. */
+  /**
+   * The most groups whose largest event is remembered, at sixteen bytes each. The smallest are
+   * dropped.
+   */
   private static final int MOST_RECORDS = 4096;
 
   /** Each window leaves this much weight to those before it: half after about 60 windows. */
@@ -32,7 +35,7 @@ public record TailMemory(Map<Integer, Largest> records, Map<Integer, TailRateEst
   /** An event stands out if it is this many times the mean of its group's others. */
   private static final double OVER_THE_MEAN = 16;
 
-  /** A group's record foretells events up to this many times as large. */
+  /** An event is no surprise if it is at most this many times its group's largest so far. */
   private static final double OVER_THE_RECORD = 2;
 
   /** A large event may come with others like it, up to this many in all. */

@@ -15,7 +15,7 @@ public record WindowExtent(long from, long to, boolean closed) {
   public static final long UNKNOWN_START = -1;
   public static final WindowExtent UNKNOWN = new WindowExtent(UNKNOWN_START, 0, false);
 
-  /** That of every window before a partition was added. */
+  /** The extent of a window in a partition that had not yet been added. */
   public static final WindowExtent BEFORE_FIRST_OFFSET = new WindowExtent(0, 0, true);
 
   public boolean hasStart() {

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /**
  * Where the next owner of a partition starts. Every offset of the window before it is in partials
- * that the log has acknowledged, so partials from here on tile with those.
+ * that the log has acknowledged, so partials from here on adjoin those without overlapping them.
  *
  * @param offset {@link #UNLOCATED} if the window's first offset must be looked up
  * @param opens whether the offset is the window's first
@@ -39,7 +39,7 @@ public record Checkpoint(
     this(windowMs, offset, opens, owedFromMs, topicId, lastEpoch, UNLOCATED);
   }
 
-  /** One that says nothing of which log it was made in. */
+  /** A checkpoint with no topic id or leader epoch. */
   public Checkpoint(long windowMs, long offset, boolean opens, long owedFromMs) {
     this(windowMs, offset, opens, owedFromMs, "", EventBatch.UNKNOWN_EPOCH);
   }
@@ -48,7 +48,10 @@ public record Checkpoint(
     return new Checkpoint(windowMs, UNLOCATED, true, windowMs);
   }
 
-  /** The same place, for a partition in which an older cursor has got only so far. */
+  /**
+   * This checkpoint, together with the position of an older cursor that is still working off the
+   * partition's backlog.
+   */
   Checkpoint owing(Checkpoint older) {
     String topic = topicId.isEmpty() ? older.topicId : topicId;
     boolean isPartWay = older.windowMs < windowMs && !older.opens && older.topicId.equals(topic);

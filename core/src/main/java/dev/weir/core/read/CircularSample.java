@@ -1,9 +1,10 @@
 package dev.weir.core.read;
 
 /**
- * The offsets that are read of a range which is sampled. The range is bent into a circle, and a run
- * of offsets is read from a seeded start, so that every offset has the same keep probability. This
- * is circular systematic sampling, with one cluster.
+ * The <i>arc</i>: the offsets that are read of a sampled range. The range is bent into a circle,
+ * and a run of offsets is read from a seeded start, so that every offset has the same keep
+ * probability. This is cluster sampling with one cluster and a circular random start (Cochran,
+ * <i>Sampling Techniques</i>, 1977, chapters 8 and 9).
  *
  * <p>An arc that wraps around takes two fetches. The longer piece comes first, so that an arc which
  * the clock cuts short between the two still has at least half of its offsets.

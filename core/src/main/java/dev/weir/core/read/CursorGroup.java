@@ -59,7 +59,7 @@ public final class CursorGroup {
   private long sentMs;
   private long deliveredMs;
 
-  /** Since when it has been waiting for open arcs to end, so as to send. */
+  /** When it began to wait for the open arcs to end, after which it sends a partial. */
   private long drainingSinceMs = NEVER;
 
   /**
@@ -240,8 +240,9 @@ public final class CursorGroup {
   }
 
   /**
-   * Whether a batch is only to close its cursor's window, and be fetched again. A window's start is
-   * its dearest part, so a busy reader does not begin one before it has sent the last.
+   * Whether a batch of the next window should only close this one, and be fetched again later. The
+   * start of a window costs the most to read, so a busy reader first sends the window that has
+   * ended.
    */
   private boolean waitsAtClose(PartitionCursor cursor, EventBatch batch, long nowMs) {
     return batch.timestampMs() >= cursor.windowEndMs()

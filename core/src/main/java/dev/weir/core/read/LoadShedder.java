@@ -31,7 +31,7 @@ final class LoadShedder {
     }
   }
 
-  /** How one cursor has fared. */
+  /** One cursor's share of the reader's time, and its measured speed in recent turns. */
   static final class History {
     /** Its part of the cursor group's reading. */
     private double share = 1;
@@ -278,7 +278,10 @@ final class LoadShedder {
     history.wasBehind = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
   }
 
-  /** Notes that a cursor must wait for others, which says nothing of its speed. */
+  /**
+   * Notes that a cursor was made to wait, so that the wait does not count against its measured
+   * speed.
+   */
   void holdBack(PartitionCursor cursor) {
     cursor.pace.wasBehind = false;
   }
@@ -289,7 +292,7 @@ final class LoadShedder {
         + (double) (nowMs - cursor.arrivals.heardMs());
   }
 
-  /** A lag that may be only a hiccup. */
+  /** The lag that is tolerated before a cursor counts as behind. */
   private double slackMs() {
     return fixedDueMs != null ? 0 : schedule.readerLagMs() / 2.0;
   }

@@ -230,7 +230,8 @@ public final class PartitionCursor {
   }
 
   /**
-   * Takes the leader's word on where a window ends, by which offsets can be passed unseen.
+   * Takes the result of the leader's search for a window's end. Offsets before that may be skipped
+   * without being fetched.
    *
    * @param until the first offset stamped at or after the end, or the visible end if there is none
    * @param isProof whether the record that was found may close the window without being fetched
@@ -399,7 +400,7 @@ public final class PartitionCursor {
     return lossy || windowMs <= blindUntilMs;
   }
 
-  /** Whether it has yet to meet a batch of its window. */
+  /** Whether it has not yet read any batch of its window. */
   boolean isAtStart() {
     return opens && from == position;
   }
@@ -437,7 +438,9 @@ public final class PartitionCursor {
     return windowMs >= untilMs;
   }
 
-  /** Whether it is done, and has nothing left to send. */
+  /**
+   * Whether it has reached the window at which it stops, and has reported everything before that.
+   */
   boolean isSpent() {
     return reported.windowMs() >= untilMs;
   }

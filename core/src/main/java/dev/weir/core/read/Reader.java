@@ -178,7 +178,10 @@ public final class Reader {
     return all;
   }
 
-  /** Takes the mergers' latest word. Reservoirs change with the next partial. */
+  /**
+   * Takes the mergers' latest sample plans and their progress. Reservoirs are resized in the next
+   * partial.
+   */
   public void follow(SampleAllocation allocation, long newSettledBeforeMs) {
     scanners.allocation = allocation;
     settledBeforeMs = newSettledBeforeMs;
@@ -326,7 +329,10 @@ public final class Reader {
     cursorGroups().forEach(cursorGroup -> cursorGroup.tick(nowMs));
   }
 
-  /** Leaves hopeless windows to late cursors, and passes over those that are published already. */
+  /**
+   * Hands windows that can no longer be on time to the late cursors, and passes over those that are
+   * published already.
+   */
   private void keepUp(long nowMs) {
     long liveMs = schedule.liveWindow(nowMs);
     if (!setup.keepsOrder()) {
@@ -345,7 +351,10 @@ public final class Reader {
     late.remove(PartitionCursor::isSpent);
   }
 
-  /** Through a long outage one late cursor does for all the windows that nobody could begin. */
+  /**
+   * Makes a cursor a late one. During a long outage an existing late cursor is extended instead, so
+   * that their number stays bounded.
+   */
   private void leaveForLater(PartitionCursor behind, long untilMs) {
     for (PartitionCursor earlier : late.cursors()) {
       if (earlier.partition() == behind.partition()

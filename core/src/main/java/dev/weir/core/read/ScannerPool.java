@@ -35,7 +35,10 @@ final class ScannerPool implements SampleAllocation {
 
   int strata;
 
-  /** About the share of the input that it reads. Rows need be no finer than their sample. */
+  /**
+   * About the share of the input that is being read. Breakdown reservoirs shrink with it, since
+   * more rows would not improve so thin a sample.
+   */
   double keptShare = 1;
 
   /** Whether the latest partial has reservoirs that may be far too large. */

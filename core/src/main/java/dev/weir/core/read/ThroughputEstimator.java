@@ -19,12 +19,15 @@ final class ThroughputEstimator {
   /** A longer tick was a pause, which says nothing of the speed after it. */
   private static final double LONGEST_TICK_MS = 3 * Reader.TICK_MS;
 
-  /** What a decode is taken to be worth, until the share decoded has had about this variance. */
+  /**
+   * The assumed cost of a decode, in scans. The regression replaces it once the share decoded has
+   * varied by about {@link #TELLING_VARIANCE}.
+   */
   private static final double USUAL_DECODE_SCANS = 1.5;
 
   private static final double TELLING_VARIANCE = 0.01;
 
-  /** A weighted mean that forgets. */
+  /** An exponentially weighted moving average. */
   private static final class Mean {
     private final double halfLifeMs;
     private double weight;

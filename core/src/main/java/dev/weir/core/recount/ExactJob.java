@@ -31,12 +31,12 @@ public final class ExactJob {
     return result(layout, windowMs, shard, sums(layout, partials, room));
   }
 
-  /** The first half of that. */
+  /** Adds up the partials, for a caller that needs the sums as well as the result. */
   public static WindowSums sums(CompiledJob layout, List<Partial> partials, int room) {
     return new WindowSums(layout, partials, List.of(), PastStratumRates.NONE, room);
   }
 
-  /** The second half. */
+  /** Turns those sums into a result. */
   public static Result result(CompiledJob layout, long windowMs, int shard, WindowSums sums) {
     return ResultBuilder.result(layout, windowMs, shard, sums, PriorWindowEvidence.none(layout));
   }

@@ -1,8 +1,8 @@
 package dev.weir.core.sample;
 
 /**
- * Part of a batch, as a batch. Ranges are drawn without regard to batches, so spans and budgets may
- * begin and end inside a record batch.
+ * Some consecutive offsets of a record batch, presented as a batch. Sampled ranges are drawn
+ * without regard to batches, so they may begin and end inside one.
  */
 public record BatchSlice(EventBatch whole, long baseOffset, long nextOffset) implements EventBatch {
 

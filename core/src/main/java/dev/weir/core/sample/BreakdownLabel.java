@@ -12,8 +12,8 @@ import java.util.List;
 
 /**
  * The values by which a breakdown divides a stratum, as UTF-8, each ended by a byte that UTF-8
- * never uses. One instance is spelled anew for every event, so that a known label allocates
- * nothing; whoever keeps a label keeps a {@link #copy}.
+ * never uses. One instance is overwritten for every event, so that a known label allocates nothing;
+ * whoever keeps a label keeps a {@link #copy}.
  */
 final class BreakdownLabel {
 

@@ -9,18 +9,18 @@ final class BreakdownRow {
 
   BreakdownLabel label;
 
-  /** Its first event's, at the {@link SamplingStage#MERGE} stage. */
+  /** The rank of its first event, at the {@link SamplingStage#MERGE} stage. */
   double rank;
 
   /** What its events add to the term; above 0. */
   double value;
 
-  /** What they stand for after intake and decode, and the variance that decoding gave that. */
+  /** Its value divided by the keep probabilities of the intake and decode stages. */
   double weight;
 
   double variance;
 
-  /** Names the block, if intake might have shed it. */
+  /** Identifies its sampled range, if it came from one. */
   long block;
 
   double blockKeep = 1;

@@ -114,7 +114,10 @@ final class CellHashTable {
     return (int) stir(hash) & (names.length - 1);
   }
 
-  /** A number of no meaning, which cannot be had without bringing a slot into the cache. */
+  /**
+   * Loads a slot into the CPU's cache. The result exists only so that the load is not optimised
+   * away.
+   */
   long touch(int slot) {
     return heads[slot * STRIDE] + heads[slot * STRIDE + HEAD_WORDS];
   }

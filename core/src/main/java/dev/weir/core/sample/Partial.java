@@ -118,7 +118,7 @@ public final class Partial {
   }
 
   /**
-   * For each stratum, in the order of their names: its name, a estimator for each term, rows for
+   * For each stratum, in the order of their names: its name, an estimator for each term, rows for
    * each division, its home partition and, if there are any {@link #ranges}, its worth in each
    * block.
    */

@@ -5,14 +5,20 @@ import dev.weir.core.wire.WireWriter;
 
 /**
  * Stage 2: the threshold that decides which of a stratum's events one scanner decodes, for one
- * channel. This is Poisson sampling with probability proportional to size: an event is kept with
- * probability size/threshold. It is decoded at once and never evicted, so its weight comes from the
- * threshold in force when it arrived.
+ * channel. This is Poisson sampling with probability proportional to size, or PPS (Hájek, 1964): an
+ * event is kept with probability size/threshold. It is decoded at once and never evicted, so its
+ * weight comes from the threshold in force when it arrived.
  *
  * <p>The threshold is the size seen so far in the window divided by the capacity. It needs no
  * forecast: however the window turns out, and even if the group stops at this very event, no event
  * was shed under a threshold too coarse for the group's total. The price is that n events take
  * about capacity·(1 + ln(n/capacity)) decodes, not capacity.
+ *
+ * <p>A textbook reservoir (Vitter, 1985) holds a fixed number of items, and evicts one to admit
+ * another. This one admits events with the same falling probability, about capacity/n. But the
+ * scarce resource is the decode, and evicting an event would not refund it. So it stores no events
+ * and evicts none, and each one that it admits goes straight into a {@code RatioEstimator}. {@link
+ * RowReservoir} does store and evict.
  */
 public final class PpsReservoir {
 
@@ -40,7 +46,10 @@ public final class PpsReservoir {
     return meanSize;
   }
 
-  /** Whether an event is shed under a threshold. All who decide that must round alike. */
+  /**
+   * Whether an event is shed under a threshold. This is the only copy of the test, so that the
+   * cache and the cell cannot round differently.
+   */
   static boolean sheds(double size, double rank, double threshold) {
     return rank * threshold > size;
   }
@@ -65,7 +74,10 @@ public final class PpsReservoir {
     return ((expected < size ? expected : size) + 1) / capacity;
   }
 
-  /** How many more events it takes to have seen a multiple of the capacity; 0 if none has size. */
+  /**
+   * How many more events must arrive before it has seen {@code capacities} times its capacity; 0 if
+   * all sizes so far were 0.
+   */
   double eventsUntil(double capacities) {
     return sizeSoFar == 0 ? 0 : Math.floor(capacities * capacity - eventsSoFar);
   }

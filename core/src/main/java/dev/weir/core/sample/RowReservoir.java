@@ -49,7 +49,10 @@ public final class RowReservoir {
     this.capacity = capacity;
   }
 
-  /** Copies what it keeps. Rows of a block that might have been shed share its luck: no sums. */
+  /**
+   * Offers a row, and copies it if it is kept. Rows from a sampled range are never summed, since
+   * the variance must know which range each came from.
+   */
   void add(BreakdownRow row) {
     BreakdownRow sum = row.blockKeep < 1 ? null : sums.get(row.label);
     if (sum != null) {

@@ -1,7 +1,9 @@
 package dev.weir.core.sample;
 
 /**
- * The three stages that shed, and the seeded random numbers, or ranks, by which they choose.
+ * The three stages of sampling: which offsets are read (intake), which events are decoded, and
+ * which rows a breakdown keeps (merge). Each stage chooses by an event's <i>rank</i>, a seeded
+ * uniform random number.
  *
  * <p>Each stage has its own hash, so probabilities of different stages multiply. Readers and
  * mergers both thin rows by the {@link #MERGE} hash, so there the stricter threshold alone counts.

@@ -99,7 +99,10 @@ final class StratumCell {
     }
   }
 
-  /** Takes events that were certain to be decoded, and were worth their sizes in every term. */
+  /**
+   * Adds events that were decoded with probability 1, and whose values equal their sizes in every
+   * term.
+   */
   void know(double[] sizes, double[] largest) {
     fill(sizes);
     for (int term = 0; term < estimators.length; term++) {

@@ -57,12 +57,15 @@ final class ThresholdCache {
     }
   }
 
-  /** A number of no meaning, which cannot be had without bringing a gate into the cache. */
+  /**
+   * Loads a gate into the CPU's cache. The result exists only so that the load is not optimised
+   * away.
+   */
   long touch(int cell) {
     return Double.doubleToRawLongBits(rows[cell * width] + rows[cell * width + atHome]);
   }
 
-  /** Whether the gate takes its next event decoded. */
+  /** Whether the cell's next event is to be decoded without a peek or a draw. */
   boolean decodesNext(int cell) {
     int row = cell * width;
     return rows[row + THRESHOLD] == DECODING && rows[row + PASSED] < rows[row + DECODE_LIMIT];

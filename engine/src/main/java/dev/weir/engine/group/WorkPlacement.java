@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Who reads which partitions and who sits in which shards. Whatever can stay where it is, stays.
+ * Who reads which partitions and who merges which shards. Whatever can stay where it is, stays.
  *
  * <p>Partitions are balanced by events for each CPU at its measured speed, not by number. Hashed
  * keys make a few of them hot, and one overloaded reader costs every group its accuracy. For the
@@ -66,7 +66,7 @@ public final class WorkPlacement {
   /**
    * What one node is given.
    *
-   * @param seats for each of its shards, the nodes that sit in it
+   * @param seats for each of its shards, the nodes that hold its merger replicas
    * @param speed what it was taken to have, which it passes on to the next leader
    * @param dryRun for a cold node without partitions, those of others on which to warm up
    * @param awaited those of its partitions that another member must hand over first
@@ -105,7 +105,7 @@ public final class WorkPlacement {
       return (load + moreLoad) / (member.cpus() * member.speed());
     }
 
-    /** Nodes without partitions take seats first, so that more nodes are never a waste. */
+    /** How busy a node is, for placing merger replicas. Nodes without partitions get them first. */
     double crowding() {
       return shards.size() + (partitions.isEmpty() ? 0 : 0.75);
     }
@@ -121,7 +121,7 @@ public final class WorkPlacement {
   private final Map<Integer, Holder> lastHolders = new TreeMap<>();
 
   /**
-   * Works it out.
+   * Computes the placement.
    *
    * @param events a recent window's events by partition; may be short or empty
    */

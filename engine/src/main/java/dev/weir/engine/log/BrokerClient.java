@@ -38,7 +38,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 /**
  * Connections to the brokers of one topic, on Kafka's own network client, which brings TLS, SASL,
  * version negotiation and metadata. {@code KafkaConsumer} sits on the same client, but makes
- * several objects for each record, which costs more than all the rest of a scan.
+ * several objects for each record, which doubles the cost of fetching (journal/fetch-client.md).
  *
  * <p>Nothing blocks but {@link #poll}, so a frozen broker holds up no other. One thread owns an
  * instance; only {@link #wakeUp} is for others.
@@ -135,7 +135,7 @@ public final class BrokerClient implements AutoCloseable {
     return metadata.topicIds().getOrDefault(name, Uuid.ZERO_UUID);
   }
 
-  /** If there is none, it is being looked for. */
+  /** A partition's leader. If none is known, this starts a metadata refresh. */
   public Optional<Leader> leaderOf(int partition) {
     return leaderOf(new TopicPartition(topic, partition));
   }

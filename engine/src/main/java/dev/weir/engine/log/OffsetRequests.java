@@ -32,7 +32,7 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 /** Questions to a broker about where things are in the log. Unanswered partitions are left out. */
 public final class OffsetRequests {
 
-  /** As much of a {@link Place} as two questions give. */
+  /** A {@link Place} without the log's start, which would take a third request. */
   private record Reach(long offset, long stampMs, long visibleEnd) {}
 
   private final BrokerClient brokers;
@@ -73,7 +73,10 @@ public final class OffsetRequests {
                 found.keySet().stream().collect(toMap(p -> p, p -> found.get(p).offset()))));
   }
 
-  /** The order matters: the end is taken before the search. */
+  /**
+   * Asks for the visible end and then searches by time. In that order, an empty search proves that
+   * no such record lies before that end.
+   */
   private void reach(Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
     Map<Integer, Long> ends = new HashMap<>();
     ends(broker, questions, ends::putAll);
@@ -94,7 +97,9 @@ public final class OffsetRequests {
         });
   }
 
-  /** The start is taken after the search. */
+  /**
+   * The same, and then asks for the log's start, so that a deletion during the search is noticed.
+   */
   public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
     Map<Integer, Reach> reaches = new HashMap<>();
     reach(broker, questions, reaches::putAll);

@@ -17,7 +17,7 @@ final class WindowOffsetLookups implements WorkerThread.Task {
   private static final long IDLE_MS = 1000;
   private static final long FORGET_NS = 2_000_000_000L;
 
-  /** When each was last made. */
+  /** For each request, when a merger last made it. */
   private final Map<LeaderWindowOffsets.Request, Long> requests = new ConcurrentHashMap<>();
 
   /** By window and partition. */

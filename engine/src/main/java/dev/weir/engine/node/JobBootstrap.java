@@ -36,7 +36,7 @@ final class JobBootstrap {
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
 
   /**
-   * A job's groups are not known when it is founded, so its partitions stand in for its size. One
+   * A job's groups are not known when it is created, so its partitions stand in for its size. One
    * shard closes a thousand groups from 32 readers in about a tenth of a second, and each costs
    * every reader a record and every window a transaction.
    */
@@ -164,7 +164,7 @@ final class JobBootstrap {
     return offsetIn(topic, OffsetSpec.latest()) == 0;
   }
 
-  /** Shard 0 stands for them all. */
+  /** An offset in shard 0's partition of a topic, which is taken as typical of all shards. */
   private long offsetIn(String topic, OffsetSpec spec) {
     TopicPartition first = new TopicPartition(topic, 0);
     return persist(() -> await(admin.listOffsets(Map.of(first, spec)).partitionResult(first)))

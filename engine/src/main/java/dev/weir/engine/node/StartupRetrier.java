@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How a starting node sits out whatever Kafka says may pass, however long that takes. After a power
- * cut nodes are up long before brokers are, and one that gave up would need somebody to start it.
+ * How a starting node retries every error that Kafka calls retriable, however long that takes.
+ * After a power cut nodes are up long before brokers are, and one that gave up would need somebody
+ * to start it.
  */
 final class StartupRetrier {
 
@@ -19,7 +20,10 @@ final class StartupRetrier {
   private static final long FIRST_RETRY_MS = 30;
   private static final long LAST_RETRY_MS = 200;
 
-  /** A topic that was just made is unknown to some brokers for a moment, which is no news. */
+  /**
+   * A wait shorter than this is not reported, since some brokers take a moment to learn of a new
+   * topic.
+   */
   private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long REMINDER_NS = TimeUnit.SECONDS.toNanos(30);

@@ -47,7 +47,7 @@ public final class ReaderThreads implements AutoCloseable {
   private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
   private final Map<Integer, Checkpoint> saved = new HashMap<>();
 
-  /** For each partition being rescued, its turn in the deal among reader threads. */
+  /** For each partition being rescued, the number that chooses its reader thread. */
   private final Map<Integer, Integer> rescuerOf = new HashMap<>();
 
   private Map<Integer, Checkpoint> rescuing = Map.of();

@@ -33,7 +33,7 @@ final class RecountCpuThrottle {
   /** The coordinator works even with no CPU spare, and readers must not pay for that later. */
   private static final long MOST_DEBT_MS = 200;
 
-  /** A burst may pause for breath. */
+  /** A burst counts as over only after this long without shedding. */
   private static final long CALM_MS = 2000;
 
   private static final long QUIET_BEFORE_CLOSE_MS = 100;

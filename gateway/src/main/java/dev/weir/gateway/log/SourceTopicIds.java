@@ -29,7 +29,10 @@ record SourceTopicIds(String resultsId, String recountsId) {
     return await(described).topicId().toString();
   }
 
-  /** A broker that has not heard of a topic yet proves nothing. */
+  /**
+   * Whether a topic has been created again since then. A topic that merely cannot be seen does not
+   * count.
+   */
   boolean replaces(SourceTopicIds earlier) {
     return !resultsId.equals(earlier.resultsId)
         || (!recountsId.isEmpty() && !recountsId.equals(earlier.recountsId));

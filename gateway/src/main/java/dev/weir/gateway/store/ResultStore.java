@@ -192,7 +192,10 @@ public final class ResultStore {
     return recounts;
   }
 
-  /** True of the log once the store is {@link #summed}. */
+  /**
+   * The day's sums with their cursors. They are complete up to those cursors once the store is
+   * {@link #summed}.
+   */
   public synchronized Snapshot snapshot() {
     List<ShardSums> all = job.queries().stream().flatMap(q -> periods(q.name()).all()).toList();
     return new Snapshot(head, recounted, all);

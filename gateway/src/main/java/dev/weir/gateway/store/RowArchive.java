@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 /** Where rows that are no longer in memory can be read again. */
 public interface RowArchive {
 
-  /** Has nothing. */
+  /** An archive that finds no rows. */
   RowArchive NONE = (wanted, found) -> {};
 
   /** Hands over those that are still there, and returns when it has. Throws if it cannot tell. */

@@ -20,10 +20,10 @@ interface ShardAddend {
   /** The part of {@link #unlisted} that the total of a row's group alone must allow for. */
   UnlistedAllowance unlistedBeside(int row);
 
-  /** Those of its windows. */
+  /** Every reason for which any of its windows is degraded. */
   Set<String> reasons();
 
-  /** That of each of its windows. */
+  /** The certainty that all of its windows share. */
   Certainty certainty();
 
   /** Whether any of its windows had events that were never looked at. */

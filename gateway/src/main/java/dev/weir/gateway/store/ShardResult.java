@@ -18,7 +18,7 @@ public record ShardResult(
     return summary.startMs();
   }
 
-  /** That of its {@code window} record. */
+  /** The offset of its {@code window} record. */
   public long offset() {
     return location.lastOffset();
   }

@@ -26,7 +26,7 @@ public final class ShardSums {
 
   private static final int VERSION = 3;
 
-  /** Names one. */
+  /** Identifies the sums of one query, shard and quarter of an hour. */
   public record Key(String query, int shard, long periodMs) {}
 
   /**

@@ -60,12 +60,12 @@ final class UnlistedAllowance {
     return Arrays.equals(cells, 0, slots(), other.cells, 0, slots());
   }
 
-  /** For these unseen events and some others. */
+  /** The allowance for two disjoint sets of unseen events. */
   UnlistedAllowance plus(UnlistedAllowance other) {
     return other.isNone() ? this : with(other, Double::sum);
   }
 
-  /** For unseen events that both are about. */
+  /** The larger of two allowances for the same unseen events. */
   UnlistedAllowance max(UnlistedAllowance other) {
     return with(other, Math::max);
   }

@@ -1,6 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.lab.alternatives.FetchBench;
 import dev.weir.lab.alternatives.PeekBench;
 import dev.weir.lab.alternatives.merger.MergersCommand;
 import dev.weir.lab.alternatives.merger.StreamsMergerCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Spec;
       SubscribersCommand.class,
       GatewayStartCommand.class,
       PeekBench.class,
+      FetchBench.class,
       MergersCommand.class,
       StreamsMergerCommand.class
     })

@@ -1,0 +1,2 @@
+/** {@code weir demo}: a broker, nodes and a load on this machine. */
+package dev.weir.cli.demo;

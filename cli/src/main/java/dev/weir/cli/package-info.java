@@ -1,0 +1,2 @@
+/** The {@code weir} command, with one class for each subcommand. */
+package dev.weir.cli;

@@ -1,0 +1,18 @@
+/**
+ * The statistics: point estimates and their bounds. Nothing here knows of partitions or queries.
+ *
+ * <ul>
+ *   <li>Events that were scanned and not decoded: ratio estimation with the peeked size as the
+ *       auxiliary variable, in {@link dev.weir.core.estimate.RatioEstimator}.
+ *   <li>Offsets that were skipped: cluster sampling, in {@link
+ *       dev.weir.core.estimate.BlockVarianceEstimator} and {@link
+ *       dev.weir.core.estimate.SkippedSumEstimate}.
+ *   <li>Breakdowns: the {@link dev.weir.core.estimate.HorvitzThompsonEstimator}.
+ *   <li>What no sample showed: {@link dev.weir.core.estimate.PeerOutlierAllowance} and {@link
+ *       dev.weir.core.estimate.TailRateEstimator}.
+ * </ul>
+ *
+ * <p>{@code docs/bounds.md} has the formulas, and {@code docs/glossary.md} the terms and the
+ * sources.
+ */
+package dev.weir.core.estimate;

@@ -1,0 +1,5 @@
+/**
+ * Readers on Kafka: one {@link dev.weir.engine.read.ReaderThread} for each core, with its input and
+ * its outbox.
+ */
+package dev.weir.engine.read;

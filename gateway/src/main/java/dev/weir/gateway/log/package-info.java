@@ -1,0 +1,2 @@
+/** Fills a gateway's store from Kafka, and saves snapshots of it there. */
+package dev.weir.gateway.log;

@@ -1,0 +1,5 @@
+/**
+ * Benchmarks that run Weir and its rivals as real processes on the same load. See
+ * docs/benchmarks.md.
+ */
+package dev.weir.lab.bench;

@@ -1,0 +1,2 @@
+/** The kinds of fault, and whom each can be aimed at. */
+package dev.weir.lab.faults.model;

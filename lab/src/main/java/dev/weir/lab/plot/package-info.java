@@ -1,0 +1,2 @@
+/** The SVG charts in the docs. */
+package dev.weir.lab.plot;

@@ -1,0 +1,2 @@
+/** {@code weir simulate}. See docs/simulator.md. */
+package dev.weir.lab.sim;

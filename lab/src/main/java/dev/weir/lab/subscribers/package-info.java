@@ -1,0 +1,2 @@
+/** Benchmarks of the gateway under thousands of streaming clients. */
+package dev.weir.lab.subscribers;
