@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param exactThroughput the events for each second of work, when it last decoded them all. This
  *     rises with the load, so it is only for comparing nodes with each other
  * @param scanThroughput the same when it last decoded a sample
- * @param openedShare the share of events in blocks that it opened (stage 1)
+ * @param openedShare the share of events that it read, and did not skip
  * @param decodedShare the share of events that it decoded (stages 1 and 2 together)
  * @param rowsKeptShare the share of rows that its last merge kept for breakdowns (stage 3)
  * @param backlogMs how far behind the log its slowest partition is

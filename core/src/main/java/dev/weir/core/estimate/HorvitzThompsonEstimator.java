@@ -38,7 +38,7 @@ public final class HorvitzThompsonEstimator {
    *
    * @param worth what the row stands for, over all stages
    * @param ownVariance its share of the variance, but for the luck of its block
-   * @param block names the row's block; rows of a block were kept or shed together at intake
+   * @param block identifies the row's sampled range, whose rows were read or skipped together
    */
   public void add(double x, double worth, double ownVariance, long block, double blockKeep) {
     value += x;

@@ -100,7 +100,7 @@ final class GroupSums {
     return count;
   }
 
-  /** The events that those strata have in opened blocks. */
+  /** The events that those strata have among the offsets that were read. */
   double events(int source) {
     double events = 0;
     for (StratumSums stratum : strata) {
@@ -137,7 +137,7 @@ final class GroupSums {
     return covariances[measure];
   }
 
-  /** The estimate for all blocks, opened or not. */
+  /** The estimate for all offsets, read or skipped. */
   double estimate(int source) {
     double skipped = isExtrapolated() ? extrapolations[source].amount() : 0;
     return estimators[source].scannedEstimate() + skipped;

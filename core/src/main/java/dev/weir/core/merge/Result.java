@@ -11,7 +11,7 @@ import java.util.Set;
  * One shard's final result for one window. The counts are of all shards together, but for {@code
  * eventsInvalid}.
  *
- * @param eventsUnopened the events in blocks that intake shed
+ * @param eventsUnopened the offsets that were skipped
  * @param eventsMissing empty if even their number is unknown
  * @param eventsUnread those of the missing events that have a learned allowance, not a worst case
  */

@@ -19,7 +19,7 @@ import java.util.OptionalLong;
 
 /**
  * One shard's view of one window: its partials added up, in an order that replay repeats. Every
- * offset is in exactly one of three places: a stratum's sums, the unopened blocks, or the missing
+ * offset is in exactly one of three places: a stratum's sums, the skipped count, or the missing
  * count.
  */
 public final class WindowSums {

@@ -52,7 +52,7 @@ public final class PartitionCursor {
   /** Windows that start at or before this may have lost events that nobody counted. */
   private long blindUntilMs = -1;
 
-  /** Where the log was last cut back to. Blocks before that say nothing of when the loss ended. */
+  /** Where the log was last cut back to. Batches before that say nothing of when the loss ended. */
   private long cutAt;
 
   /** Whether the last window was closed at this one's start, so no older batch should follow. */

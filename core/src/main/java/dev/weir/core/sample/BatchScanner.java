@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Turns blocks of any number of partitions, all in one window, into partials. The partitions share
+ * Turns batches of any number of partitions, all in one window, into partials. The partitions share
  * one table of strata, so a partial's size follows the number of groups, however many partitions
  * went into it.
  *
@@ -94,12 +94,12 @@ public final class BatchScanner {
     sampledAny = false;
   }
 
-  /** Reads a block that was certain to be read. */
+  /** Reads a batch that was certain to be read. */
   public void read(int partition, EventBatch part, boolean decodesAll) {
     scan(partition, part, decodesAll, null);
   }
 
-  /** Reads a block of a sampled range, which stays open until {@link #endRange}. */
+  /** Reads a batch of a sampled range, which stays open until {@link #endRange}. */
   public void readInRange(int partition, EventBatch part, boolean decodesAll) {
     scan(partition, part, decodesAll, openRanges.computeIfAbsent(partition, p -> spareRange()));
   }

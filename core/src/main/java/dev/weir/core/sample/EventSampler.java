@@ -29,7 +29,7 @@ final class EventSampler {
   private final Event event;
   private final double[] sizes;
 
-  // The block in hand.
+  // The batch in hand.
   private int partition;
   private long decodeStream;
   private long rowStream;
@@ -60,7 +60,7 @@ final class EventSampler {
   }
 
   /**
-   * Takes a block's events.
+   * Takes a batch's events.
    *
    * @param inRange where to note them if they might have been skipped; otherwise null
    */

@@ -24,7 +24,7 @@ public record SamplingRecord(
 
   /** The input log, as replay needs it. */
   public interface Log {
-    /** Hands over, in order, each block of a partition that has an offset in [from, to). */
+    /** Hands over, in order, each batch of a partition that has an offset in [from, to). */
     void read(int partition, long from, long to, Consumer<EventBatch> each);
   }
 

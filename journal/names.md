@@ -1,0 +1,51 @@
+# Names that a newcomer can guess
+
+**Problem.** A review found that someone who knows Kafka and sampling could not guess what a `Pace`, a
+`Charter` or `Doubts` was. Some names misled: a `Block` was both a record batch and a cluster of sampled
+ranges, and `windowMs` was a start in some classes and a length in others. Nothing named the
+statistical methods, and packages of `engine`, `query` and `lab` were in cycles.
+
+**Options.**
+
+| Option | Outcome |
+|---|---|
+| A glossary alone | Not enough. A reader would have to look up most names in every file |
+| Rename classes, and keep the short words that the formulas define | Chosen: 355 classes, in commit 524e7220. Arm, phantom, reach, rank and arc stay, and are in [the glossary](../docs/glossary.md) |
+| Also split the modules anew, with one for Kafka's non-public classes and one for `generate` and `verify` | Not done. A test holds those classes to [one package](fetch-client.md) instead |
+| Call `Reservoir` a threshold, since it stores nothing | Not done. Plans and docs all speak of reservoirs, so it is `PpsReservoir`, and the glossary says how it differs from the textbook's |
+
+Names of topics, record keys, metrics, JSON fields and flags did not change. Loggers are named after
+classes, so those did, and a reader's threads are now `reader-N`.
+
+**How it was checked.** `RecordedResultsTest` and `StoredRecordsTest` were written first, and passed
+unchanged. Three seeded studies (`faults`, `coverage` and `unread`) printed the same before and after.
+`HotCodeTest` shows that the compiler's directives still name real methods. Speed was not measured again.
+
+## Old names
+
+Earlier entries may use these. A *lane* was a reader thread, a *trail* a sampling record, and a
+*charter* the job's manifest. For the other modules, see `git show --stat 524e7220`.
+
+| Package | Renamed |
+|---|---|
+| `core.control` | Balance → `ThreadBalancer`, Decay → `ExponentialDecay`, Plan → `SamplePlan`, Plans → `SamplePlans` |
+| `core.estimate` | Arms → `ErrorMargins`, BlockWorth → `BlockEstimate`, BlockSeries → `BlockVarianceEstimator`, Confidence → `ConfidenceConstants`, Extrapolation → `SkippedSumEstimate`, Peers → `PeerOutlierAllowance`, RowTally → `HorvitzThompsonEstimator`, Tally → `RatioEstimator`, Unopened → `SkippedEvents`, TailRates → `TailRateEstimator` |
+| `core.fetch` | EdgeFinder → `WindowOffsetFinder`, FetchPace → `FetchInterval`, FetchSizes → `FetchSizeEstimator`, IdleProofs → `IdleWindowCloser`, Line → `ConnectionState`, Routes → `ConnectionBalancer`, WindowEnds → `WindowEndLookups` |
+| `core.job` | Computation → `FieldComputation`, Formula → `FieldFormula`, Layout → `CompiledJob`, Scale → `RationalFactor`, Schedule → `DeadlineSchedule` |
+| `core.merge` | Answering → `ResultBuilder`, Boundaries → `PublishedEndOffsets`, Breakdown → `BreakdownEstimator`, Cover → `PartialSelection`, Coverage → `OffsetCoverage`, Decision → `MergeDecision`, Doubts → `PriorWindowEvidence`, Edges → `LeaderWindowOffsets`, Extent → `WindowExtent`, Extrapolator → `SkippedRangeExtrapolator`, Group → `GroupSums`, History → `GroupHistory`, Homes → `KeyPartitioningDetector`, LastPartials → `LastPartialSums`, Ledger → `PublicationLedger`, Packing → `DisjointPartials`, PastRates → `PastStratumRates`, PastShares → `PastBreakdownShares`, Planner → `SamplePlanner`, Roster → `GroupMappingCache`, Roughness → `RatioVarianceHistory`, SkippedBounds → `SkippedRangeBounds`, UnreadBounds → `UnreadInputBounds`, BlockSamples → `SampledBlockLayout` |
+| `core.read` | Arc → `CircularSample`, Arrivals → `PartitionArrivals`, Bundle → `CursorGroup`, Cursor → `PartitionCursor`, Pace → `LoadShedder`, Rehearsal → `SamplingWarmUp`, Scanners → `ScannerPool`, Throughput → `ThroughputEstimator` |
+| `core.recount` | CheckedRead → `CompletenessCheckedRead`, KnownExtents → `PublishedExtents`, Obstacle → `UnrecountableReason`, Report → `RecountReport`, Request → `RecountRequest`, WorkList → `RecountWorkList` |
+| `core.rescue` | Progress → `ReadProgress`, ProgressReporter → `ProgressReportTimer` |
+| `core.sample` | Allocation → `SampleAllocation`, Block → `EventBatch`, Cell → `StratumCell`, CellTable → `CellHashTable`, Counts → `EventCounts`, Gates → `ThresholdCache`, Label → `BreakdownLabel`, Reservoir → `PpsReservoir`, Row → `BreakdownRow`, Scanner → `BatchScanner`, Slice → `BatchSlice`, Span → `OffsetSpan`, Stage → `SamplingStage`, Strata → `StratumTable`, Trail → `SamplingRecord` |
+| `core.wire` | In → `WireReader`, Out → `WireWriter` |
+| `engine` | Charter → `JobManifest`, ClockReadings → `ClockOffsetEstimator`, CloseReport → `WindowCloseReport`, CloseTimes → `WindowCloseTimes`, Context → `NodeContext`, InputWatch → `InputSettingsWatcher`, LogClock → `BrokerClock`, Worker → `WorkerThread` |
+| `engine` | Vitals → `NodeMetrics`, Founding → `JobBootstrap`, OwnTopics → `JobTopicMaintainer`, Retrier → `StartupRetrier`, TopicWatch → `JobTopicWatcher`, ClockPartitions → `ClockPartitionAssigner`, PlanFollower → `SamplePlanFollower` |
+| `engine.group` | Assignor → `PlacementAssignor`, Balancer → `RebalancePlanner`, Membership → `GroupMembership`, Placement → `WorkPlacement`, Speeds → `NodeSpeedEstimator`, StatusFollower → `NodeStatusFollower` |
+| `engine.kafka` | Json → `JsonRecords`, Replies → `KafkaFutures`, Topics → `TopicNames` |
+| `engine.log` | Batch → `FetchedBatch`, BatchFetcher → `BlockingBatchFetcher`, Brokers → `BrokerClient`, Damage → `CorruptBatchSkipper`, FetchBuffers → `FetchBufferPool`, Locator → `WindowStartLocator`, Offsets → `OffsetRequests`, Stamps → `BrokerClockProbe`, Unpacker → `RecordIterator`, Lz4Frame → `Lz4Decompressor`, ZstdFrames → `ZstdDecompressor` |
+| `engine.merge` | EdgeLookups → `WindowOffsetLookups`, InputWidth → `PartitionCountWatcher`, JsonText → `JsonRecordBuilder`, Publisher → `TransactionalPublisher`, ReplicaTask → `MergerReplicaTask` |
+| `engine.read` | CloseWatch → `WindowCloseTimer`, DeadLetters → `DeadLetterSender`, Lane → `ReaderThread`, Lanes → `ReaderThreads` |
+| `engine.recount` | Coordinator → `RecountCoordinator`, InputReader → `RecountInputReader`, Pacer → `RecountCpuThrottle`, Recounts → `RecountThreads`, RequestFollower → `RecountRequestFollower`, RetentionWatch → `RetentionWarning`, RecountLog → `RecountPublisher` |
+| `engine.replay` | Ledgers → `LedgerReader` |
+| `engine.rescue` | RescuePlanning → `RescuePlannerTask` |
+| `engine.warm` | VectorPractice → `VectorWarmUp`, WarmUp → `JitWarmUp` |
