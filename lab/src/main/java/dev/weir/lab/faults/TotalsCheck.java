@@ -3,6 +3,7 @@ package dev.weir.lab.faults;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Query;
 import dev.weir.lab.faults.judge.GatewayResponses;
 import dev.weir.lab.verify.audit.Bound;
@@ -36,6 +37,8 @@ final class TotalsCheck {
   GatewayResponses.Sums of(List<JsonNode> answers) {
     answers.stream()
         .filter(answer -> answer.path("missing_windows").asLong() == 0)
+        .map(TotalsCheck::withoutStaleness)
+        .distinct()
         .collect(
             groupingBy(
                 answer ->
@@ -49,6 +52,14 @@ final class TotalsCheck {
             });
     answers.forEach(this::check);
     return new GatewayResponses.Sums(exact, bounded, missed, query.confidence(), wrong);
+  }
+
+  /**
+   * How stale a total is depends on when it was asked for, and not on what the gateway has read.
+   */
+  private static JsonNode withoutStaleness(JsonNode answer) {
+    ObjectNode copy = answer.deepCopy();
+    return copy.remove(List.of("stale", "stale_ms"));
   }
 
   private void check(JsonNode answer) {

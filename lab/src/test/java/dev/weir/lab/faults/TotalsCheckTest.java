@@ -46,18 +46,38 @@ class TotalsCheckTest {
   }
 
   @Test
+  void answersForOneRangeMayDifferOnlyInHowStaleTheyAre() {
+    JsonNode fresh = answer(0, row("a", 4, 6), row("b", 7, 7));
+
+    assertThat(check(fresh, answer(900, row("a", 4, 6), row("b", 7, 7))).wrong()).isEmpty();
+    assertThat(check(fresh, answer(900, row("a", 4, 7), row("b", 7, 7))).wrong())
+        .singleElement()
+        .asString()
+        .contains("different totals");
+  }
+
+  @Test
   void groupsThatSwapTheirBoundsChangeTheHashOfAResult() {
     assertThat(hash(row("a", 5, 5)) + hash(row("b", 7, 7)))
         .isNotEqualTo(hash(row("a", 7, 7)) + hash(row("b", 5, 5)));
   }
 
   private static GatewayResponses.Sums check(String... rows) {
+    return check(answer(0, rows));
+  }
+
+  private static JsonNode answer(long staleMs, String... rows) {
+    return json(
+        "{'from':0,'to':10000,'stale':%s,'stale_ms':%d,'rows':[%s]}"
+            .formatted(staleMs > 0, staleMs, String.join(",", rows)));
+  }
+
+  private static GatewayResponses.Sums check(JsonNode... answers) {
     WindowTruth truth = new WindowTruth();
     truth.add(JOB, new ParsedEvent(List.of("a"), true), 5);
     truth.add(JOB, new ParsedEvent(List.of("b"), true), 7);
-    JsonNode answer = json("{'from':0,'to':10000,'rows':[" + String.join(",", rows) + "]}");
     return new TotalsCheck(JOB.queries().get(0), List.of("name"), new TreeMap<>(Map.of(0L, truth)))
-        .of(List.of(answer));
+        .of(List.of(answers));
   }
 
   private static String row(String name, int low, Integer high) {
