@@ -138,19 +138,29 @@ final class IdleWindowCloser {
   /** The log goes on beyond what a committed reader can see, so a transaction is open. */
   private void readPast(PartitionCursor cursor, Leader leader) {
     long windowMs = cursor.windowMs();
-    long from = cursor.position();
     if (reader.mayReadPast(cursor, log.nowMs())
         && log.mayTrustUnseen(windowMs)
         && !Long.valueOf(windowMs).equals(readPastWindowMs.put(cursor, windowMs))) {
-      log.fetchSettled(
+      // The transaction may have begun in an earlier window, and the cursor be held up there.
+      log.locateUncommitted(
           leader.broker(),
-          new Want(cursor.partition(), leader.epoch(), from, EventBatch.UNKNOWN_EPOCH),
-          batches -> {
-            if (cursorGroup.awaits(cursor, from, false) && cursor.windowMs() == windowMs) {
-              var later = batches.stream().filter(batch -> batch.baseOffset() >= from).toList();
-              reader.readPast(cursor, later, log.nowMs());
-            }
-          });
+          List.of(new Question(cursor.partition(), leader.epoch(), windowMs)),
+          places ->
+              places.values().forEach(start -> readPast(cursor, leader, windowMs, start.offset())));
     }
+  }
+
+  private void readPast(PartitionCursor cursor, Leader leader, long windowMs, long windowStart) {
+    long position = cursor.position();
+    long from = Math.max(position, windowStart);
+    log.fetchSettled(
+        leader.broker(),
+        new Want(cursor.partition(), leader.epoch(), from, EventBatch.UNKNOWN_EPOCH),
+        batches -> {
+          if (cursorGroup.awaits(cursor, position, false) && cursor.windowMs() == windowMs) {
+            var later = batches.stream().filter(batch -> batch.baseOffset() >= from).toList();
+            reader.readPast(cursor, later, log.nowMs());
+          }
+        });
   }
 }

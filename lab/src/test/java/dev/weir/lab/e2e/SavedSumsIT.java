@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.TopicNames;
@@ -87,7 +88,7 @@ class SavedSumsIT {
     await()
         .during(Duration.ofSeconds(2))
         .until(
-            () -> GatewayIT.ask(gateway.port(), "totals?from=0"),
+            () -> withoutAge(GatewayIT.ask(gateway.port(), "totals?from=0")),
             now -> now.equals(before) || now.get("recounted_windows").asInt() == 31);
   }
 
@@ -119,8 +120,16 @@ class SavedSumsIT {
   }
 
   private JsonNode awaitRecounted(Gateway gateway, int windows) {
-    return GatewayIT.awaitAnswer(
-        gateway.port(), "totals?from=0", all -> all.path("recounted_windows").asInt() == windows);
+    return withoutAge(
+        GatewayIT.awaitAnswer(
+            gateway.port(),
+            "totals?from=0",
+            all -> all.path("recounted_windows").asInt() == windows));
+  }
+
+  /** How stale a total is follows the clock, so no two answers agree on it. */
+  private static JsonNode withoutAge(JsonNode totals) {
+    return ((ObjectNode) totals).without("stale_ms");
   }
 
   private long startMs(int nth) {
