@@ -52,8 +52,11 @@ final class OffsetCoverage {
       int p = each.partition();
       WindowExtent extent = each.extent();
       long from = extent.hasStart() ? extent.from() : first[p];
-      gaps[p] = from > extent.to() ? 0 : Math.max(0, extent.to() - from - covered[p]);
-      unread[p] = learns && each.isSafe() && !each.lossy() ? gaps[p] : 0;
+      // After a loss its spans may be of two different logs, and the distance between them is
+      // nothing.
+      gaps[p] =
+          each.lossy() || from > extent.to() ? 0 : Math.max(0, extent.to() - from - covered[p]);
+      unread[p] = learns && each.isSafe() ? gaps[p] : 0;
       gapsAreAll &= extent.isBounded() && !each.lossy();
     }
     allCovered = Arrays.stream(covered).sum();

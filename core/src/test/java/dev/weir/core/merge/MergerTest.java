@@ -191,6 +191,15 @@ class MergerTest {
   }
 
   @Test
+  void offsetsBetweenAnOldInputsSpansAndANewOnesAreNotCountedAsEvents() {
+    send(0, 0, 1000, 1010, false, false);
+    send(0, 0, 0, 5, false, false);
+    merger.inputWasReplaced(window(0), 2);
+
+    assertThat(result(0).events()).isLessThanOrEqualTo(15);
+  }
+
+  @Test
   void aWindowThatCanBeOnTimeGoesBeforeABacklog() {
     IntStream.of(1, 0, 5).forEach(this::sendWhole);
 
