@@ -21,6 +21,37 @@ classes, so those did, and a reader's threads are now `reader-N`.
 unchanged. Three seeded studies (`faults`, `coverage` and `unread`) printed the same before and after.
 `HotCodeTest` shows that the compiler's directives still name real methods. Speed was not measured again.
 
+## The trial
+
+The aim was that a reader who has not seen the code says rightly what 18 of 20 classes do, and finds
+where to make three changes. **The first was missed: 15 were right, 4 partly right and 1 wrong.** All
+three changes were found.
+
+The 20 were drawn once from the 730 main classes at 7672dd9e, the lab's included, by Python's
+`random.Random(19).sample` over their sorted names. One reader wrote down a guess for each, from its
+name and package, having read the README and the architecture page. That page names one of the 20.
+The reader then opened the classes, and did the marking.
+
+| Mark | Class | The guess, and what it missed |
+|---|---|---|
+| Wrong | `CalciteFlagWorkaround` | Took "flag" for a setting. It is Calcite's word for a keyword argument |
+| Partly | `TopicFeed` | Reads the results topic. It reads any topic |
+| Partly | `PrefixTotalsCache` | Prefix sums for any range. It keeps the early part of a total that is asked for repeatedly |
+| Partly | `RecountWorkList` | Which windows need a recount, and what a node does next. It is only the second |
+| Partly | `ResultFollower` | Follows results into the store. It also follows statuses, and starts three other threads |
+| Right | `Invariants`, `SkippedRangeBounds`, `Axis`, `TopicSpec`, `EngineKind`, `RescueTopic`, `ApiError`, `SkippingStudy`, `ValueDistribution`, `DiscardingProducer`, `PartialSelection`, `RescuePlannerTask`, `UniformShedder`, `ClaimGrants`, `OffsetsByTime` | |
+
+The changes were located by reading, and not made.
+
+| Change | Found in | Files opened | What confused, and what was done about it |
+|---|---|--:|---|
+| Move the cutoff to 75% of the deadline | `DeadlineSchedule.cutoffMs` | 2 | A search for 65 found nothing, and a 13 in `RescueSchedule` silently equals the cutoff. Both now say so |
+| Read MessagePack | `Encoding`, `EncodingSettings`, `RecordReaders` | 6 | Four interfaces have similar names, and a new format would be taken for Protobuf. The package comment of `query` now explains both. The README said that input must be JSON, and was corrected |
+| Add a field to `window` records | `ResultJson.window`, `Result`, `ResultBuilder` | 6 | Nothing said why only shard 0 has some counts, or whether `MergeDecision.METHOD` must rise. Comments now do |
+
+The five classes keep their names, and the trial was not repeated. Four of the five names were new, so
+a longer name is not always a clearer one. `ResultFollower` does too much for any one name.
+
 ## Old names
 
 Earlier entries may use these. A *lane* was a reader thread, a *trail* a sampling record, and a

@@ -52,6 +52,10 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
     return endMs(window) + deadlineMs / 2;
   }
 
+  /**
+   * When mergers stop waiting for readers: at 65% of the deadline. {@link RescueSchedule} depends
+   * on that share.
+   */
   public long cutoffMs(long window) {
     return endMs(window) + deadlineMs * 13 / 20;
   }

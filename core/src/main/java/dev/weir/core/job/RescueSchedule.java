@@ -6,15 +6,15 @@ package dev.weir.core.job;
  * s deadline:
  *
  * <pre>
- *   -0.4 s  nodes start to report their progress in every round
- *    0 s    from now on, the partitions of a silent node, or of no node, are rescued
- *    0.5 s  a rescuer starts even if it has yet to finish its own partitions
- *    0.9 s  rescuers mean to be done
- *    1.3 s  cutoff
+ *  -0.4 s nodes start to report their progress in every round 0 s from now on, the partitions of a silent node, or of no node, are rescued 0.5 s a rescuer starts even if it has yet to finish its own partitions 0.9 s rescuers mean to be done 1.3 s cutoff
  * </pre>
  *
  * <p>A longer deadline leaves the consumer group time to move a dead node's partitions, so there a
  * rescue takes no longer, and is only the last resort.
+ *
+ * <p>With a deadline of 2 s or less, 13 rounds equal the time to {@link DeadlineSchedule#cutoffMs},
+ * so a rescue can start exactly at the close. If the cutoff moves, the counts of rounds must move
+ * too.
  */
 public record RescueSchedule(DeadlineSchedule schedule) {
 

@@ -34,7 +34,8 @@ public record MergeDecision(
 
   /**
    * The version of the way from partials to a result. Raise it with any change that could move a
-   * digit, so that replay declines older windows instead of giving other rows for them.
+   * digit, so that replay declines older windows instead of giving other rows for them. That
+   * includes adding a field to the published records.
    */
   public static final int METHOD = 16;
 

@@ -152,6 +152,7 @@ public final class ResultJson {
 
   private JsonRecordBuilder window(SignedAnswer signed, int shards) {
     Result.Answer answer = signed.answer();
+    // Only shard 0 gives the counts of the whole window, so that adding up shards counts them once.
     boolean first = result.shard() == 0;
     start("window");
     field("shards").number(shards);

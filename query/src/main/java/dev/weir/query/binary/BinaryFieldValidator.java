@@ -14,7 +14,10 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 
-/** Checks the members of a binary event against a job's fields. One thread owns an instance. */
+/**
+ * Decodes a binary event with a {@link RecordReader}, and checks its members against a job's
+ * fields. One thread owns an instance.
+ */
 public final class BinaryFieldValidator implements ValueReader {
 
   private final List<Field> fields;

@@ -10,9 +10,10 @@ import org.apache.calcite.sql.type.BasicSqlType;
 import org.apache.calcite.sql.type.SqlTypeName;
 
 /**
- * Works round a fault in Calcite 1.42, which cannot compile {@code CASE WHEN HOUR(a) > 5 THEN
- * HOUR(b) END}. In the branch it reuses its variable for the flag HOUR, but has forgotten the
- * value. Flags of different types are never shared, so this gives each a type of its own.
+ * Works round a fault in Calcite 1.42's code for keyword arguments such as HOUR, which it calls
+ * flags. It has nothing to do with configuration. Calcite cannot compile {@code CASE WHEN HOUR(a) >
+ * 5 THEN HOUR(b) END}. In the branch it reuses its variable for the flag HOUR, but has forgotten
+ * the value. Flags of different types are never shared, so this gives each a type of its own.
  */
 final class CalciteFlagWorkaround extends RexShuttle {
 
