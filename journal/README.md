@@ -20,6 +20,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The clock ends reading](clock-ends-reading.md)
 - [Merging one partial for each reader](one-partial-per-reader.md)
 - [Handing a partition over without an overlap](handover.md)
+- [Disturbing one node near a close](disturbances.md)
 - [When is a window closed?](window-clock.md)
 - [The peek: probe for names instead of walking the event](peek.md)
 - [The scan's data: a gate beside each key](scan-layout.md)
@@ -29,6 +30,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Closing a window with many groups](closing.md)
 - [A figure to size by](capacity-figure.md)
 - [Scaling out on separate machines](scale.md)
+- [The runs on 904 machines](904-machines.md)
+- [Kestrel's whole burst](full-size.md)
 
 ## Failures
 

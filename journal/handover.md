@@ -24,3 +24,12 @@ back after being thought dead drops its old cursors without committing them.
 
 In rolling restarts of all six nodes at peak (`weir faults slowness --experiments rolling`), no window
 was late or missed input, with either kind of keys.
+
+An independent audit then found three ways in which overlaps still happened. A new owner took the mark
+of an earlier handover for its own, so marks now carry the group's generation. A cut-off node's last
+partial arrived after some of its partitions had been read again. And a partition went to a third node
+as an orphan while its first owner was still reading it. The last two cannot be prevented, and under
+`--exact` they left 4 windows of 101 with missing input, among 27 overlapping faults. One partial for
+each partition would cure that, but would bring the old cost of the close back. Instead, a reader that
+never sheds reads the oldest window once more if it stays unpublished for 6 s. The price is a needless
+second reading by the readers that are ahead, when another is far behind.

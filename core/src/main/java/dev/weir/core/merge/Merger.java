@@ -383,6 +383,9 @@ public final class Merger {
 
   /** Takes a committed ledger, its own or another's, and learns from the windows in it. */
   public void settle(PublicationLedger committed, long nowMs) {
+    if (settings.waitsForAll() && committed.settledBeforeMs() > ledger.settledBeforeMs()) {
+      resumedMs = nowMs; // Readers fill gaps one window at a time, oldest first.
+    }
     ledger = committed;
     ledgerMovedMs = nowMs;
     for (long windowMs : List.copyOf(pending.keySet())) {

@@ -78,6 +78,9 @@ public final class Reader {
   /** Each span read behind an open transaction costs a partial. The rest is left missing. */
   private static final int MOST_SPANS_PAST = 50;
 
+  /** Well within the time for which mergers wait for a window with a gap. */
+  private static final long REREAD_AFTER_MS = 6000;
+
   private final Setup setup;
   private final DeadlineSchedule schedule;
   private final RescueSchedule rescueTimes;
@@ -91,6 +94,9 @@ public final class Reader {
   private long lateWindowMs;
   private long lateDueMs;
   private long rescueBeganMs;
+
+  /** When to read the oldest unpublished window again; 0 if the wait has not begun. */
+  private long rereadAtMs;
 
   public Reader(Setup setup) {
     this.setup = setup;
@@ -131,6 +137,7 @@ public final class Reader {
     // What it is giving up may overlap another reader's partials, and must not share one with this.
     live.runAwaitingDrain();
     release(List.of(partition));
+    rereadAtMs = 0;
     live.add(cursor(partition, checkpoint));
     if (checkpoint.owedFromMs() < checkpoint.windowMs()) {
       PartitionCursor behind = cursor(partition, checkpoint.owed());
@@ -152,6 +159,7 @@ public final class Reader {
     late.sendAll();
     Map<Integer, Checkpoint> next = checkpoints();
     next.keySet().retainAll(partitions);
+    rereadAtMs = 0;
     live.remove(cursor -> partitions.contains(cursor.partition()));
     late.remove(cursor -> partitions.contains(cursor.partition()));
     return next;
@@ -184,6 +192,7 @@ public final class Reader {
    */
   public void follow(SampleAllocation allocation, long newSettledBeforeMs) {
     scanners.allocation = allocation;
+    rereadAtMs = newSettledBeforeMs == settledBeforeMs ? rereadAtMs : 0;
     settledBeforeMs = newSettledBeforeMs;
   }
 
@@ -216,7 +225,8 @@ public final class Reader {
   }
 
   private boolean isOver(long windowMs, long nowMs) {
-    return windowMs < settledBeforeMs || nowMs >= schedule.cutoffMs(windowMs);
+    return windowMs < settledBeforeMs
+        || (!setup.keepsOrder() && nowMs >= schedule.cutoffMs(windowMs));
   }
 
   /**
@@ -325,8 +335,31 @@ public final class Reader {
     double affordable = 1e3 * scanners.throughput.eventsPerMs(false) / (1 + live.eventsPerSecond());
     scanners.keptShare = live.isSkipping(nowMs) ? Math.min(1, affordable) : 1;
     keepUp(nowMs);
+    if (setup.keepsOrder()) {
+      rereadIfStuck(nowMs);
+    }
     rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowLengthMs(), nowMs));
     cursorGroups().forEach(cursorGroup -> cursorGroup.tick(nowMs));
+  }
+
+  /**
+   * Reads the oldest unpublished window once more if it stays unpublished. A takeover can leave
+   * overlapping partials of which no choice covers it, and a reader that never sheds must not let
+   * that gap stand. Every reader does the same, so together their new partials cover the window.
+   */
+  private void rereadIfStuck(long nowMs) {
+    if (settledBeforeMs == 0
+        || live.cursors().stream().anyMatch(cursor -> cursor.windowMs() <= settledBeforeMs)) {
+      rereadAtMs = 0;
+    } else if (rereadAtMs == 0) {
+      rereadAtMs = nowMs + REREAD_AFTER_MS;
+    } else if (nowMs >= rereadAtMs) {
+      rereadAtMs = Long.MAX_VALUE;
+      Map<Integer, Checkpoint> all = new TreeMap<>();
+      partitions().forEach(partition -> all.put(partition, Checkpoint.startOf(settledBeforeMs)));
+      rescue.remove(cursor -> true);
+      rescue(all, all.keySet(), nowMs);
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
+import dev.weir.core.control.SamplePlans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PriorWindowEvidence;
@@ -122,13 +123,38 @@ class RescueTest {
     assertThat(owner.mayReadPast(own, CLOSE_MS + 1000)).isFalse();
   }
 
+  @Test
+  void aReaderThatNeverShedsReadsAWindowOnceMoreIfItStaysUnpublished() {
+    Reader exact = reader(true);
+    exact.assign(0, new Checkpoint(window(1), 30, true, window(1)));
+    exact.follow(new SamplePlans(Toy.LAYOUT, 1), window(0));
+    CursorGroup again = exact.cursorGroups().get(RESCUE);
+    exact.tick(CLOSE_MS, 0);
+    exact.tick(CLOSE_MS + 5000, 0);
+    assertThat(again.cursors()).isEmpty();
+
+    exact.tick(CLOSE_MS + 7000, 0);
+    again.cursors().get(0).located(0, 0, CLOSE_MS);
+    Delivery.to(
+        exact, again.cursors().get(0), List.of(FIRST, SECOND, THIRD, NEXT_WINDOW), CLOSE_MS);
+    assertWhole();
+
+    exact.tick(CLOSE_MS + 60_000, 0);
+    assertThat(again.cursors()).allMatch(PartitionCursor::isDone);
+  }
+
   private Reader reader() {
+    return reader(false);
+  }
+
+  private Reader reader(boolean keepsOrder) {
     Reader.Outbox outbox =
         (output, reached) -> {
           partials.add(output.partials().get(0));
           checkpoints.addAll(reached.values());
         };
-    return new Reader(new Reader.Setup(Toy.scanning(Toy.LAYOUT), false, outbox, () -> ++spanIds));
+    return new Reader(
+        new Reader.Setup(Toy.scanning(Toy.LAYOUT), keepsOrder, outbox, () -> ++spanIds));
   }
 
   private List<PartitionCursor> ready(int cursorGroup, long nowMs) {
