@@ -230,7 +230,8 @@ final class Cluster implements AutoCloseable {
               return hosts.stream().allMatch(host -> isBack(host, sinceMs));
             });
     if (!back) {
-      problems.add("%s had no work %d s after %tT".formatted(hosts, PATIENCE.toSeconds(), sinceMs));
+      List<Host> idle = hosts.stream().filter(host -> !isBack(host, sinceMs)).toList();
+      problems.add("%s had no work %d s after %tT".formatted(idle, PATIENCE.toSeconds(), sinceMs));
     }
     return back;
   }
