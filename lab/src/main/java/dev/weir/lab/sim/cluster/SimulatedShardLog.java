@@ -3,6 +3,7 @@ package dev.weir.lab.sim.cluster;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -11,11 +12,13 @@ import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.network.Flow;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -43,13 +46,20 @@ final class SimulatedShardLog implements ShardLog {
   private record Transaction(
       Result result, MergeDecision decision, PublicationLedger ledger, long beganMs) {}
 
+  /** What a window's partials cost to add, and which of them were added as they arrived. */
+  private static final class Merging {
+    final Set<Long> added = new HashSet<>();
+    long addedNs;
+    long allNs;
+  }
+
   private final Cluster cluster;
   private final Node node;
   private final int number;
   private final Shard shard;
   private final Flow fetches;
   private final Queue<Fetch> fetching = new ArrayDeque<>();
-  private final Map<Long, Long> mergeNsOfWindow = new HashMap<>();
+  private final Map<Long, Merging> mergingOfWindow = new HashMap<>();
   private long ledgerPosition;
   private long partialsPosition = Long.MAX_VALUE;
   private long fetchPosition = Long.MAX_VALUE;
@@ -57,6 +67,7 @@ final class SimulatedShardLog implements ShardLog {
   private boolean brokerWasReplaced;
   private long unreachableMs;
   private long busyUntilMs;
+  private double unchargedMs;
   private int epoch = NO_CLAIM;
   private Result rendered;
   private Transaction open;
@@ -123,11 +134,28 @@ final class SimulatedShardLog implements ShardLog {
       shard.heartbeatAt(partialsPosition).ifPresent(listener::heartbeat);
       Optional<Partial> partial = shard.partialAt(partialsPosition);
       if (partial.isPresent()) {
-        long mergeNs = cluster.blueprint().prices().partialsNs(partial.get().strata(), bytes);
-        mergeNsOfWindow.merge(partial.get().windowMs(), mergeNs, Long::sum);
+        charge(partial.get(), bytes);
         listener.partial(partial, partialsPosition);
       }
     }
+  }
+
+  /** A merger adds a partial as it arrives, unless its window is already late. */
+  private void charge(Partial partial, long bytes) {
+    long mergeNs = cluster.blueprint().prices().partialsNs(partial.strata(), bytes);
+    Merging merging = mergingOfWindow.computeIfAbsent(partial.windowMs(), w -> new Merging());
+    merging.allNs += mergeNs;
+    if (!new DeadlineSchedule(cluster.layout().job()).isLate(partial.windowMs(), nowMs())) {
+      merging.added.add(partial.header().id());
+      merging.addedNs += mergeNs;
+      work(mergeNs);
+    }
+  }
+
+  private void work(long cpuNs) {
+    unchargedMs += cpuNs / node.coresForAReplica() / 1e6;
+    busyUntilMs = nowMs() + (long) unchargedMs;
+    unchargedMs %= 1;
   }
 
   private boolean hasArrived(Fetch fetch) {
@@ -181,9 +209,10 @@ final class SimulatedShardLog implements ShardLog {
     if (!result.equals(rendered)) {
       rendered = result;
       CpuCosts prices = cluster.blueprint().prices();
-      long cpuNs =
-          mergeNsOfWindow.getOrDefault(result.windowMs(), 0L) + rows(result) * prices.rowNs();
-      busyUntilMs = nowMs() + (long) (cpuNs / node.coresForAReplica() / 1e6);
+      Merging merging = mergingOfWindow.getOrDefault(result.windowMs(), new Merging());
+      // It starts again if it has added a partial that is not used after all.
+      boolean carriesOn = Set.copyOf(decision.partials()).containsAll(merging.added);
+      work(merging.allNs - (carriesOn ? merging.addedNs : 0) + rows(result) * prices.rowNs());
     }
   }
 
