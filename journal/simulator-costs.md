@@ -94,5 +94,6 @@ misses, and holds a fleet at 42%, which needs 97% now, to the old aims.
 promise. **Four seeds fail the demand that the last window be on time**: 114, 258, 497 and 887. It took
 2.0 to 2.9 s, and was marked late. All four have a breakdown query, on nodes of a few thousandths of a
 core. The simulator charges a merger for all of a window's partials at the close, though the engine
-now adds them as they arrive. With that charge made on arrival, all four pass. That was only tried on
-these seeds, and the model is unchanged.
+now adds them as they arrive. The model was wrong there, so it now makes that charge on arrival,
+unless the window is late, and again at the close if a partial that was added is not used after all. No
+limit or seed changed. With that, all 1,000 seeds pass: 11,997 faults over 18,058 windows.
