@@ -96,7 +96,12 @@ public final class PartialSelection {
       }
     }
     bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(packing::add));
-    return packing;
+    // When all readers have read a window again, no single move leads to their new partials.
+    DisjointPartials newestFirst = new DisjointPartials(lossy);
+    for (int place = usable.size() - 1; place >= 0; place--) {
+      newestFirst.add(usable.get(place));
+    }
+    return newestFirst.offsets() > packing.offsets() ? newestFirst : packing;
   }
 
   /** Starts with the largest source first, and moves one to either end for as long as that pays. */

@@ -55,6 +55,20 @@ class PartialSelectionTest {
   }
 
   @Test
+  void partialsOfAWindowThatWasReadAgainAreFoundTogether() {
+    List<Partial> candidates =
+        List.of(
+            partial(1, span(0, 0, END), span(1, 0, END)),
+            partial(2, span(2, 0, END), span(3, 0, END)),
+            partial(3, span(4, 0, END), span(5, 0, END - 1)),
+            partial(4, span(1, 0, END), span(2, 0, END)),
+            partial(5, span(3, 0, END), span(4, 0, END)),
+            partial(6, span(5, 0, END), span(0, 0, END)));
+
+    assertThat(PartialSelection.of(candidates).isFinished(6)).isTrue();
+  }
+
+  @Test
   void rescuersReplaceALatePartialOnlyOnceTheyCoverMoreBetweenThem() {
     Partial first = partial(1, span(0, 0, 2), span(1, 0, 2));
     Partial late = partial(1, span(0, 2, 7), span(1, 2, 7));
