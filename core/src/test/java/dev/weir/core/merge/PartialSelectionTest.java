@@ -58,14 +58,17 @@ class PartialSelectionTest {
   void partialsOfAWindowThatWasReadAgainAreFoundTogether() {
     List<Partial> candidates =
         List.of(
-            partial(1, span(0, 0, END), span(1, 0, END)),
-            partial(2, span(2, 0, END), span(3, 0, END)),
-            partial(3, span(4, 0, END), span(5, 0, END - 1)),
-            partial(4, span(1, 0, END), span(2, 0, END)),
-            partial(5, span(3, 0, END), span(4, 0, END)),
-            partial(6, span(5, 0, END), span(0, 0, END)));
+            partial(1, span(0, 0, END), span(1, 0, END), span(2, 0, END)),
+            partial(2, span(3, 0, END), span(4, 0, END), span(5, 0, END)),
+            partial(3, span(6, 0, END), span(7, 0, END), span(8, 0, END - 1)),
+            partial(4, span(2, 0, END), span(3, 0, END)),
+            partial(5, span(5, 0, END), span(6, 0, END)),
+            partial(6, span(8, 0, END), span(0, 0, END)),
+            partial(7, span(1, 0, END)),
+            partial(8, span(4, 0, END)),
+            partial(9, span(7, 0, END)));
 
-    assertThat(PartialSelection.of(candidates).isFinished(6)).isTrue();
+    assertThat(PartialSelection.of(candidates).isFinished(9)).isTrue();
   }
 
   @Test
