@@ -4,8 +4,8 @@ Someone who had written none of Weir listed what the README and `docs/` promise,
 changes for ways to get a wrong answer, a repeat, a gap or a crash, and then tried to get one: with
 [`./weir faults`](fault-harness.md), and from outside with a producer and a checker of their own.
 
-[The fifth audit](#the-fifth-audit-skipping-rescue-and-recounts-under-quotas) is the latest, and is at
-the end. The sections before it describe the fourth, which followed [the tap that decodes](tap-decoding.md) and
+[The sixth audit](#the-sixth-audit-the-rebuilt-reader-and-close) is the latest, and is at the end,
+after the fifth. The sections before those describe the fourth, which followed [the tap that decodes](tap-decoding.md) and
 [closing on the leader's word](tapped-close.md). The audited commit is `7691fde`, and then `2556d6a`,
 which adds only the fix for finding 18. The README's four promises held in every run, and nothing was
 found wrong with the tap. Three runs missed another goal; one of those misses is open (finding 19).
@@ -203,3 +203,106 @@ side on one input, on crowded cores, and showed no clear difference. They are to
 
 Not checked: anything after `c03a973`, operators' actions, network faults, taps and `./weir faults`
 itself. The faults overlap too much to test the goals for a single fault.
+
+## The sixth audit: the rebuilt reader and close
+
+This audit followed [one partial for each reader](one-partial-per-reader.md),
+[skipping by the clock](clock-ends-reading.md), [the allowance for unread input](unread-input.md),
+[handovers](handover.md) and [the new test of whole input](whole-input.md). **It found no wrong
+measure, repeat, gap, recount, total or bill.** It found one wrong count of events, and several ways in
+which a window came much later or wider than the docs said. The first round ran while those were
+being mended, and the second afterwards.
+
+The truth was the acknowledgements of two stock producers, one of them transactional. The producers
+and the checker share no code with Weir, and are not in the repository. The checker failed as it
+should on a changed recount, a changed replay, a repeated result and a short bill.
+
+Three brokers, three or four nodes and the producers shared three or four cores, so the figures say
+nothing of speed. The input began with 12 partitions and had 400 skewed groups, with runs, brief
+campaigns and invalid events. Every 4 to 8 s a node was killed, stopped, paused, paused repeatedly,
+cut off, or frozen for up to 16 s and let back, often two at once. Nodes came back with empty disks.
+Meanwhile brokers were killed, wiped, paused and muted, leaders were moved, partitions were added,
+and transactions were held open for 4 s. A quarter of the transactions aborted. Overload came from
+slow links, or from CPU quotas of 0.25 to 0.4 with large events.
+
+### Runs
+
+*Uncounted* is `events_missing: null` in some shard. Windows of a backlog are always late.
+
+| Engine | Run | Faults | Windows | Skipping | Late | Missing input | Uncounted |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `e27f83f` | Slow links, hashed keys, a breakdown | 18 | 20 | 15 | 17 | 16 | 0 |
+| `e27f83f` | `--exact`, nodes join during a backlog | 15 | 99 | 0 | 67 | **1** | 0 |
+| `e27f83f` | Windows of 1 s, half without keys | 24 | 177 | 11 | 62 | 34 | 7 |
+| `3382b7c` | Quotas, spread keys | 21 | 44 | 33 | 26 | 26 | 5 |
+| `3382b7c` | Slow links, nodes join during a backlog | 15 | 40 | 35 | 38 | 22 | 9 |
+| `06af803` | One transaction open for 18 s | 0 | 16 | 0 | 0 | 4 | 0 |
+| `06af803` | `--exact`, nodes join during a backlog | 15 | 99 | 0 | 73 | 0 | 0 |
+| `06af803` | Windows of 1 s | 23 | 176 | 9 | 44 | 24 | 1 |
+| `91e3cdc` | Quotas, a backlog, a breakdown | 12 | 35 | 18 | 14 | 5 | 0 |
+| `91e3cdc` | Quotas, hashed keys | 19 | 21 | 17 | 9 | 5 | 0 |
+| `91e3cdc` | `--exact`, a fault every 4 s | 27 | 101 | 0 | 38 | **4** | 0 |
+| `91e3cdc` | Windows of 1 s | 24 | 177 | 1 | 12 | 21 | 3 |
+| **Second round** | | | | | | | |
+| `14293f0` | One transaction open for 18 s | 0 | 16 | 0 | 1 | 4 | 0 |
+| `14293f0` | Quotas, spread keys | 19 | 40 | 32 | 17 | 16 | 0 |
+| `14293f0` | Quotas, hashed keys | 18 | 21 | 18 | 10 | 4 | 1 |
+| `14293f0` | Quotas, a backlog, a breakdown | 13 | 38 | 22 | 19 | 11 | 0 |
+| `14293f0` | Windows of 1 s | 20 | 176 | 1 | 17 | 13 | 1 |
+| `14293f0` | `--exact`, nodes join during a backlog | 15 | 99 | 0 | 51 | 0 | 0 |
+| `14293f0` | `--exact`, a fault every 4 s, two seeds | 53 | 203 | 0 | 60 | **2** | 0 |
+| `ccd0884` | The same two seeds | 56 | 212 | 0 | 71 | 0 | 0 |
+| `ccd0884` | Quotas, spread keys | 21 | 40 | 34 | 20 | 23 | 1 |
+
+### Promises
+
+| Promise | First round: 213 faults, 1,005 windows | Second round: 215 faults, 845 windows |
+|---|---|---|
+| An exact value is never wrong | 755,901 were right | 689,072 were right |
+| Extrapolated bounds hold at 95% | 99.95% of 76,276 | 99.9% of 65,126 |
+| So do bounds over unread input | 99.8% of 104,413 | 99.7% of 56,986 |
+| Bounds in the worst single window | 92.6% | 94.3% |
+| `unlisted` covers the groups with no row | Always | Always |
+| Each window has one final result, whole for each shard, and never revised | Held | Held |
+| A result that is written after its deadline is marked | Held; 1 was delayed unmarked after it was written | Held; 2 were |
+| Missing input is flagged, and leaves no tight bound without room for the worst case | Held | Held |
+| Wide bounds are flagged, and `events` agrees with the acknowledgements | Held | Held |
+| Replay gives the same bytes | 1,982 of 1,982 | 1,314 of 1,314 |
+| Every estimated window is recounted, exactly and once | 249 windows | 140 windows |
+| Totals hold, say when they are stale, and end up exact | 247,611 exact values right; 3 of 187,317 bounds missed | 295,497 right; none of 164,392 missed |
+| Two adjoining bills have every acknowledged event | 24 bills | 22 bills |
+| Under `--exact`, windows wait and are not short | **5 of 299 were short** | **2 of 302**, and then 0 of 212 |
+| What lies behind an open transaction is read | **Only in its first window** | A quarter to a third of each later window, as before the rebuild |
+
+`./weir faults --profile operators --duration 0 --seed 801` failed on `06af803`, by findings 27 and 28.
+On `14293f0` every promise held, but it failed by finding 30. On `ccd0884` it passed. The `recounts` profile passed on
+`d7e22bf`, with 46 faults and two shards.
+
+### Findings
+
+| | What | Outcome |
+|---|---|---|
+| 23 | A window with a gap that missed its cutoff waited until no late partial of *any* window had come for 15 s. With faults going on, that took up to 158 s | Fixed in `f76e3d6`. Outside a backlog and `--exact`, the longest wait since was 44 s |
+| 24 | Under `--exact`, readers that overlapped in one partition left a gap in others | Mended in three steps: `f76e3d6`, `14293f0` and `ccd0884`. [Further faults can still leave one](handover.md), and one exact window took 95 s |
+| 25 | Late windows that were given up came out uncounted and open, with every broker healthy, because mergers asked only about adjacent windows | Fixed |
+| 26 | Windows that lay wholly behind an open transaction had no rows | Fixed in `a1850c8` |
+| 27 | After the input was created again, `events` counted the distance between two logs' offsets: 1,167,784 for at most 151,680 | Fixed in `bf9d138` |
+| 28 | The harness took two totals that differed only in `stale_ms` for a disagreement | Fixed |
+| 29 | With every node's link at 7 Mbit/s and seconds of queueing, no window was on time for two minutes | **Open**, and listed among [the limits](../docs/faults.md#limits) |
+| 30 | After the input lost its tail, a broker refused one batch of the harness's idempotent producer 1,219 times, until it expired. The run then cannot be sure of its truth, and fails | **Open**. It is the harness's, and does not happen in every run |
+
+### Changed tests
+
+The tests that the rebuild replaced were read against `5bb165e`. No limit of an integration test was
+loosened, and most replacements are as strict as the design allows. These were reported:
+
+- The controller's tight fleet had been eased from 46% to 42% without a word. The study now runs both, and
+  [prints the first as a known miss](simulator-costs.md).
+- The simulator's check that missing input leaves no tight bound asked only that `high` exceed `low`,
+  and `verify` had no such check.
+- Settling was read from a mean over a second, against the same limit as before.
+- No unit test handed over some of a reader's partitions, or cut an arc short.
+- `BlockWorthTest`, `TallyTest` and one case of `LearnedBoundsTest` allowed more than the formats need.
+
+Not checked: timeliness on whole cores, clocks, power cuts, streams and `latest` from outside, other
+formats of input, and nodes of different versions together.
