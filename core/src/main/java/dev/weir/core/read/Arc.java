@@ -29,7 +29,7 @@ public final class Arc {
     this.rangeTo = rangeTo;
     long start = Math.min(rangeTo - 1, rangeFrom + (long) (rank * (double) (rangeTo - rangeFrom)));
     long beforeWrap = Math.min(length, rangeTo - start);
-    boolean startsAtStart = 2 * beforeWrap >= length;
+    boolean startsAtStart = true;
     next = startsAtStart ? start : rangeFrom;
     otherFrom = startsAtStart ? rangeFrom : start;
     otherLength = startsAtStart ? length - beforeWrap : beforeWrap;

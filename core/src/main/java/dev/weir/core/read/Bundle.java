@@ -174,6 +174,16 @@ public final class Bundle {
    * @param fit the share of its quota that its connection can carry in a round
    */
   public Optional<Fetch> next(Cursor cursor, Block ahead, double fit, long nowMs) {
+    if (ahead == null
+        && cursor.arc() != null
+        && cursor.arc().read() > 0
+        && pace.isOutOfTime(cursor, nowMs)) {
+      cursor.endArc();
+      sendDue(nowMs);
+    }
+    if (cursor.isDone()) {
+      return Optional.empty();
+    }
     if (cursor.arc() == null) {
       Pace.Turn turn = maySkip ? pace.plan(cursor, fit, nowMs) : null;
       if (turn == null || !turn.skips()) {
@@ -191,7 +201,11 @@ public final class Bundle {
     }
     pace.beginTurn(cursor, nowMs);
     return Optional.of(
-        new Fetch(arc.next(), arc.pieceEnd() - arc.next(), Block.UNKNOWN_EPOCH, true));
+        new Fetch(
+            arc.next(),
+            Math.min(1 + (long) (fit * pace.quota(cursor) / 2), arc.pieceEnd() - arc.next()),
+            Block.UNKNOWN_EPOCH,
+            true));
   }
 
   private Fetch stream(Cursor cursor, Block ahead, long offsets, long nowMs) {

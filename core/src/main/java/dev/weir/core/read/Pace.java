@@ -41,6 +41,7 @@ final class Pace {
     private double expected;
 
     private long turnMs;
+    private long rangeEndsMs;
     private long skippedMs = Long.MIN_VALUE / 2;
     private long lastIntervalMs;
     private boolean wasBehind;
@@ -51,13 +52,14 @@ final class Pace {
     }
   }
 
-  /** Above this keep probability, fetching a range in pieces costs what skipping it saves. */
-  private static final double WORTH_SKIPPING = 0.9;
+  private static final double TURNS_IN_A_RANGE = 1.5;
 
   /** However idle a partition has been, it gets this much of an equal share. */
   private static final double LEAST_SHARE = 0.1;
 
-  /** With hashed keys, the heaviest partitions still get this share of the mean keep probability. */
+  /**
+   * With hashed keys, the heaviest partitions still get this share of the mean keep probability.
+   */
   private static final double FLOOR_OF_MEAN_KEEP = 1 / 3.0;
 
   /** The weight that a cursor's earlier turns keep at each new one. */
@@ -198,46 +200,26 @@ final class Pace {
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
-    double keep = keep(cursor, quota, nowMs);
-    // A small shortfall may yet be made good, so it must show as a longer lag than a large one.
-    double doubt =
-        fixedDueMs != null || isSkipping(cursor, nowMs)
-            ? 0
-            : 1 - 2 * lagMs(cursor, nowMs) / (double) schedule.deadlineMs();
-    boolean skips = keep < WORTH_SKIPPING * (1 - Math.max(0, doubt) / 4);
     long passable = cursor.passable();
-    if (!skips || passable == 0) {
-      // One block is enough to learn where the log ends, and to let the cursor skip.
+    double turnsLeft = Math.max(1, leftMs(cursor, nowMs) / (TURNS_IN_A_RANGE * roundMs));
+    double range = cursor.leftOfWindow() / turnsLeft;
+    if (passable == 0 || range <= quota) {
       boolean isStale = nowMs - cursor.arrivals.heardMs() > 3 * schedule.roundMs();
-      long length = isStale || skips ? 1 : 1 + (long) quota;
+      long length = isStale || range > quota ? 1 : 1 + (long) quota;
       return new Turn(length, length);
     }
-    double range = quota / keep;
+    // The whole range is put in a seeded order. The clock decides how much of it is read.
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
-    double length = Math.max(keep * (double) chosen, cursor.arrivals.blockOffsets());
-    return new Turn(chosen, Math.min(chosen, 1 + (long) length));
+    cursor.pace.rangeEndsMs =
+        nowMs + (long) (TURNS_IN_A_RANGE * roundMs * Math.min(1, chosen / range));
+    return new Turn(chosen, Math.max(1, chosen - 1));
   }
 
   /**
-   * The share of its window's rest that a cursor can read in time. That counts on getting faster as
-   * reservoirs fill. But one that is skipping anyway also keeps its backlog short.
+   * Whether a cursor's range has had its time. The rank that it reached is its keep probability.
    */
-  private double keep(Cursor cursor, double quota, long nowMs) {
-    History history = cursor.pace;
-    double prior = quota(cursor) * (1 - MEMORY);
-    double share = history.share * (history.read + prior) / (history.expected + prior);
-    double speed = share * throughput.eventsPerMs(decodesAll);
-    double leftMs = leftMs(cursor, nowMs);
-    double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
-    double inTime = speed * soonMs + share * lastingSpeed(cursor) * (leftMs - soonMs);
-    double keep = Math.max(quota / 2, inTime) / (1 + cursor.leftOfWindow());
-    if (fixedDueMs != null || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
-      return keep;
-    }
-    // After a pause it catches up over a while, at no less than half of what it can sustain.
-    double backlog =
-        Math.min((double) cursor.backlog(), 2 * soonMs * cursor.eventsPerSecond() / 1e3);
-    return Math.min(keep, 0.8 * speed * soonMs / (1 + backlog));
+  boolean isOutOfTime(Cursor cursor, long nowMs) {
+    return nowMs >= cursor.pace.rangeEndsMs;
   }
 
   private double lastingSpeed(Cursor cursor) {
