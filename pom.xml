@@ -15,6 +15,7 @@
     <module>gateway</module>
     <module>broker</module>
     <module>cli</module>
+    <module>tools</module>
     <module>lab</module>
   </modules>
 
@@ -52,6 +53,11 @@
       <dependency>
         <groupId>dev.weir</groupId>
         <artifactId>weir-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weir</groupId>
+        <artifactId>weir-tools</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

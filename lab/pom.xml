@@ -8,12 +8,12 @@
   </parent>
 
   <artifactId>weir-lab</artifactId>
-  <description>Generator, verifier, simulator, fault tests and benchmarks.</description>
+  <description>Simulator, fault tests and benchmarks.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.weir</groupId>
-      <artifactId>weir-cli</artifactId>
+      <artifactId>weir-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -8,7 +8,10 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The {@code weir} command. The launcher sends the lab's commands to a main class of their own. */
+/**
+ * The {@code weir} command. The launcher sends the tools' and the lab's commands to main classes of
+ * their own.
+ */
 @Command(
     name = "weir",
     description = "Windowed aggregates on time, with honest bounds, at any load.",
@@ -35,12 +38,13 @@ public final class Weir {
       """
         generate    Write the replayable reference load to Kafka.
         verify      Check the results against exact answers from the log.
+        prepare     Archive a node's classes for this Java, so that nodes start sooner.
+        kafka-tool  Run one of Kafka's own tools, such as TopicCommand.
+      In a clone only:
         firehose    Send a large load for little CPU, and judge the results as they come.
         simulate    Run the engine's logic under seeded faults, without Kafka.
         faults      Run a real cluster under seeded faults, and check every promise.
         bench       Measure accuracy and cost.
-        prepare     Archive a node's classes for this Java, so that nodes start sooner.
-        kafka-tool  Run one of Kafka's own tools, such as TopicCommand.
       """;
 
   Weir() {}

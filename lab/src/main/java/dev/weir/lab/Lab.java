@@ -5,25 +5,21 @@ import dev.weir.cli.Weir;
 import dev.weir.lab.bench.BenchCommand;
 import dev.weir.lab.faults.FaultsCommand;
 import dev.weir.lab.firehose.FirehoseCommand;
-import dev.weir.lab.generate.GenerateCommand;
 import dev.weir.lab.sim.SimulateCommand;
-import dev.weir.lab.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
-/** The commands that load, check and measure Weir from the outside. */
+/** The commands that test and measure Weir itself. A release does not have them. */
 @Command(
     name = "weir",
-    description = "Load, check and measure Weir from the outside.",
+    description = "Test and measure Weir itself.",
     versionProvider = Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpAutoWidth = true,
     subcommands = {
-      GenerateCommand.class,
-      VerifyCommand.class,
       FirehoseCommand.class,
       SimulateCommand.class,
       FaultsCommand.class,

@@ -22,7 +22,7 @@ class ArchitectureTest {
 
   /** Each may use only those before it. */
   private static final List<String> MODULES =
-      List.of("core", "query", "engine", "gateway", "cli", "lab");
+      List.of("core", "query", "engine", "gateway", "cli", "tools", "lab");
 
   private static final String CORE = "dev.weir.core..";
 
@@ -75,12 +75,12 @@ class ArchitectureTest {
         .check(WEIR);
   }
 
-  /** The lab is exempt: its load generators write batches themselves, and no node runs them. */
+  /** The generator and the lab are exempt: they write batches themselves, and no node runs them. */
   @Test
   void onlyOnePackageUsesKafkasNonPublicClasses() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("dev.weir.engine.log", "dev.weir.lab..")
+        .resideOutsideOfPackages("dev.weir.engine.log", "dev.weir.tools.generate", "dev.weir.lab..")
         .should()
         .dependOnClassesThat(
             resideInAPackage("org.apache.kafka..").and(resideOutsideOfPackages(KAFKA_PUBLIC_API)))
@@ -123,7 +123,7 @@ class ArchitectureTest {
                 + "|engine\\.(?!JobManifest|kafka\\.(JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
     noClasses()
         .that()
-        .resideInAPackage("dev.weir.lab.verify..")
+        .resideInAPackage("dev.weir.tools.verify..")
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe(

@@ -2,11 +2,11 @@ package dev.weir.lab.alternatives;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.lab.traffic.AdEvent;
-import dev.weir.lab.traffic.Bursts;
-import dev.weir.lab.traffic.EventWriter;
-import dev.weir.lab.traffic.Load;
-import dev.weir.lab.traffic.Traffic;
+import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.Bursts;
+import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.Traffic;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,7 +2,7 @@ package dev.weir.lab.bench;
 
 import dev.weir.lab.firehose.Summary;
 import dev.weir.lab.firehose.WindowReport;
-import dev.weir.lab.verify.audit.Report;
+import dev.weir.tools.verify.audit.Report;
 import java.util.List;
 import java.util.Objects;
 

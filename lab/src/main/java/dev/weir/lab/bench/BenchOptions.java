@@ -2,8 +2,8 @@ package dev.weir.lab.bench;
 
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
-import dev.weir.lab.generate.LoadOptions;
-import dev.weir.lab.traffic.Scenario;
+import dev.weir.tools.generate.LoadOptions;
+import dev.weir.tools.traffic.Scenario;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

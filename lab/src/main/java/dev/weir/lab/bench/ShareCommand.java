@@ -1,7 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.lab.common.Quantiles;
-import dev.weir.lab.traffic.Scenario;
+import dev.weir.tools.traffic.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;

@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.lab.firehose.KeyDistribution;
-import dev.weir.lab.generate.InputTopic;
-import dev.weir.lab.traffic.Load;
-import dev.weir.lab.traffic.Scenario;
+import dev.weir.tools.generate.InputTopic;
+import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -9,7 +9,7 @@ import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.lab.faults.judge.GatewayResponses;
 import dev.weir.lab.faults.rig.Host;
 import dev.weir.lab.faults.rig.TestCluster;
-import dev.weir.lab.verify.truth.WindowTruth;
+import dev.weir.tools.verify.truth.WindowTruth;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;

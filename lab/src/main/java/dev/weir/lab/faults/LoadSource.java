@@ -1,7 +1,7 @@
 package dev.weir.lab.faults;
 
-import dev.weir.lab.verify.truth.InputCensus;
-import dev.weir.lab.verify.truth.WindowRange;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.WindowRange;
 import java.util.List;
 
 /** Sends a run's input, and can tell the exact answers afterwards. */

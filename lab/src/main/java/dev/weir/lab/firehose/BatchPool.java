@@ -1,8 +1,8 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.lab.traffic.AdEvent;
-import dev.weir.lab.traffic.EventWriter;
-import dev.weir.lab.traffic.Traffic;
+import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

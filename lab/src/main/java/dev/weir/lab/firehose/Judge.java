@@ -2,9 +2,9 @@ package dev.weir.lab.firehose;
 
 import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.kafka.TopicNames;
-import dev.weir.lab.verify.audit.Result;
-import dev.weir.lab.verify.audit.ResultParser;
 import dev.weir.query.JobFile;
+import dev.weir.tools.verify.audit.Result;
+import dev.weir.tools.verify.audit.ResultParser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.lab.traffic.Scenario;
+import dev.weir.tools.traffic.Scenario;
 import java.util.Collection;
 import java.util.Locale;
 

@@ -1,11 +1,11 @@
 package dev.weir.lab.firehose;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.lab.generate.InputTopic;
-import dev.weir.lab.traffic.Bursts;
-import dev.weir.lab.traffic.Load;
-import dev.weir.lab.traffic.Scenario;
-import dev.weir.lab.traffic.Traffic;
+import dev.weir.tools.generate.InputTopic;
+import dev.weir.tools.traffic.Bursts;
+import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.Scenario;
+import dev.weir.tools.traffic.Traffic;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.stream.DoubleStream;

@@ -1,7 +1,7 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.lab.traffic.AdEvent;
-import dev.weir.lab.traffic.EventWriter;
+import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.EventWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;

@@ -1,8 +1,8 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.lab.verify.audit.Result;
-import dev.weir.lab.verify.audit.Result.Closing;
-import dev.weir.lab.verify.audit.Result.Row;
+import dev.weir.tools.verify.audit.Result;
+import dev.weir.tools.verify.audit.Result.Closing;
+import dev.weir.tools.verify.audit.Result.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.lab.traffic.AdEvent;
+import dev.weir.tools.traffic.AdEvent;
 import java.util.List;
 
 /**

@@ -2,9 +2,9 @@ package dev.weir.lab.firehose;
 
 import static dev.weir.lab.firehose.WindowReport.quantile;
 
-import dev.weir.lab.verify.audit.Bound;
-import dev.weir.lab.verify.audit.Result.Closing;
-import dev.weir.lab.verify.audit.Result.Row;
+import dev.weir.tools.verify.audit.Bound;
+import dev.weir.tools.verify.audit.Result.Closing;
+import dev.weir.tools.verify.audit.Result.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -2,8 +2,8 @@ package dev.weir.lab.firehose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.lab.verify.audit.Bound;
-import dev.weir.lab.verify.audit.Result;
+import dev.weir.tools.verify.audit.Bound;
+import dev.weir.tools.verify.audit.Result;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

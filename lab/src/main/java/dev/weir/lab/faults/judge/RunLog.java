@@ -1,9 +1,9 @@
 package dev.weir.lab.faults.judge;
 
 import dev.weir.lab.faults.model.Fault;
-import dev.weir.lab.traffic.Load;
-import dev.weir.lab.verify.audit.Report;
-import dev.weir.lab.verify.truth.AckTally;
+import dev.weir.tools.traffic.Load;
+import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.truth.AckTally;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,8 +1,8 @@
 package dev.weir.lab.faults.judge;
 
-import dev.weir.lab.verify.audit.ContractBreach;
-import dev.weir.lab.verify.audit.Report;
-import dev.weir.lab.verify.truth.AckTally;
+import dev.weir.tools.verify.audit.ContractBreach;
+import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.truth.AckTally;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.network.Network;
-import dev.weir.lab.traffic.Traffic;
+import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

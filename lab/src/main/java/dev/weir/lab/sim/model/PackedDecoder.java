@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
-import dev.weir.lab.traffic.AdEvent;
+import dev.weir.tools.traffic.AdEvent;
 import java.util.List;
 import java.util.stream.IntStream;
 

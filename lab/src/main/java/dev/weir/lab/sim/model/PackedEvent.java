@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.model;
 
-import dev.weir.lab.traffic.AdEvent;
+import dev.weir.tools.traffic.AdEvent;
 
 /** An event in one word. Its low four bytes are the stratum, and so serve as the key. */
 public final class PackedEvent {

@@ -3,11 +3,11 @@ package dev.weir.lab.sim.model;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
-import dev.weir.lab.traffic.AdEvent;
-import dev.weir.lab.traffic.EventWriter;
-import dev.weir.lab.traffic.MisleadingEncoding;
-import dev.weir.lab.traffic.Traffic;
 import dev.weir.query.JsonDecoder;
+import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.MisleadingEncoding;
+import dev.weir.tools.traffic.Traffic;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 

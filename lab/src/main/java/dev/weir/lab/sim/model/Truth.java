@@ -1,9 +1,9 @@
 package dev.weir.lab.sim.model;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.traffic.AdEvent;
-import dev.weir.lab.verify.truth.ParsedEvent;
-import dev.weir.lab.verify.truth.WindowTruth;
+import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.verify.truth.ParsedEvent;
+import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

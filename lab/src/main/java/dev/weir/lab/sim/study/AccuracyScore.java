@@ -3,7 +3,7 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.verify.truth.Totals;
+import dev.weir.tools.verify.truth.Totals;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -5,7 +5,7 @@ import dev.weir.lab.plot.Figure;
 import dev.weir.lab.sim.cluster.CpuCosts;
 import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.traffic.Bursts;
+import dev.weir.tools.traffic.Bursts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

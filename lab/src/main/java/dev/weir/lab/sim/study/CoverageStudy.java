@@ -8,7 +8,7 @@ import dev.weir.lab.plot.Series.Point;
 import dev.weir.lab.sim.study.CoverageSlices.Cut;
 import dev.weir.lab.sim.study.CoverageSlices.Flag;
 import dev.weir.lab.sim.study.CoverageSlices.Slice;
-import dev.weir.lab.traffic.Scenario;
+import dev.weir.tools.traffic.Scenario;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

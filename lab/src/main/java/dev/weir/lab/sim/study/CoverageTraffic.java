@@ -1,21 +1,21 @@
 package dev.weir.lab.sim.study;
 
-import static dev.weir.lab.traffic.Scenario.BROKEN;
-import static dev.weir.lab.traffic.Scenario.BROKEN_DEAR;
-import static dev.weir.lab.traffic.Scenario.CHURN;
-import static dev.weir.lab.traffic.Scenario.CLUMPED;
-import static dev.weir.lab.traffic.Scenario.HEAVY_TAIL;
-import static dev.weir.lab.traffic.Scenario.NO_KEYS;
-import static dev.weir.lab.traffic.Scenario.RARE_DEAR;
-import static dev.weir.lab.traffic.Scenario.REFERENCE;
-import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
-import static dev.weir.lab.traffic.Scenario.STEADY;
+import static dev.weir.tools.traffic.Scenario.BROKEN;
+import static dev.weir.tools.traffic.Scenario.BROKEN_DEAR;
+import static dev.weir.tools.traffic.Scenario.CHURN;
+import static dev.weir.tools.traffic.Scenario.CLUMPED;
+import static dev.weir.tools.traffic.Scenario.HEAVY_TAIL;
+import static dev.weir.tools.traffic.Scenario.NO_KEYS;
+import static dev.weir.tools.traffic.Scenario.RARE_DEAR;
+import static dev.weir.tools.traffic.Scenario.REFERENCE;
+import static dev.weir.tools.traffic.Scenario.SPREAD_KEYS;
+import static dev.weir.tools.traffic.Scenario.STEADY;
 import static java.util.stream.Collectors.joining;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.Producers.Tweak;
-import dev.weir.lab.traffic.Scenario;
+import dev.weir.tools.traffic.Scenario;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -2,7 +2,7 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.lab.sim.cluster.Fault;
 import dev.weir.lab.sim.cluster.NotableEvent;
-import dev.weir.lab.verify.audit.Report;
+import dev.weir.tools.verify.audit.Report;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;

@@ -5,7 +5,7 @@ import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.model.Truth;
-import dev.weir.lab.verify.truth.WindowTruth;
+import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.List;
 

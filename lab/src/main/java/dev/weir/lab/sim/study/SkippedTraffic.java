@@ -1,19 +1,19 @@
 package dev.weir.lab.sim.study;
 
-import static dev.weir.lab.traffic.Scenario.BROKEN;
-import static dev.weir.lab.traffic.Scenario.CHURN;
-import static dev.weir.lab.traffic.Scenario.CLUMPED;
-import static dev.weir.lab.traffic.Scenario.HEAVY_TAIL;
-import static dev.weir.lab.traffic.Scenario.HOT_PARTITION;
-import static dev.weir.lab.traffic.Scenario.MIXED_KEYS;
-import static dev.weir.lab.traffic.Scenario.MOSTLY_ZERO;
-import static dev.weir.lab.traffic.Scenario.NO_KEYS;
-import static dev.weir.lab.traffic.Scenario.PRICE_BY_POSITION;
-import static dev.weir.lab.traffic.Scenario.PRICE_WITH_LOAD;
-import static dev.weir.lab.traffic.Scenario.RARE_DEAR;
-import static dev.weir.lab.traffic.Scenario.REFERENCE;
-import static dev.weir.lab.traffic.Scenario.SPREAD_KEYS;
-import static dev.weir.lab.traffic.Scenario.TRANSACTIONAL;
+import static dev.weir.tools.traffic.Scenario.BROKEN;
+import static dev.weir.tools.traffic.Scenario.CHURN;
+import static dev.weir.tools.traffic.Scenario.CLUMPED;
+import static dev.weir.tools.traffic.Scenario.HEAVY_TAIL;
+import static dev.weir.tools.traffic.Scenario.HOT_PARTITION;
+import static dev.weir.tools.traffic.Scenario.MIXED_KEYS;
+import static dev.weir.tools.traffic.Scenario.MOSTLY_ZERO;
+import static dev.weir.tools.traffic.Scenario.NO_KEYS;
+import static dev.weir.tools.traffic.Scenario.PRICE_BY_POSITION;
+import static dev.weir.tools.traffic.Scenario.PRICE_WITH_LOAD;
+import static dev.weir.tools.traffic.Scenario.RARE_DEAR;
+import static dev.weir.tools.traffic.Scenario.REFERENCE;
+import static dev.weir.tools.traffic.Scenario.SPREAD_KEYS;
+import static dev.weir.tools.traffic.Scenario.TRANSACTIONAL;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.lab.sim.model.PackedEvent;

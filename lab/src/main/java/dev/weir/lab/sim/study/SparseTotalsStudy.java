@@ -12,7 +12,7 @@ import dev.weir.gateway.store.Total;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.SkewedTraffic.Kind;
 import dev.weir.lab.sim.study.SkewedTraffic.Mix;
-import dev.weir.lab.verify.truth.WindowTruth;
+import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

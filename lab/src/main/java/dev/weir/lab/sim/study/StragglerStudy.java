@@ -5,7 +5,7 @@ import dev.weir.lab.sim.cluster.Fault;
 import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.ScaleModel.Keys;
-import dev.weir.lab.verify.audit.Report;
+import dev.weir.tools.verify.audit.Report;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

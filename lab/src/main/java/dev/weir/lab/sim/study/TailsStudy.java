@@ -7,7 +7,7 @@ import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.SkewedTraffic.Groups;
 import dev.weir.lab.sim.study.SkewedTraffic.Kind;
 import dev.weir.lab.sim.study.SkewedTraffic.Mix;
-import dev.weir.lab.verify.truth.Totals;
+import dev.weir.tools.verify.truth.Totals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

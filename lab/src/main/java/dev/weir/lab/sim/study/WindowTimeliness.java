@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.verify.audit.Report;
+import dev.weir.tools.verify.audit.Report;
 import java.util.List;
 import java.util.Objects;
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.lab.faults.model.Fault;
 import dev.weir.lab.faults.model.FaultTarget;
-import dev.weir.lab.verify.audit.ContractBreach;
-import dev.weir.lab.verify.audit.Report;
-import dev.weir.lab.verify.truth.AckTally;
+import dev.weir.tools.verify.audit.ContractBreach;
+import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.truth.AckTally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

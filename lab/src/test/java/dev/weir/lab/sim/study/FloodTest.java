@@ -7,10 +7,10 @@ import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.traffic.Bursts;
-import dev.weir.lab.traffic.Load;
-import dev.weir.lab.traffic.Scenario;
-import dev.weir.lab.traffic.Traffic;
+import dev.weir.tools.traffic.Bursts;
+import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.Scenario;
+import dev.weir.tools.traffic.Traffic;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

@@ -1,2 +1,0 @@
-/** {@code weir generate}: plays modelled traffic into a topic in real time. */
-package dev.weir.lab.generate;

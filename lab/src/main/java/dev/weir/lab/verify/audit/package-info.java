@@ -1,2 +1,0 @@
-/** Compares published results with the exact answers. It does no I/O. */
-package dev.weir.lab.verify.audit;

@@ -1,2 +1,0 @@
-/** Computes the exact answers, sharing no sampling or merging code with the engine. */
-package dev.weir.lab.verify.truth;

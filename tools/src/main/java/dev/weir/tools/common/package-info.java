@@ -1,0 +1,2 @@
+/** What both the generator and the verifier need. */
+package dev.weir.tools.common;

@@ -1,0 +1,57 @@
+package dev.weir.tools.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.cli.KafkaOptions;
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.tools.verify.audit.BillAudit.Printed;
+import dev.weir.tools.verify.truth.WindowRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Runs {@code weir recount} as a user would, so that the verifier shares no logic with it. */
+record RecountProcess(KafkaOptions kafka, Job job) {
+
+  Printed run(Query query, WindowRange span) {
+    List<String> command =
+        InstallDirectory.weir(
+            "recount",
+            "--namespace",
+            job.namespace(),
+            "--query",
+            query.name(),
+            "--from",
+            span.fromMs(),
+            "--to",
+            span.toMs());
+    command.addAll(kafka.asArguments());
+    try {
+      Path errors = Files.createTempFile("weir-recount", ".log");
+      try {
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(errors.toFile());
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Process process = builder.start();
+        String csv = new String(process.getInputStream().readAllBytes(), UTF_8);
+        boolean succeeded = process.onExit().join().exitValue() == 0;
+        return new Printed(
+            succeeded, csv, complaint(new String(Files.readAllBytes(errors), UTF_8)));
+      } finally {
+        Files.delete(errors);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The command's own message or, if it crashed, all that it wrote. */
+  private static String complaint(String errors) {
+    String own = errors.lines().filter(line -> line.startsWith("weir: ")).collect(joining(" "));
+    return own.isEmpty() ? errors.strip() : own;
+  }
+}

@@ -1,0 +1,247 @@
+package dev.weir.tools.verify;
+
+import dev.weir.cli.KafkaOptions;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.engine.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import dev.weir.tools.common.WorkShare;
+import dev.weir.tools.generate.AckedRange;
+import dev.weir.tools.verify.audit.Audit;
+import dev.weir.tools.verify.audit.BillAudit;
+import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.WindowRange;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.DoubleConsumer;
+
+/**
+ * Verifies a job on a cluster in two steps: a census of the input, which can be spread over
+ * machines, and then an audit of the results. The job may still be running.
+ *
+ * <p>Results are owed from the job's first window through the last that has either input or a
+ * result, so that nodes may be stopped once their input has ended.
+ */
+public final class Verifier {
+
+  private static final long RETRY_MS = 250;
+
+  /** A stamp that is further ahead is taken to be a producer's, and is not waited for. */
+  private static final long MOST_SKEW_MS = 10_000;
+
+  /**
+   * What to verify.
+   *
+   * @param results the topic, if it is not the job's own
+   * @param fromMs leaves out the windows that start before this
+   * @param toMs leaves out the windows that end after this, and makes every other one owed
+   * @param patience how long to wait for results that are owed but not there yet
+   */
+  public record Options(
+      Optional<String> results,
+      OptionalLong fromMs,
+      OptionalLong toMs,
+      Audit.Scope scope,
+      Duration patience,
+      Optional<RecountsOwed> recounts) {
+
+    /** Checks the recounts that there are, and demands none. */
+    public Options(
+        Optional<String> results,
+        OptionalLong fromMs,
+        OptionalLong toMs,
+        Audit.Scope scope,
+        Duration patience) {
+      this(results, fromMs, toMs, scope, patience, Optional.empty());
+    }
+
+    public static final Options EVERYTHING =
+        new Options(
+            Optional.empty(),
+            OptionalLong.empty(),
+            OptionalLong.empty(),
+            Audit.Scope.EVERYTHING,
+            Duration.ofSeconds(10));
+  }
+
+  /**
+   * Demands every recount that is due.
+   *
+   * @param patience how long to wait for them
+   * @param destroyedBeforeMs the input of earlier windows may have been destroyed since the census
+   */
+  public record RecountsOwed(Duration patience, long destroyedBeforeMs) {}
+
+  private final KafkaSettings kafka;
+  private final Options options;
+  private final Optional<JobManifest> manifest;
+  private final Job job;
+  private final InputLog input;
+
+  /** The job is the one in the manifest of {@code given}'s namespace, if there is one. */
+  public Verifier(KafkaSettings kafka, Job given, Options options) {
+    this.kafka = kafka;
+    this.options = options;
+    manifest = JobManifest.read(kafka, new TopicNames(given.namespace()));
+    job = manifest.map(found -> JobFile.parse(found.jobFile())).orElse(given);
+    input = new InputLog(kafka, job);
+  }
+
+  /** Both steps, on this machine. */
+  public Report verify(List<AckedRange> acked) throws InterruptedException {
+    return audit(
+        List.of(census(WorkShare.WHOLE, acked, Runtime.getRuntime().availableProcessors())));
+  }
+
+  /** Reads a share of the input, after waiting for its latest window to close. */
+  public InputCensus census(WorkShare part, List<AckedRange> acked, int threads)
+      throws InterruptedException {
+    return census(part, acked, threads, share -> {});
+  }
+
+  InputCensus census(WorkShare part, List<AckedRange> acked, int threads, DoubleConsumer progress)
+      throws InterruptedException {
+    long deadlineMs = job.queries().stream().mapToLong(Query::deadlineMs).max().orElseThrow();
+    long nowMs = System.currentTimeMillis();
+    long dueMs = nowMs - deadlineMs;
+    long lastStampMs = input.lastStampMs().orElse(0);
+    long inputEndMs =
+        (lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs) + job.windowLengthMs();
+    long toMs = job.windowOf(options.toMs().orElse(Math.max(dueMs, inputEndMs)));
+    Thread.sleep(Math.max(0, toMs - dueMs));
+    return input.census(new WindowRange(firstWindowMs(toMs), toMs), part, acked, threads, progress);
+  }
+
+  /**
+   * Checks the results against censuses that together cover each window of every partition once.
+   */
+  public Report audit(List<InputCensus> parts) throws InterruptedException {
+    InputCensus census = merge(parts);
+    OptionalInt shards =
+        isChartered() ? OptionalInt.of(manifest.get().shards()) : OptionalInt.empty();
+    Audit audit = new Audit(job, shards, options.scope());
+    String topic = options.results().orElse(new TopicNames(job.namespace()).results());
+    GatewayTotals totals = new GatewayTotals(job, shards.orElse(0));
+    if (isChartered()) {
+      audit.judgeTotals(totals::sources);
+    }
+    try (ResultLog results = open(topic, totals, false)) {
+      Instant giveUp = Instant.now().plus(options.patience());
+      while (true) {
+        boolean lastTry = options.scope() == Audit.Scope.VALUES || Instant.now().isAfter(giveUp);
+        results.catchUp(audit::add);
+        WindowRange owed = owed(census, audit, results.intactFromMs());
+        if (lastTry || audit.isComplete(owed)) {
+          return isChartered()
+              ? withRecounts(audit, totals, census, owed)
+              : audit.report(census, owed);
+        }
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+
+  private ResultLog open(String topic, GatewayTotals totals, boolean recounts) {
+    return new ResultLog(
+        kafka,
+        job,
+        topic,
+        each -> totals.add(recounts, each.partition(), each.offset(), each.value()));
+  }
+
+  private Report withRecounts(
+      Audit audit, GatewayTotals totals, InputCensus census, WindowRange owed)
+      throws InterruptedException {
+    Optional<RecountsOwed> demand = options.recounts();
+    Instant giveUp = Instant.now().plus(demand.map(RecountsOwed::patience).orElse(Duration.ZERO));
+    String topic = new TopicNames(job.namespace()).recounts();
+    if (ResultLog.exists(kafka, topic)) {
+      try (ResultLog recounts = open(topic, totals, true)) {
+        recounts.catchUp(audit::addRecount);
+        while (!audit.isRecounted(owed) && Instant.now().isBefore(giveUp)) {
+          Thread.sleep(RETRY_MS);
+          recounts.catchUp(audit::addRecount);
+        }
+      }
+    }
+    return audit.report(
+        census, owed, demand.stream().mapToLong(RecountsOwed::destroyedBeforeMs).findAny());
+  }
+
+  /** Also has each query billed, which reads the input again, and judges that against a census. */
+  Report withBills(Report report, InputCensus census, KafkaOptions connection) {
+    return isChartered()
+        ? new BillAudit(job, census, new RecountProcess(connection, job)::run).addTo(report)
+        : report;
+  }
+
+  private long firstWindowMs(long otherwiseMs) throws InterruptedException {
+    if (options.fromMs().isPresent()) {
+      long asked = job.windowOf(options.fromMs().getAsLong() + job.windowLengthMs() - 1);
+      return Math.max(asked, isChartered() ? manifest.get().firstWindowMs() : 0);
+    }
+    return isChartered()
+        ? manifest.get().firstWindowMs()
+        : job.windowOf(input.firstStampMs().orElse(otherwiseMs));
+  }
+
+  /** Whether these are the results that the manifest promises. */
+  private boolean isChartered() {
+    return manifest.isPresent() && options.results().isEmpty();
+  }
+
+  private WindowRange owed(InputCensus census, Audit audit, long resultsIntactFromMs) {
+    long fromMs = resultsIntactFromMs;
+    if (!isChartered() && options.fromMs().isEmpty()) {
+      fromMs = Math.max(fromMs, audit.firstWindowMs().orElse(fromMs));
+    }
+    long lastInputMs =
+        census.windows().entrySet().stream()
+            .filter(window -> window.getValue().events() + window.getValue().acknowledged() > 0)
+            .mapToLong(Map.Entry::getKey)
+            .max()
+            .orElse(0);
+    long lastMs = Math.max(lastInputMs, audit.lastCompleteWindowMs().orElse(0));
+    long toMs = options.toMs().isPresent() ? Long.MAX_VALUE : lastMs + job.windowLengthMs();
+    return census.span().intersect(new WindowRange(fromMs, toMs));
+  }
+
+  /** Parts may split the time as well, so that several machines share a hot partition. */
+  private InputCensus merge(List<InputCensus> parts) {
+    Map<Long, List<InputCensus>> byStart = new TreeMap<>();
+    parts.forEach(
+        part -> byStart.computeIfAbsent(part.span().fromMs(), ms -> new ArrayList<>()).add(part));
+    InputCensus all = null;
+    for (List<InputCensus> together : byStart.values()) {
+      InputCensus next = mergePartitions(together);
+      if (all != null && all.span().toMs() != next.span().fromMs()) {
+        throw new SetupException(
+            "The saved parts leave out or repeat windows. Make each --from the last --to.");
+      }
+      all = all == null ? next : all.followedBy(next);
+    }
+    return all;
+  }
+
+  private InputCensus mergePartitions(List<InputCensus> parts) {
+    List<Integer> read = parts.stream().flatMap(part -> part.partitions().stream()).toList();
+    int partitions = input.partitionCount();
+    if (read.size() != partitions || read.stream().distinct().count() != partitions) {
+      throw new SetupException(
+          "The saved parts do not cover the %d partitions of %s once each. Give --merge one file for every part."
+              .formatted(partitions, job.topic()));
+    }
+    return parts.stream().reduce(InputCensus::merge).orElseThrow();
+  }
+}

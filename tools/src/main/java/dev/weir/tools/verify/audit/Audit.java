@@ -1,0 +1,210 @@
+package dev.weir.tools.verify.audit;
+
+import dev.weir.core.job.Job;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.WindowRange;
+import dev.weir.tools.verify.truth.WindowTruth;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/**
+ * Checks a job's results against every promise. It is pure: give it each {@link ResultDelivery}, in
+ * any order, and then ask for a {@link #report} against a {@link InputCensus}.
+ */
+public final class Audit {
+
+  /** How much of the contract the results are held to. */
+  public enum Scope {
+    EVERYTHING,
+    /**
+     * Only what is in the windows that are complete: not gaps, timing or counts of events. This is
+     * for a replay, and for another engine.
+     */
+    VALUES
+  }
+
+  /** Totals are judged over the last windows only, since each is added up many times. */
+  private static final int MOST_TOTALLED_WINDOWS = 100;
+
+  private final Job job;
+  private final OptionalInt shards;
+  private final Scope scope;
+  private final Answers answers;
+  private final Answers recounts;
+  private final RecountAudit recountAudit;
+  private Function<WindowRange, Map<String, TotalsSource>> totals = span -> Map.of();
+
+  /** If {@code shards} is empty, each window may say for itself how many it has. */
+  public Audit(Job job, OptionalInt shards, Scope scope) {
+    this.job = job;
+    this.shards = shards;
+    this.scope = scope;
+    answers = new Answers(job);
+    recounts = new Answers(job);
+    recountAudit = new RecountAudit(job, shards, answers, recounts);
+  }
+
+  public void add(ResultDelivery delivery) {
+    answers.add(delivery);
+  }
+
+  /** Takes a record of the recounts topic. */
+  public void addRecount(ResultDelivery delivery) {
+    recounts.add(delivery);
+  }
+
+  /** Has it judge totals too, from the named sources that this gives for some windows. */
+  public void judgeTotals(Function<WindowRange, Map<String, TotalsSource>> sources) {
+    totals = sources;
+  }
+
+  /** Whether every window in a span that is due a recount has one. */
+  public boolean isRecounted(WindowRange span) {
+    return recountAudit.awaited(span) == 0;
+  }
+
+  /** The start of the earliest window of which anything was published. */
+  public OptionalLong firstWindowMs() {
+    return answers.byWindow().keySet().stream().mapToLong(Long::longValue).findFirst();
+  }
+
+  /** The start of the latest window that has its final result. */
+  public OptionalLong lastCompleteWindowMs() {
+    return answers.byWindow().descendingKeySet().stream()
+        .mapToLong(Long::longValue)
+        .filter(answers::isComplete)
+        .findFirst();
+  }
+
+  /** Whether every window in a span has its final result. */
+  public boolean isComplete(WindowRange span) {
+    return Arrays.stream(span.windows(job.windowLengthMs())).allMatch(answers::isComplete);
+  }
+
+  /** Judges the windows that are {@code owed} a result, all of which the census must have read. */
+  public Report report(InputCensus census, WindowRange owed) {
+    return report(census, owed, OptionalLong.empty());
+  }
+
+  /**
+   * The same, but it may also demand every recount that is due.
+   *
+   * @param recountsFromMs if present, only a window before this may have had its input destroyed
+   *     since the census
+   */
+  public Report report(InputCensus census, WindowRange owed, OptionalLong recountsFromMs) {
+    Findings findings = new Findings();
+    Coverage coverage = new Coverage();
+    List<Report.Window> windows = new ArrayList<>();
+    int expired = 0;
+    int unplaced = 0;
+    answers.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
+    for (long start : owed.windows(job.windowLengthMs())) {
+      if (scope == Scope.VALUES && !answers.isComplete(start)) {
+        continue;
+      }
+      boolean intact = census.isIntact(start);
+      WindowTruth truth = census.window(start);
+      expired += intact ? 0 : 1;
+      unplaced += truth.mayHoldUnplaced() ? 1 : 0;
+      for (Answer answer : answers.of(start)) {
+        checkAlone(answer, findings);
+        if (intact) {
+          checkAgainst(truth, answer, findings, coverage);
+          windows.add(AccuracyScorecard.of(answer, truth));
+        } else if (scope == Scope.EVERYTHING) {
+          new ShardChecks(answer, findings).checkAcknowledged(truth.acknowledged());
+        }
+        if (scope == Scope.EVERYTHING && owed.contains(truth.admitByMs())) {
+          checkAdmitted(answer, truth.admitByMs(), findings);
+        }
+      }
+    }
+    if (windows.isEmpty()) {
+      findings.add(
+          ContractBreach.NOTHING_CHECKED,
+          expired > 0 ? "the log no longer holds their input" : "none is both due and published");
+    }
+    if (census.acks().lost() > 0) {
+      findings.add(
+          ContractBreach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
+    }
+    Report.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, findings);
+    Report.Totals totalled = checkTotals(census, owed, findings);
+    List<Report.Slice> slices = coverage.judge(findings);
+    List<Report.Violation> violations = findings.violations();
+    List<Report.Summary> queries =
+        job.queries().stream().map(query -> Report.Summary.of(query.name(), windows)).toList();
+    return new Report(
+        violations.isEmpty(),
+        violations,
+        queries,
+        slices,
+        windows,
+        expired,
+        unplaced,
+        census.acks(),
+        recounted,
+        totalled,
+        List.of());
+  }
+
+  /** Over each run of windows that have both a result and a known truth. */
+  private Report.Totals checkTotals(InputCensus census, WindowRange owed, Findings findings) {
+    TotalsAudit audit = new TotalsAudit(job, census, findings);
+    long stepMs = job.windowLengthMs();
+    long fromMs = Math.max(owed.fromMs(), owed.toMs() - MOST_TOTALLED_WINDOWS * stepMs);
+    for (long start = fromMs; start <= owed.toMs(); start += stepMs) {
+      boolean known =
+          start < owed.toMs()
+              && answers.isComplete(start)
+              && census.isIntact(start)
+              && !census.window(start).mayHoldUnplaced();
+      if (!known) {
+        WindowRange run = new WindowRange(fromMs, start);
+        if (fromMs < start) {
+          totals.apply(run).forEach((name, source) -> audit.check(name, source, run));
+        }
+        fromMs = start + stepMs;
+      }
+    }
+    return audit.report();
+  }
+
+  private void checkAlone(Answer answer, Findings findings) {
+    ShardChecks checks = new ShardChecks(answer, findings);
+    checks.checkShape(shards);
+    checks.checkFlags();
+    if (scope == Scope.EVERYTHING) {
+      checks.checkDelivery();
+    }
+  }
+
+  private void checkAgainst(
+      WindowTruth truth, Answer answer, Findings findings, Coverage coverage) {
+    if (truth.mayHoldUnplaced() && answer.admitsMissingInput()) {
+      return; // Nobody can know the truth, and the answer says so.
+    }
+    MissingInputCheck.check(job, answer, findings);
+    new ValueChecks(answer, findings, coverage).check(truth.groups(answer.query()));
+    if (scope == Scope.EVERYTHING) {
+      new ShardChecks(answer, findings).checkCounts(truth);
+    }
+  }
+
+  /** Records with no broker's stamp were appended in some window from the first to the last. */
+  private void checkAdmitted(Answer first, long lastMs, Findings findings) {
+    if (answers.byWindow().subMap(first.startMs(), true, lastMs, true).values().stream()
+        .flatMap(List::stream)
+        .filter(answer -> answer.query().equals(first.query()))
+        .noneMatch(Answer::admitsMissingInput)) {
+      findings.add(
+          ContractBreach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
+    }
+  }
+}

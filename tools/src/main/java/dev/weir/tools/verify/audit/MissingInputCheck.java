@@ -1,0 +1,57 @@
+package dev.weir.tools.verify.audit;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.tools.verify.audit.Result.Closing;
+import dev.weir.tools.verify.audit.Result.Row;
+import java.util.List;
+
+/**
+ * Checks that missing input leaves no tight bound: a sum or a count may be within its target only
+ * if it has room for every missing event to be as large as the job allows.
+ */
+final class MissingInputCheck {
+
+  /** Allows for the rounding of a bound's ends. */
+  private static final double TOLERANCE = 1e-5;
+
+  private MissingInputCheck() {}
+
+  static void check(Job job, Answer answer, Findings findings) {
+    List<Measure> measures = answer.query().measures();
+    for (Answer.Shard shard : answer.shards()) {
+      double missing =
+          shard.closings.stream().mapToDouble(MissingInputCheck::missing).max().orElse(0);
+      for (Row row : missing == 0 ? List.<Row>of() : flagged(shard.rows)) {
+        for (int i = 0; i < measures.size(); i++) {
+          Measure measure = measures.get(i);
+          Bound bound = row.measures().get(i);
+          if (measure.denominator().isEmpty()
+              && ValueChecks.meetsTarget(bound, answer.query())
+              && !(bound.high() - bound.low() >= (1 - TOLERANCE) * missing * cap(job, measure))) {
+            String what = "%s of %s is %s".formatted(measure.name(), row.group(), bound);
+            findings.add(ContractBreach.TIGHT_OVER_MISSING, answer.at(what));
+          }
+        }
+      }
+    }
+  }
+
+  /** A row that is not flagged is another breach. */
+  private static List<Row> flagged(List<Row> rows) {
+    return rows.stream()
+        .filter(r -> r.heading().reasons().contains(Reasons.MISSING_INPUT))
+        .toList();
+  }
+
+  private static double missing(Closing closing) {
+    return closing.eventsMissing().stream().asDoubleStream().findAny().orElse(Double.MAX_VALUE);
+  }
+
+  private static double cap(Job job, Measure measure) {
+    int field = measure.numerator().field();
+    double most = field == Aggregate.COUNT ? 1 : (double) job.fields().get(field).max();
+    return most * Math.abs(measure.scale());
+  }
+}

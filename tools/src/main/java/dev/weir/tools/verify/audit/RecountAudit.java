@@ -1,0 +1,142 @@
+package dev.weir.tools.verify.audit;
+
+import dev.weir.core.job.Job;
+import dev.weir.tools.verify.audit.Result.Closing;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.WindowRange;
+import dev.weir.tools.verify.truth.WindowTruth;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/** The contract's statements about recounts: each is exact, none is repeated, and none is lost. */
+final class RecountAudit {
+
+  private final Job job;
+  private final OptionalInt shards;
+  private final Answers results;
+  private final Answers recounts;
+
+  RecountAudit(Job job, OptionalInt shards, Answers results, Answers recounts) {
+    this.job = job;
+    this.shards = shards;
+    this.results = results;
+    this.recounts = recounts;
+  }
+
+  /** How many windows of a span are due a recount and have none. */
+  long awaited(WindowRange span) {
+    return Arrays.stream(span.windows(job.windowLengthMs())).filter(this::isAwaited).count();
+  }
+
+  private boolean isAwaited(long startMs) {
+    return results.isComplete(startMs)
+        && !recounts.isComplete(startMs)
+        && results.of(startMs).stream().anyMatch(this::isDue);
+  }
+
+  private boolean isDue(Answer result) {
+    boolean degraded = result.closings().stream().anyMatch(each -> each.heading().degraded());
+    return switch (job.recounts()) {
+      case ALL -> !isExact(result);
+      case DEGRADED -> !isExact(result) && degraded;
+      case OFF -> false;
+    };
+  }
+
+  private static boolean isExact(Answer answer) {
+    return answer.shards().stream().allMatch(RecountAudit::isExact);
+  }
+
+  private static boolean isExact(Answer.Shard shard) {
+    return shard.rows.stream().flatMap(row -> row.measures().stream()).allMatch(Bound::isExact)
+        && shard.closings.stream()
+            .allMatch(
+                each ->
+                    !each.missesInput()
+                        && each.unlisted().values().stream().allMatch(Bound::isExact));
+  }
+
+  /**
+   * Judges the recounts of a span.
+   *
+   * @param demandedFromMs if present, every recount that is due must be there, and only a window
+   *     before this may be unrecountable although the census has its input
+   */
+  Report.Recounts check(
+      InputCensus census, WindowRange span, OptionalLong demandedFromMs, Findings findings) {
+    recounts.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
+    int exact = 0;
+    Map<String, Integer> unrecountable = new TreeMap<>();
+    for (long start : span.windows(job.windowLengthMs())) {
+      if (demandedFromMs.isPresent() && isAwaited(start)) {
+        findings.add(ContractBreach.LOST_RECOUNT, results.of(start).get(0).at("none has come"));
+      }
+      if (!recounts.has(start)) {
+        continue;
+      }
+      recounts.of(start).forEach(recount -> check(recount, census, findings));
+      Optional<String> cause = causeOf(recounts.of(start));
+      cause.ifPresent(why -> unrecountable.merge(why, 1, Integer::sum));
+      exact += cause.isEmpty() ? 1 : 0;
+      if (cause.isPresent()
+          && start >= demandedFromMs.orElse(Long.MAX_VALUE)
+          && !isPlausible(cause.get(), start, census)) {
+        String claim = "it says " + cause.get() + ", but the log has its input";
+        findings.add(ContractBreach.LOST_RECOUNT, recounts.of(start).get(0).at(claim));
+      }
+    }
+    return new Report.Recounts(exact, awaited(span), unrecountable);
+  }
+
+  private static Optional<String> causeOf(List<Answer> answers) {
+    return answers.stream()
+        .flatMap(answer -> answer.closings().stream())
+        .flatMap(closing -> closing.unrecountable().stream())
+        .findFirst();
+  }
+
+  /** A reader may have seen input that the log has since lost without a trace. */
+  private boolean isPlausible(String cause, long startMs, InputCensus census) {
+    boolean resultLostInput =
+        results.of(startMs).stream()
+            .flatMap(answer -> answer.closings().stream())
+            .anyMatch(closing -> closing.eventsMissing().isEmpty());
+    return cause.equals("too_large")
+        || !census.isIntact(startMs)
+        || (cause.equals("input_lost") && resultLostInput);
+  }
+
+  /** The checks of a result apply, and whatever they find makes the recount wrong. */
+  private void check(Answer recount, InputCensus census, Findings findings) {
+    Findings found = new Findings();
+    ShardChecks checks = new ShardChecks(recount, found);
+    checks.checkShape(shards);
+    checks.checkFlags();
+    checks.checkAtomic();
+    for (Answer.Shard shard : recount.shards()) {
+      boolean gaveUp = shard.closings.stream().anyMatch(c -> c.unrecountable().isPresent());
+      boolean promisesNothing =
+          shard.rows.isEmpty() && shard.closings.stream().allMatch(Closing::missesInput);
+      if (gaveUp ? !promisesNothing : !isExact(shard)) {
+        found.add(
+            ContractBreach.WRONG_RECOUNT, recount.at("shard " + shard.number + " is not exact"));
+      }
+    }
+    WindowTruth truth = census.window(recount.startMs());
+    if (census.isIntact(recount.startMs()) && causeOf(List.of(recount)).isEmpty()) {
+      new ValueChecks(recount, found, new Coverage()).check(truth.groups(recount.query()));
+      checks.checkCounts(truth);
+    }
+    for (Report.Violation violation : found.violations()) {
+      boolean repeated = violation.breach() == ContractBreach.REPEATED_RESULT;
+      findings.add(
+          repeated ? ContractBreach.REPEATED_RECOUNT : ContractBreach.WRONG_RECOUNT,
+          violation.breach() + " " + violation.examples().get(0));
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.weir.tools.verify.audit;
+
+import dev.weir.tools.verify.audit.Answer.Shard;
+import dev.weir.tools.verify.audit.Result.Closing;
+import dev.weir.tools.verify.audit.Result.Heading;
+import dev.weir.tools.verify.audit.Result.Row;
+import dev.weir.tools.verify.truth.WindowTruth;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+
+/** The contract's statements about one answer's window records, flags and timing. */
+final class ShardChecks {
+
+  private final Answer answer;
+  private final Findings findings;
+
+  ShardChecks(Answer answer, Findings findings) {
+    this.answer = answer;
+    this.findings = findings;
+  }
+
+  /** There is exactly one final result, and it has the rows that it says. */
+  void checkShape(OptionalInt agreedShards) {
+    int shards = agreedShards.orElse(answer.shardCount());
+    if (!answer.isComplete()) {
+      List<Integer> closed = answer.closings().stream().map(c -> c.heading().shard()).toList();
+      findings.add(
+          ContractBreach.NO_RESULT, answer.at("closed shards are " + closed + " of " + shards));
+    }
+    for (Shard shard : answer.shards()) {
+      if (shard.number >= shards || shard.closings.stream().anyMatch(c -> c.shards() != shards)) {
+        report(ContractBreach.SHARDS, shard, "there should be " + shards + " shards");
+      }
+      if (shard.closings.size() > 1) {
+        report(ContractBreach.REPEATED_RESULT, shard, shard.closings.size() + " window records");
+      } else if (shard.closings.size() == 1 && shard.closings.get(0).rows() != shard.rows.size()) {
+        long stated = shard.closings.get(0).rows();
+        report(
+            ContractBreach.ROW_COUNT,
+            shard,
+            "says " + stated + " rows and has " + shard.rows.size());
+      }
+    }
+  }
+
+  /** Flags agree with each other, and with the counts of missing and invalid events. */
+  void checkFlags() {
+    for (Shard shard : answer.shards()) {
+      if (anyRecord(shard, h -> Math.abs(h.confidence() - answer.query().confidence()) > 1e-9)) {
+        report(ContractBreach.CONFIDENCE, shard, "it should be " + answer.query().confidence());
+      }
+      if (anyRecord(shard, heading -> heading.degraded() == heading.reasons().isEmpty())) {
+        report(ContractBreach.DEGRADED_FLAG, shard, "one is set without the other");
+      }
+      if (anyRecord(shard, heading -> !Reasons.ALL.containsAll(heading.reasons()))) {
+        report(ContractBreach.DEGRADED_FLAG, shard, "a reason is unknown");
+      }
+      for (Closing closing : shard.closings) {
+        boolean missing = closing.missesInput();
+        if (anyRecord(shard, h -> h.reasons().contains(Reasons.MISSING_INPUT) != missing)) {
+          report(
+              ContractBreach.MISSING_FLAG, shard, missing ? "input is missing" : "none is missing");
+        }
+        if (closing.eventsInvalid() > 0
+            && !closing.heading().reasons().contains(Reasons.INVALID_INPUT)) {
+          report(ContractBreach.UNFLAGGED_INVALID, shard, closing.eventsInvalid() + " invalid");
+        }
+      }
+    }
+  }
+
+  /** Each shard became visible all at once. */
+  void checkAtomic() {
+    for (Shard shard : answer.shards()) {
+      if (shard.closings.size() == 1
+          && shard.deliveries.stream().mapToLong(ResultDelivery::transaction).distinct().count()
+              > 1) {
+        report(ContractBreach.NOT_ATOMIC, shard, "its records are not in one transaction");
+      }
+    }
+  }
+
+  /** Each shard was also written in time, or marked late. */
+  void checkDelivery() {
+    checkAtomic();
+    for (Shard shard : answer.shards()) {
+      long writtenMs =
+          shard.deliveries.stream().mapToLong(ResultDelivery::appendedMs).max().orElseThrow();
+      if (writtenMs > answer.deadlineMs() && anyRecord(shard, heading -> !heading.late())) {
+        report(ContractBreach.UNMARKED_LATE, shard, (writtenMs - answer.deadlineMs()) + " ms over");
+      }
+      if (shard.isMarkedLate() && anyRecord(shard, heading -> !heading.late())) {
+        report(ContractBreach.UNMARKED_ROW, shard, "its window record is marked, and a row is not");
+      }
+    }
+  }
+
+  /** The counts of events agree with the log, as closely as the contract says that they do. */
+  void checkCounts(WindowTruth truth) {
+    List<Closing> closings = answer.closings();
+    boolean lowerBound = closings.stream().anyMatch(closing -> closing.eventsMissing().isEmpty());
+    long decoded = 0;
+    long invalid = 0;
+    boolean missesInput = false;
+    for (Closing closing : closings) {
+      if (closing.heading().shard() == 0) {
+        long least = lowerBound ? 0 : truth.events();
+        checkCount("events", closing.events(), least, truth.mostOffsets());
+        decoded = closing.eventsDecoded();
+      } else {
+        checkCount("events of a shard other than 0", closing.events(), 0, 0);
+      }
+      checkCount("events_decoded", closing.eventsDecoded(), 0, truth.mostOffsets());
+      checkCount("events_invalid", closing.eventsInvalid(), 0, truth.invalid());
+      invalid += closing.eventsInvalid();
+      missesInput |= closing.heading().reasons().contains(Reasons.MISSING_INPUT);
+    }
+    // One shard may have gone without input that the others, a moment later, had.
+    if (answer.isComplete()
+        && !missesInput
+        && decoded == truth.mostOffsets()
+        && invalid < truth.invalid()) {
+      findings.add(
+          ContractBreach.EVENT_COUNT,
+          answer.at(
+              "every event was decoded, yet %d of %d invalid ones were counted"
+                  .formatted(invalid, truth.invalid())));
+    }
+  }
+
+  /** All that can be checked once the log has lost a window's input: how much there was. */
+  void checkAcknowledged(long acknowledged) {
+    List<Closing> closings = answer.closings();
+    long events = closings.stream().mapToLong(Closing::events).sum();
+    if (answer.isComplete()
+        && events < acknowledged
+        && closings.stream().allMatch(closing -> closing.eventsMissing().isPresent())) {
+      findings.add(
+          ContractBreach.UNFLAGGED_LOSS,
+          answer.at("events is " + events + ", and " + acknowledged + " were acknowledged"));
+    }
+  }
+
+  private void checkCount(String name, long stated, long least, long most) {
+    if (stated < least || stated > most) {
+      String allowed = least == most ? Long.toString(most) : least + " to " + most;
+      findings.add(
+          ContractBreach.EVENT_COUNT,
+          answer.at(name + " is " + stated + ", and should be " + allowed));
+    }
+  }
+
+  private static boolean anyRecord(Shard shard, Predicate<Heading> test) {
+    return shard.rows.stream().map(Row::heading).anyMatch(test)
+        || shard.closings.stream().map(Closing::heading).anyMatch(test);
+  }
+
+  private void report(ContractBreach breach, Shard shard, String what) {
+    findings.add(breach, answer.at("shard " + shard.number + ": " + what));
+  }
+}

@@ -1,0 +1,160 @@
+package dev.weir.tools.verify.audit;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.Totals;
+import dev.weir.tools.verify.truth.WindowRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Checks totals against the exact sums: by each subset of a query's group fields, over stretches of
+ * several lengths. Rows that all hold can still add up to a total that does not, since some groups
+ * have no row. Stretches of one length do not overlap, so each is one trial. Use an instance once.
+ */
+final class TotalsAudit {
+
+  private static final List<Integer> LENGTHS = List.of(1, 3, 12, 100);
+
+  /** Subsets double with each field. Of more fields than this, the rest are never kept apart. */
+  private static final int MOST_FIELDS = 4;
+
+  /** The chance that an audit of honest totals fails, over all slices together. */
+  private static final double FALSE_ALARM = 1e-4;
+
+  private static final double RATIO_TOLERANCE = 5e-6;
+
+  private record Slice(String query, String measure, String totals) {}
+
+  private final Job job;
+  private final InputCensus census;
+  private final Findings findings;
+  private final Map<Slice, MissRateCheck> slices = new HashMap<>();
+  private long exact;
+
+  TotalsAudit(Job job, InputCensus census, Findings findings) {
+    this.job = job;
+    this.census = census;
+    this.findings = findings;
+  }
+
+  /** Judges one source over some consecutive windows, whose truth is known. */
+  void check(String name, TotalsSource source, WindowRange span) {
+    for (Query query : job.queries()) {
+      if (job.isBreakdown(query)) {
+        continue; // Its totals draw on another query's rows too.
+      }
+      for (int length : LENGTHS) {
+        long stepMs = length * job.windowLengthMs();
+        for (long fromMs = span.fromMs(); fromMs + stepMs <= span.toMs(); fromMs += stepMs) {
+          check(name + " over " + length, source, query, new WindowRange(fromMs, fromMs + stepMs));
+        }
+      }
+    }
+  }
+
+  private void check(String name, TotalsSource source, Query query, WindowRange span) {
+    Function<List<Integer>, TotalsSource.Served> totals = source.over(query, span);
+    for (List<Integer> by : subsets(query)) {
+      TotalsSource.Served served = totals.apply(by);
+      Map<List<String>, Totals> truths = truths(query, span, by);
+      served.listed().keySet().forEach(key -> truths.putIfAbsent(key, Totals.zero(query)));
+      String kind = name + " by " + names(query, by);
+      truths.forEach(
+          (key, truth) -> {
+            Map<String, Bound> bounds = served.listed().getOrDefault(key, served.withoutRows());
+            for (int m = 0; m < query.measures().size(); m++) {
+              Measure measure = query.measures().get(m);
+              if (bounds.containsKey(measure.name())) {
+                var total = new Total(query, measure, kind, span, key);
+                judge(total, bounds.get(measure.name()), truth.value(query, m));
+              }
+            }
+          });
+    }
+  }
+
+  private record Total(
+      Query query, Measure measure, String kind, WindowRange span, List<String> key) {}
+
+  private void judge(Total total, Bound bound, double value) {
+    boolean isRatio = total.measure().denominator().isPresent();
+    double truth = Double.isNaN(value) && !isRatio ? 0 : value; // No values add up to nothing.
+    boolean held = bound.covers(truth, isRatio ? RATIO_TOLERANCE : 0);
+    if (bound.isExact()) {
+      exact++;
+      boolean isNull = Double.isNaN(bound.estimate());
+      if (isNull ? !Double.isNaN(value) : !held || Double.isNaN(truth)) {
+        findings.add(
+            ContractBreach.WRONG_TOTAL,
+            "%s from %d, %s: %s of %s is %s, given as %s"
+                .formatted(
+                    total.query().name(),
+                    total.span().fromMs(),
+                    total.kind(),
+                    total.measure().name(),
+                    total.key(),
+                    value,
+                    bound));
+      }
+    } else if (!Double.isNaN(truth) && !(held && bound.isOpen())) { // Those would hide misses.
+      slices
+          .computeIfAbsent(
+              new Slice(total.query().name(), total.measure().name(), total.kind()),
+              slice -> new MissRateCheck(total.query().confidence()))
+          .add(total.span().fromMs(), !held, false);
+    }
+  }
+
+  private Map<List<String>, Totals> truths(Query query, WindowRange span, List<Integer> by) {
+    Map<List<String>, Totals> truths = new HashMap<>();
+    for (long start : span.windows(job.windowLengthMs())) {
+      census
+          .window(start)
+          .groups(query)
+          .forEach(
+              (group, totals) ->
+                  truths
+                      .computeIfAbsent(
+                          by.stream().map(group::get).toList(), k -> Totals.zero(query))
+                      .absorb(totals));
+    }
+    return truths;
+  }
+
+  private static List<List<Integer>> subsets(Query query) {
+    int fields = Math.min(MOST_FIELDS, query.groupBy().size());
+    return IntStream.range(0, 1 << fields)
+        .mapToObj(bits -> IntStream.range(0, fields).filter(f -> (bits >> f & 1) == 1))
+        .map(positions -> positions.boxed().toList())
+        .toList();
+  }
+
+  private String names(Query query, List<Integer> by) {
+    return by.isEmpty()
+        ? "nothing"
+        : by.stream()
+            .map(at -> job.fields().get(query.groupBy().get(at)).name())
+            .collect(joining("+"));
+  }
+
+  Report.Totals report() {
+    List<Report.Slice> all = new ArrayList<>();
+    slices.forEach(
+        (slice, rate) -> all.add(rate.report(slice.query(), slice.measure(), slice.totals())));
+    all.sort(Comparator.comparing(Report.Slice::name));
+    all.stream()
+        .filter(slice -> slice.pValue() < FALSE_ALARM / all.size())
+        .forEach(slice -> findings.add(ContractBreach.TOTALS_COVERAGE, slice.shortfall()));
+    return new Report.Totals(exact, all);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.weir.tools.verify.truth;
+
+import dev.weir.core.job.Query;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Everything that a full read of some partitions found. It can be saved as JSON, and those of
+ * different partitions, or of consecutive spans, add up.
+ *
+ * @param span the windows that were read
+ * @param intactFromMs retention may have deleted events from windows that start before this
+ * @param windows by start; a window with no events may be left out
+ */
+public record InputCensus(
+    Set<Integer> partitions,
+    WindowRange span,
+    long intactFromMs,
+    NavigableMap<Long, WindowTruth> windows,
+    AckTally acks) {
+
+  /** For a caller that knows the truth without reading a log. */
+  public static InputCensus of(WindowRange span, NavigableMap<Long, WindowTruth> windows) {
+    return new InputCensus(Set.of(), span, span.fromMs(), windows, AckTally.NONE);
+  }
+
+  public WindowTruth window(long startMs) {
+    return windows.containsKey(startMs) ? windows.get(startMs) : new WindowTruth();
+  }
+
+  /** Each group's totals over some windows. */
+  public Map<List<String>, Totals> total(Query query, WindowRange over) {
+    Map<List<String>, Totals> all = new HashMap<>();
+    for (WindowTruth window : windows.subMap(over.fromMs(), over.toMs()).values()) {
+      window
+          .groups(query)
+          .forEach(
+              (group, totals) ->
+                  all.computeIfAbsent(group, g -> Totals.zero(query)).absorb(totals));
+    }
+    return all;
+  }
+
+  /** Whether the log still holds all that it was given for a window, as far as can be told. */
+  public boolean isIntact(long startMs) {
+    WindowTruth truth = window(startMs);
+    return startMs >= intactFromMs && (acks.lost() == 0 || truth.acknowledged() <= truth.events());
+  }
+
+  /** The same, with more acknowledged events to account for. */
+  public InputCensus plus(AckTally more) {
+    return new InputCensus(partitions, span, intactFromMs, windows, acks.plus(more));
+  }
+
+  /** Both together. It takes over their windows, so neither may be used again. */
+  public InputCensus merge(InputCensus other) {
+    if (!Collections.disjoint(partitions, other.partitions)) {
+      throw new IllegalArgumentException("a partition was counted twice");
+    }
+    Set<Integer> both = new TreeSet<>(partitions);
+    both.addAll(other.partitions);
+    NavigableMap<Long, WindowTruth> merged = new TreeMap<>(windows);
+    other.windows.forEach((start, truth) -> merged.merge(start, truth, WindowTruth::absorb));
+    return new InputCensus(
+        both,
+        span.intersect(other.span),
+        Math.max(intactFromMs, other.intactFromMs),
+        merged,
+        acks.plus(other.acks));
+  }
+
+  /** This and the same partitions' next windows. It takes over their windows too. */
+  public InputCensus followedBy(InputCensus next) {
+    if (!partitions.equals(next.partitions) || span.toMs() != next.span.fromMs()) {
+      throw new IllegalArgumentException("a census does not go on where the last one ended");
+    }
+    NavigableMap<Long, WindowTruth> both = new TreeMap<>(windows);
+    both.putAll(next.windows);
+    return new InputCensus(
+        partitions,
+        new WindowRange(span.fromMs(), next.span.toMs()),
+        next.intactFromMs > next.span.fromMs() ? next.intactFromMs : intactFromMs,
+        both,
+        acks.plus(next.acks));
+  }
+}

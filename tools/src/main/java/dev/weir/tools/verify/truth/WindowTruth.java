@@ -1,0 +1,167 @@
+package dev.weir.tools.verify.truth;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The exact answers to every query for one window. A group is the text of each of its values, in
+ * the order of GROUP BY, with null for a field that is absent.
+ */
+public final class WindowTruth {
+
+  private final Map<String, Map<List<String>, Totals>> groupsByQuery = new HashMap<>();
+  private long events;
+  private long invalid;
+  private long otherOffsets;
+  private long acknowledged;
+  private boolean mayHoldUnplaced;
+  private long admitByMs = Long.MAX_VALUE;
+
+  public void add(Job job, ParsedEvent event) {
+    add(job, event, 1);
+  }
+
+  /** Adds so many events that are all alike. */
+  public void add(Job job, ParsedEvent event, long times) {
+    events += times;
+    invalid += event.valid() ? 0 : times;
+    List<Object> fields = event.fields();
+    if (fields.isEmpty()) {
+      return;
+    }
+    for (Query query : job.queries()) {
+      if (SqlEvaluator.holds(query.where(), fields)) {
+        table(query.name())
+            .computeIfAbsent(groupOf(job, query, fields), group -> Totals.zero(query))
+            .add(job, query, fields, times);
+      }
+    }
+  }
+
+  /** Notes transaction markers and aborted records that may lie in this window. */
+  public void addOtherOffsets(long count) {
+    otherOffsets += count;
+  }
+
+  /** Notes events that the log acknowledged for this window, whether or not it still has them. */
+  public void addAcknowledged(long count) {
+    acknowledged += count;
+  }
+
+  /** Notes that records with no broker's stamp may have been appended during this window. */
+  public void noteUnplaced() {
+    mayHoldUnplaced = true;
+  }
+
+  /** Notes that such records were certainly appended in the windows from this one to another. */
+  public void noteUnplacedBy(long lastWindowMs) {
+    admitByMs = Math.min(admitByMs, lastWindowMs);
+  }
+
+  /** Adds the same window of other partitions, and takes over their state. */
+  public WindowTruth absorb(WindowTruth other) {
+    events += other.events;
+    invalid += other.invalid;
+    otherOffsets += other.otherOffsets;
+    acknowledged += other.acknowledged;
+    mayHoldUnplaced |= other.mayHoldUnplaced;
+    noteUnplacedBy(other.admitByMs);
+    other.groupsByQuery.forEach(
+        (query, groups) ->
+            groups.forEach((group, totals) -> table(query).merge(group, totals, Totals::absorb)));
+    return this;
+  }
+
+  /** The committed records, valid or not. */
+  public long events() {
+    return events;
+  }
+
+  public long invalid() {
+    return invalid;
+  }
+
+  /** The most offsets that the window can span. It is above {@link #events} if transactional. */
+  public long mostOffsets() {
+    return events + otherOffsets;
+  }
+
+  /** As many of its events as the producers' record shows, which is none without one. */
+  public long acknowledged() {
+    return acknowledged;
+  }
+
+  /** If so, {@link #events} and {@link #groups} leave out records that may belong here. */
+  public boolean mayHoldUnplaced() {
+    return mayHoldUnplaced;
+  }
+
+  /**
+   * One of the windows from this to the one that starts then must admit to missing input. It is
+   * {@link Long#MAX_VALUE} if none need.
+   */
+  public long admitByMs() {
+    return admitByMs;
+  }
+
+  /** Every group in which some event passes the query's WHERE. */
+  public Map<List<String>, Totals> groups(Query query) {
+    return Collections.unmodifiableMap(groupsByQuery.getOrDefault(query.name(), Map.of()));
+  }
+
+  private Map<List<String>, Totals> table(String query) {
+    return groupsByQuery.computeIfAbsent(query, name -> new HashMap<>());
+  }
+
+  private static List<String> groupOf(Job job, Query query, List<Object> fields) {
+    String[] group = new String[query.groupBy().size()];
+    for (int i = 0; i < group.length; i++) {
+      int field = query.groupBy().get(i);
+      group[i] = job.fields().get(field).literal(Objects.toString(fields.get(field), null));
+    }
+    return Arrays.asList(group);
+  }
+
+  /** The form in a file. JSON has no maps keyed by lists. */
+  record Saved(
+      long events,
+      long invalid,
+      long otherOffsets,
+      long acknowledged,
+      boolean mayHoldUnplaced,
+      long admitByMs,
+      List<SavedGroup> groups) {}
+
+  record SavedGroup(String query, List<String> group, Totals totals) {}
+
+  @JsonValue
+  Saved save() {
+    List<SavedGroup> all = new ArrayList<>();
+    groupsByQuery.forEach(
+        (query, groups) ->
+            groups.forEach((group, totals) -> all.add(new SavedGroup(query, group, totals))));
+    return new Saved(events, invalid, otherOffsets, acknowledged, mayHoldUnplaced, admitByMs, all);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static WindowTruth load(Saved saved) {
+    WindowTruth truth = new WindowTruth();
+    truth.events = saved.events();
+    truth.invalid = saved.invalid();
+    truth.otherOffsets = saved.otherOffsets();
+    truth.acknowledged = saved.acknowledged();
+    truth.mayHoldUnplaced = saved.mayHoldUnplaced();
+    truth.admitByMs = saved.admitByMs();
+    saved.groups().forEach(one -> truth.table(one.query()).put(one.group(), one.totals()));
+    return truth;
+  }
+}

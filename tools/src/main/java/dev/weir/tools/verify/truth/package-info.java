@@ -1,0 +1,2 @@
+/** Computes the exact answers, sharing no sampling or merging code with the engine. */
+package dev.weir.tools.verify.truth;
