@@ -70,7 +70,8 @@ public record SignedPart(int field, boolean negative) implements FieldFormula {
         query.target(),
         confidence,
         query.deadlineMs(),
-        query.aliases());
+        query.aliases(),
+        query.composition());
   }
 
   /** What a split query calls the sum of a part. A job file cannot hold such a name. */

@@ -1,0 +1,129 @@
+package dev.weir.core.job;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A query that is answered in two stages. Readers and mergers answer its {@link #paneQuery} for
+ * each <i>pane</i>, the job's own tumbling window. A composer then adds panes into the query's
+ * windows, and applies {@code having}, {@code top} and {@code columns}, in that order.
+ *
+ * @param stated the query's name, groups, filter and target, and the measures that its expressions
+ *     read. Results give only its columns, so the measures' names do not matter.
+ * @param eventTime empty if the windows follow the log's clock
+ */
+public record Composition(
+    Query stated,
+    Windows windows,
+    Optional<EventTime> eventTime,
+    List<Column> columns,
+    RowCondition having,
+    Optional<TopN> top) {
+
+  /** The longest pane, since a reader that takes over a partition may have a whole one to read. */
+  private static final long LONGEST_PANE_MS = 60_000;
+
+  /** The most of the log that a new job reads from before its start. */
+  private static final long LONGEST_LEAD_IN_MS = 600_000;
+
+  /** One of the measures of a result. */
+  public record Column(String name, RowExpression value) {}
+
+  /** The stated measures as they are, in other windows of the log's clock. */
+  public static Composition of(Query stated, Windows windows) {
+    List<Column> columns =
+        IntStream.range(0, stated.measures().size())
+            .mapToObj(
+                i -> new Column(stated.measures().get(i).name(), new RowExpression.MeasureValue(i)))
+            .toList();
+    return new Composition(
+        stated, windows, Optional.empty(), columns, RowCondition.ALWAYS, Optional.empty());
+  }
+
+  /**
+   * The pane for a job that has a composed query: the longest, up to a minute, at whose ends every
+   * window starts, ends and closes.
+   *
+   * @param windows those of all the job's queries
+   * @param latenessMs 0 if none of them is in event time
+   */
+  public static long paneLengthMs(List<Windows> windows, long latenessMs) {
+    long common = latenessMs;
+    for (Windows each : windows) {
+      common = Windows.gcd(Windows.gcd(common, each.sliceMs()), each.offsetMs());
+    }
+    long paneMs = Math.min(common, LONGEST_PANE_MS);
+    while (common % paneMs != 0 || (common % 1000 == 0 && paneMs % 1000 != 0)) {
+      paneMs--;
+    }
+    return paneMs;
+  }
+
+  /**
+   * What goes in {@link Job#queries()}. It has the stated name, and groups by the slot last. Its
+   * first measure counts events, and the next are the {@link #aggregates}, in whole units.
+   */
+  public Query paneQuery() {
+    List<Integer> groupBy = new ArrayList<>(stated.groupBy());
+    eventTime.ifPresent(time -> groupBy.add(time.slotField()));
+    List<Measure> measures = new ArrayList<>();
+    aggregates().forEach(aggregate -> measures.add(Measure.of("#" + measures.size(), aggregate)));
+    return new Query(
+        stated.name(),
+        List.copyOf(groupBy),
+        stated.where(),
+        List.copyOf(measures),
+        stated.target(),
+        1 - (1 - stated.confidence()) / mostBoundsInAColumn(),
+        stated.deadlineMs(),
+        stated.aliases(),
+        Optional.of(this));
+  }
+
+  /** The count of events, and then each other aggregate that a stated measure is made of. */
+  public List<Aggregate> aggregates() {
+    Stream<Aggregate> parts = stated.measures().stream().flatMap(Composition::partsOf);
+    return Stream.concat(Stream.of(Aggregate.count(Condition.ALWAYS)), parts).distinct().toList();
+  }
+
+  /** A column's bound holds when those of all its aggregates do, so they share its misses. */
+  private long mostBoundsInAColumn() {
+    return columns.stream()
+        .map(column -> column.value().measures().mapToObj(stated.measures()::get))
+        .mapToLong(measures -> measures.flatMap(Composition::partsOf).distinct().count())
+        .reduce(1, Math::max);
+  }
+
+  private static Stream<Aggregate> partsOf(Measure measure) {
+    return Stream.concat(Stream.of(measure.numerator()), measure.denominator().stream());
+  }
+
+  /** When a window stops taking events, by the log's clock. It is due a deadline later. */
+  public long closeMs(long endMs) {
+    return endMs + eventTime.map(EventTime::latenessMs).orElse(0L);
+  }
+
+  /** The earliest time, by the log's clock, at which an event of a window can arrive. */
+  public long openMs(long endMs) {
+    return windows.startOf(endMs) - eventTime.map(EventTime::earlinessMs).orElse(0L);
+  }
+
+  /**
+   * How long before the pane in which it is started a job's first pane is, so that the windows
+   * which are open at its start are whole. It owes a composed query the windows that end after that
+   * start. Those that opened before the first pane even so are flagged as missing input.
+   */
+  public static long leadInMs(Job job) {
+    long paneMs = job.windowLengthMs();
+    long longestMs =
+        job.queries().stream()
+            .flatMap(query -> query.composition().stream())
+            .mapToLong(c -> c.windows.sizeMs() + c.eventTime.map(EventTime::earlinessMs).orElse(0L))
+            .map(spanMs -> Math.min(spanMs, LONGEST_LEAD_IN_MS))
+            .reduce(paneMs, Math::max);
+    return (longestMs - 1) / paneMs * paneMs;
+  }
+}

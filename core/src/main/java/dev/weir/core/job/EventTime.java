@@ -1,0 +1,43 @@
+package dev.weir.core.job;
+
+/**
+ * Places events in windows by a time of their own. A window takes what arrives, by the log's clock,
+ * until {@code latenessMs} after its end.
+ *
+ * <p>Readers and mergers see only one more integer field to group by, the event's <i>slot</i>: how
+ * many slices its time is ahead of its pane's start. Slots are relative so that the same few recur
+ * in every pane, and what is learned of a stratum in one pane serves the next. Times that no window
+ * can take share two slots, so however wild they are they make no more groups.
+ *
+ * @param slotField the integer field that holds {@link #slot}, and is never null
+ * @param earlinessMs how far past its pane's end an event's time may be
+ */
+public record EventTime(int slotField, long latenessMs, long earlinessMs) {
+
+  /** The slot of an event that came after all its windows had closed. */
+  public static final long LATE = -1_000_000_000;
+
+  /** The slot of an event whose time is null, or too far ahead of its arrival. */
+  public static final long WILD = 1_000_000_000;
+
+  /** The slot of an event with this time, in the pane that starts at {@code paneMs}. */
+  public long slot(Windows windows, long timeMs, long paneMs, long paneLengthMs) {
+    if (timeMs >= paneMs + paneLengthMs + earlinessMs) {
+      return WILD;
+    }
+    long closedToMs = paneMs - latenessMs;
+    if (timeMs < closedToMs - windows.sizeMs() || windows.lastEndHolding(timeMs) <= closedToMs) {
+      return LATE;
+    }
+    // The open cumulative windows hold all their closed slices alike, so one slot does for those.
+    long firstEndMs = windows.endAfter(timeMs);
+    boolean inClosedStep = windows.kind() == Windows.Kind.CUMULATE && firstEndMs <= closedToMs;
+    long sliceMs = inClosedStep ? windows.startOf(firstEndMs) : windows.sliceOf(timeMs);
+    return (sliceMs - windows.sliceOf(paneMs)) / windows.sliceMs();
+  }
+
+  /** The start of the slice that a slot stands for, other than {@link #LATE} and {@link #WILD}. */
+  public static long sliceOf(Windows windows, long slot, long paneMs) {
+    return windows.sliceOf(paneMs) + slot * windows.sliceMs();
+  }
+}
