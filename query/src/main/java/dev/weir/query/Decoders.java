@@ -25,8 +25,12 @@ public final class Decoders {
 
   /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
+    return job.slotFields().isEmpty() ? ofFields(job) : new EventTimeDecoder(job, ofFields(job));
+  }
+
+  private static Decoder ofFields(Job job) {
     Decoder members = (isJson(job) ? JSON : BINARY).decoder(job);
-    if (job.members().size() == job.fields().size()) {
+    if (!computes(job)) {
       return members;
     }
     ComputingDecoder computing = new ComputingDecoder(job, members);
@@ -35,8 +39,11 @@ public final class Decoders {
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */
   public static boolean hasCheapPeek(Job job) {
-    boolean computes = job.members().size() < job.fields().size();
-    return ((isJson(job) && JsonDecoder.canRead(job)) || computes) && !peekComputes(job);
+    return ((isJson(job) && JsonDecoder.canRead(job)) || computes(job)) && !peekComputes(job);
+  }
+
+  private static boolean computes(Job job) {
+    return job.members().size() + job.slotFields().size() < job.fields().size();
   }
 
   private static boolean isJson(Job job) {
@@ -45,7 +52,7 @@ public final class Decoders {
 
   /** Whether an event's stratum or one of its sizes is the value of an expression. */
   private static boolean peekComputes(Job job) {
-    return Stream.concat(job.strata().stream(), job.summedFields().stream())
+    return Stream.concat(job.stratumInputs().stream(), job.summedFields().stream())
         .anyMatch(field -> job.fields().get(field).computation().isPresent());
   }
 }

@@ -37,7 +37,8 @@ public final class JsonDecoder implements Decoder {
 
   public JsonDecoder(Job job) {
     fields = job.members();
-    List<Integer> stratumFields = job.strata().stream().filter(f -> f < fields.size()).toList();
+    List<Integer> stratumFields =
+        job.stratumInputs().stream().filter(f -> f < fields.size()).toList();
     readers = new FieldReader[fields.size()];
     Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
     strata = stratumFields.stream().mapToInt(Integer::intValue).toArray();

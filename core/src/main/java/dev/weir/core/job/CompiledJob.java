@@ -69,6 +69,7 @@ public final class CompiledJob {
     outputs = job.queries().stream().map(query -> compile(SignedPart.split(job, query))).toList();
     shardFields =
         job.strata().stream()
+            .filter(field -> !job.slotFields().contains(field))
             .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))
             .toList();
   }

@@ -4,14 +4,25 @@ package dev.weir.core.job;
  * Reads a job's fields from an event's bytes, at three levels of cost: the key alone, a peek, or a
  * full decode. One thread owns an instance.
  *
- * <p>No method throws on any input, and each is a pure function of the bytes that it is given,
- * because replay must see what the reader saw. Buffers have at least {@link #PADDING} readable
- * bytes of arbitrary content after the slice, so code may load whole words. A JSON job without
- * expressions allocates nothing to read an event.
+ * <p>No method throws on any input, and each is a pure function of the record and its pane, because
+ * replay must see what the reader saw. Buffers have at least {@link #PADDING} readable bytes of
+ * arbitrary content after the slice, so code may load whole words. A JSON job without expressions
+ * allocates nothing to read an event.
  */
 public interface Decoder {
 
   int PADDING = 32;
+
+  /** Gives the timestamp of the Kafka record in hand, when asked. */
+  interface RecordTime {
+    /** What Kafka gives for a record that has no timestamp. */
+    long NONE = -1;
+
+    long timestampMs();
+  }
+
+  /** Says which pane the next events are in. Only a job in event time needs to know. */
+  default void beginBatch(long paneStartMs, RecordTime inHand) {}
 
   /**
    * Sets the stratum fields from a key and leaves the others alone.

@@ -2,6 +2,7 @@ package dev.weir.core.job;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -105,6 +106,27 @@ public record Job(
   /** The fields that are read from an event. They come before those that are computed. */
   public List<Field> members() {
     return fields.stream().filter(field -> field.computation().isEmpty()).toList();
+  }
+
+  /** The fields that are {@linkplain EventTimeSlot slots of event time}. */
+  public List<Integer> slotFields() {
+    return IntStream.range(0, fields.size())
+        .filter(i -> EventTimeSlot.of(fields.get(i)).isPresent())
+        .boxed()
+        .toList();
+  }
+
+  /** The fields that give an event's stratum: its own, with a slot's time in place of the slot. */
+  public List<Integer> stratumInputs() {
+    return strata.stream()
+        .flatMap(
+            i ->
+                EventTimeSlot.of(fields.get(i))
+                    .map(EventTimeSlot::inputs)
+                    .orElse(List.of(i))
+                    .stream())
+        .distinct()
+        .toList();
   }
 
   /** The fields that a query groups by, under the names that its results give them. */

@@ -59,9 +59,12 @@ public final class ExactTotals {
     keyFields = new Event(layout.job().fields().size());
   }
 
-  public void add(EventBatch batch) {
+  /** Adds a batch of the pane that begins at a time. */
+  public void add(long paneStartMs, EventBatch batch) {
     if (batch.events() > 0) {
-      for (EventBatch.Events at = batch.open(); at.next(); ) {
+      EventBatch.Events at = batch.open();
+      decoder.beginBatch(paneStartMs, at);
+      while (at.next()) {
         addEvent(at);
       }
     }

@@ -32,6 +32,7 @@ public final class BatchScanner {
   public record Output(SamplingRecord samplingRecord, List<Partial> partials) {}
 
   private final int terms;
+  private final Decoder decoder;
   private final StratumTable strata;
   private final RowSampler rows;
   private final EventSampler sampler;
@@ -52,8 +53,9 @@ public final class BatchScanner {
   public BatchScanner(Setup setup) {
     CompiledJob layout = setup.layout();
     terms = layout.terms().size();
+    decoder = setup.decoder();
     ThresholdCache gates = new ThresholdCache(layout.channels());
-    strata = new StratumTable(layout, setup.decoder(), setup.shards(), gates);
+    strata = new StratumTable(layout, decoder, setup.shards(), gates);
     rows = new RowSampler(layout);
     sampler = new EventSampler(setup, gates, strata, rows);
     blockSums = new BlockSums(terms);
@@ -125,7 +127,9 @@ public final class BatchScanner {
         new SamplingRecord.Read(partition, from, part.nextOffset(), decodesAll, range != null));
     eventsRead += part.events();
     sampledAny |= !decodesAll;
-    sampler.scan(partition, part.open(), decodesAll, range);
+    EventBatch.Events events = part.open();
+    decoder.beginBatch(windowMs, events);
+    sampler.scan(partition, events, decodesAll, range);
   }
 
   /**

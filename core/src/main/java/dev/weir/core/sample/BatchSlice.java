@@ -85,5 +85,10 @@ public record BatchSlice(EventBatch whole, long baseOffset, long nextOffset) imp
     public int valueLength() {
       return all.valueLength();
     }
+
+    @Override
+    public long timestampMs() {
+      return all.timestampMs();
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.job.Decoder;
+
 /**
  * A run of the log that is fetched as a whole: in Kafka, a record batch. All its events have one
  * timestamp, so a window never ends inside a batch.
@@ -42,7 +44,7 @@ public interface EventBatch {
    * A view that moves over a batch's events. Slices are good until the next step, and are followed
    * by the padding that a {@code Decoder} needs. An absent key or value has length 0.
    */
-  interface Events {
+  interface Events extends Decoder.RecordTime {
     boolean next();
 
     long offset();
@@ -56,6 +58,12 @@ public interface EventBatch {
     int valueStart();
 
     int valueLength();
+
+    /** The record's own timestamp: its producer's, unless the broker stamped the batch. */
+    @Override
+    default long timestampMs() {
+      return NONE;
+    }
 
     /** The same view, ending before an offset. */
     default Events until(long end) {

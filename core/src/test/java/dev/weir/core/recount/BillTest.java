@@ -131,8 +131,7 @@ class BillTest {
     var range =
         new CompletenessCheckedRead.Range(
             0, window(1), window(4), Toy.WINDOW_MS, w -> known.of(w, 0));
-    CompletenessCheckedRead read =
-        new CompletenessCheckedRead(range, (windowMs, block) -> totals.add(block));
+    CompletenessCheckedRead read = new CompletenessCheckedRead(range, totals::add);
     read.located(0, 0, true);
     for (int i = 0; i < blocks.length && !read.isDone(); i++) {
       read.take(blocks[i]);

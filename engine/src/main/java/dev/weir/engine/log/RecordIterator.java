@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -46,6 +47,7 @@ final class RecordIterator implements EventBatch.Events {
   private Source source;
   private long baseOffset;
   private long endOffset;
+  private DefaultRecordBatch batch;
   private int recordsLeft;
   private int position;
   private int limit;
@@ -63,6 +65,7 @@ final class RecordIterator implements EventBatch.Events {
     }
     closeSource();
     source = sourceOf(batch, records);
+    this.batch = batch;
     baseOffset = batch.baseOffset();
     endOffset = Long.MAX_VALUE;
     recordsLeft = batch.countOrNull();
@@ -157,7 +160,7 @@ final class RecordIterator implements EventBatch.Events {
   private int offsetDelta() {
     position++; // Attributes, unused.
     while (buffer[position++] < 0) {
-      // The producer's timestamp; the log's own is in the batch.
+      // The producer's timestamp, which few jobs read.
     }
     return varint();
   }
@@ -218,6 +221,29 @@ final class RecordIterator implements EventBatch.Events {
   @Override
   public long offset() {
     return offset;
+  }
+
+  /** Walks back from the key, so that a job that never asks pays nothing. */
+  @Override
+  public long timestampMs() {
+    if (batch.timestampType() == TimestampType.LOG_APPEND_TIME) {
+      return batch.maxTimestamp();
+    }
+    int end = startOfVarint(startOfVarint(keyStart)); // Past the key's length and the offset.
+    long raw = 0;
+    for (int at = end - 1, start = startOfVarint(end); at >= start; at--) {
+      raw = raw << 7 | (buffer[at] & 0x7F);
+    }
+    return batch.baseTimestamp() + ((raw >>> 1) ^ -(raw & 1));
+  }
+
+  /** Every byte of a varint but its last has the top bit set. */
+  private int startOfVarint(int end) {
+    int start = end - 1;
+    while (start > 0 && buffer[start - 1] < 0) {
+      start--;
+    }
+    return start;
   }
 
   @Override

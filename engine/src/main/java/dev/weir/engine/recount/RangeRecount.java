@@ -189,7 +189,7 @@ public final class RangeRecount {
   }
 
   private void add(ExactTotals totals, long windowMs, EventBatch batch) {
-    totals.add(batch);
+    totals.add(windowMs, batch);
     unfound.computeIfPresent(windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
   }
 

@@ -131,6 +131,24 @@ class FetcherTest {
   }
 
   @Test
+  void eachRecordGivesItsProducersTimestampHoweverFarFromTheOthers() {
+    long[] times = {1_800_000_000_000L, 0, Long.MAX_VALUE, -1, 1_800_000_000_064L, 5};
+    SimpleRecord[] records = new SimpleRecord[300];
+    for (int i = 0; i < records.length; i++) {
+      byte[] key = i % 7 == 0 ? null : new byte[i];
+      records[i] = new SimpleRecord(times[i % times.length], key, new byte[i * i]);
+    }
+
+    EventBatch.Events at =
+        fetch(List.of(MemoryRecords.withRecords(LZ4, records))).batches().get(0).open();
+    for (SimpleRecord record : records) {
+      assertThat(at.next()).isTrue();
+      at.keysAhead(new int[8], new int[8]);
+      assertThat(at.timestampMs()).isEqualTo(record.timestamp());
+    }
+  }
+
+  @Test
   void lookingAheadShowsTheComingKeysAndLeavesTheWalkWhereItWas() {
     FetchedBatch batch =
         fetch(List.of(MemoryRecords.withRecords(LZ4, awkward(2000)))).batches().get(0);
