@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +34,9 @@ public final class JobFile {
 
   private static final Pattern NAME = Pattern.compile("[" + NAME_CHARACTERS + "]{1,100}");
 
+  /** Leaves room for escapes within Kafka's usual limit of a megabyte to a record. */
+  private static final int MOST_BYTES = 750_000;
+
   private JobFile() {}
 
   /** The job that runs when none is given: {@code examples/pacing.yaml}. */
@@ -47,33 +49,15 @@ public final class JobFile {
   }
 
   /**
-   * The text of a job file, with its `schema_file` copied in. Nodes keep this text in a topic, so
-   * replay and recounts need no files.
+   * The text of a job file, with the files that it names copied in. Nodes keep this text in a
+   * topic, so replay and recounts need no files.
    */
   public static String read(Path file) {
     try {
-      String text = Files.readString(file);
-      return text.contains(EncodingSettings.SCHEMA_FILE) ? withSchema(text, file) : text;
+      return ReferencedFiles.inline(Files.readString(file), file);
     } catch (IOException e) {
       throw new SetupException(
           "Cannot read the job file " + file + ". Check the path in --job.", e);
-    }
-  }
-
-  private static String withSchema(String text, Path jobFile) {
-    JobFileSetting file = JobFileSetting.parse(text);
-    Optional<JobFileSetting> named = file.find(EncodingSettings.SCHEMA_FILE);
-    if (named.isEmpty()) {
-      return text;
-    }
-    if (file.find(EncodingSettings.SCHEMA).isPresent()) {
-      throw named.get().wrong("the job has a `schema` too. Remove one.");
-    }
-    try {
-      String schema = Files.readString(jobFile.resolveSibling(named.get().text()));
-      return file.yamlReplacing(EncodingSettings.SCHEMA_FILE, EncodingSettings.SCHEMA, schema);
-    } catch (IOException | InvalidPathException e) {
-      throw named.get().wrong("cannot read it. Give its path from the job file's folder.");
     }
   }
 
@@ -83,7 +67,7 @@ public final class JobFile {
    * @throws SetupException naming the first thing that is wrong, and its fix
    */
   public static Job parse(String yaml) {
-    JobFileSetting file = JobFileSetting.parse(yaml);
+    JobFileSetting file = JobFileSetting.parse(requireSmall(yaml));
     file.allowOnly(
         "topic",
         "format",
@@ -92,6 +76,7 @@ public final class JobFile {
         "message",
         "registry",
         "fields",
+        "tables",
         "queries",
         "key",
         "strata",
@@ -104,7 +89,10 @@ public final class JobFile {
         "bounds");
     String topic = topicName(file.require("topic", "impressions"));
     Schema schema =
-        new Schema(topic, FieldSettings.read(file.require("fields", "{region: {type: text}}")));
+        new Schema(
+            topic,
+            FieldSettings.read(file.require("fields", "{region: {type: text}}")),
+            TableSettings.read(file));
     Encoding encoding = EncodingSettings.read(file, schema.fields());
 
     List<Query> queries = new ArrayList<>();
@@ -140,6 +128,17 @@ public final class JobFile {
             encoding);
     checkSums(job, file);
     return job;
+  }
+
+  private static String requireSmall(String yaml) {
+    int bytes = yaml.getBytes(UTF_8).length;
+    if (bytes > MOST_BYTES) {
+      throw new SetupException(
+          ("The job is %d bytes long with its tables, and may be %d, since it is kept in one Kafka"
+                  + " record. Remove rows or columns that it does not need, or join upstream.")
+              .formatted(bytes, MOST_BYTES));
+    }
+    return yaml;
   }
 
   private static void checkSums(Job job, JobFileSetting file) {

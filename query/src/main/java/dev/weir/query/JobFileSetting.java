@@ -113,11 +113,21 @@ record JobFileSetting(String path, String name, JsonNode node) {
     return node.booleanValue();
   }
 
-  /** This mapping as YAML, with one of its settings replaced by another that holds some text. */
-  String yamlReplacing(String old, String name, String text) throws JsonProcessingException {
-    ObjectNode copy = node.deepCopy();
-    copy.remove(old);
-    return YAML.writeValueAsString(copy.put(name, text));
+  /** One value of a table's row, as a CSV file would spell it. */
+  String cell(boolean isText) {
+    if (node.isNull()) {
+      return "";
+    }
+    return isText || !node.isValueNode() ? text() : node.asText();
+  }
+
+  /** Replaces one of this mapping's settings with another that holds some text. */
+  void replace(String old, String name, String text) {
+    ((ObjectNode) node).put(name, text).remove(old);
+  }
+
+  String yaml() throws JsonProcessingException {
+    return YAML.writeValueAsString(node);
   }
 
   /** A number, in units of its last digit. */

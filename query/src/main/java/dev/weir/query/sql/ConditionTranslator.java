@@ -40,6 +40,11 @@ final class ConditionTranslator {
     this.scope = scope;
   }
 
+  /** The condition of a query's WHERE clause, which may be null, and of its inner joins. */
+  Condition ofWhere(Expression clause) {
+    return all(List.of(scope.matched(), of(clause, scope.matched())));
+  }
+
   /**
    * The condition of a clause, which is null if the query has none.
    *
@@ -60,7 +65,7 @@ final class ConditionTranslator {
     return all(parts);
   }
 
-  private static Stream<Expression> conjuncts(Expression clause) {
+  static Stream<Expression> conjuncts(Expression clause) {
     if (clause != null && SqlParsing.unwrap(clause) instanceof AndExpression and) {
       return Stream.concat(conjuncts(and.getLeftExpression()), conjuncts(and.getRightExpression()));
     }

@@ -4,12 +4,15 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.query.expression.ExpressionException;
 import dev.weir.query.expression.ScalarExpressions;
+import dev.weir.query.message.SpellingSuggestions;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.schema.Column;
 
@@ -18,7 +21,7 @@ import net.sf.jsqlparser.schema.Column;
  *
  * @param table the name that may be put before a column: the topic's, or its alias
  */
-record FieldResolver(Schema schema, String table) {
+record FieldResolver(Schema schema, String table, List<LookupJoin> joins) {
 
   private static final String NAME = "(?:\"[^\"]*+\"|`[^`]*+`|[A-Za-z_@$][\\w@$]*+)";
 
@@ -33,6 +36,10 @@ record FieldResolver(Schema schema, String table) {
           PERCENTILE PERCENTILE_CONT PERCENTILE_DISC APPROX_COUNT_DISTINCT FIRST_VALUE LAST_VALUE
           LISTAGG COLLECT ARRAY_AGG"""
               .split("\\s", -1));
+
+  FieldResolver(Schema schema, String table) {
+    this(schema, table, List.of());
+  }
 
   static boolean isAggregate(String function) {
     return AGGREGATES.contains(function.toUpperCase(Locale.ROOT));
@@ -49,9 +56,44 @@ record FieldResolver(Schema schema, String table) {
     return schema.fields().get(index);
   }
 
-  /** The declared field that a name refers to, or -1. */
+  FieldResolver with(LookupJoin join) {
+    return new FieldResolver(
+        schema, table, Stream.concat(joins.stream(), Stream.of(join)).toList());
+  }
+
+  boolean hasTable(String alias) {
+    return table.equals(alias) || joins.stream().anyMatch(join -> join.alias().equals(alias));
+  }
+
+  /** Passed by the events that every inner join finds a row for. */
+  Condition matched() {
+    return ConditionTranslator.all(joins.stream().map(LookupJoin::matched).toList());
+  }
+
+  /**
+   * Whether a field is a column of the topic or of a lookup table, and so has a name of its own.
+   */
+  boolean isColumn(int index) {
+    return field(index).computation().map(c -> c.formula() instanceof LookupColumn).orElse(true);
+  }
+
+  /** The declared field or joined column that a name refers to, or -1. */
   int find(String written) {
     String name = SqlParsing.unquote(written);
+    int index = declared(name);
+    for (LookupJoin join : joins) {
+      int column = join.columnNamed(name);
+      if (column >= 0 && index >= 0) {
+        throw new SqlException(
+            "more than one table has a column " + name,
+            "Say which, as in " + join.alias() + "." + name + ".");
+      }
+      index = column < 0 ? index : schema.add(join.field(column));
+    }
+    return index;
+  }
+
+  private int declared(String name) {
     int index = schema.names().indexOf(name);
     return index < 0 && name.startsWith(table + ".")
         ? schema.names().indexOf(name.substring(table.length() + 1))
@@ -70,6 +112,13 @@ record FieldResolver(Schema schema, String table) {
       throw new SqlException(
           Schema.LOG_TIME + " places an event in its window, but is not a value of the event",
           "Declare a timestamp field, or use a result's window_start.");
+    }
+    for (LookupJoin join : joins) {
+      if (find(name) < 0 && SqlParsing.unquote(name).startsWith(join.alias() + ".")) {
+        throw new SqlException(
+            "there is no column " + name,
+            SpellingSuggestions.hint(name, join.table().columnNames()));
+      }
     }
     if (find(name) < 0) {
       throw new SqlException(schema.noSuchField(SqlParsing.unquote(name)));
@@ -95,7 +144,7 @@ record FieldResolver(Schema schema, String table) {
     String text = expression.toString();
     String sql = TOKEN.matcher(text).replaceAll(token -> Matcher.quoteReplacement(respell(token)));
     try {
-      return schema.add(ScalarExpressions.compile(text, sql, schema.declared(), needed));
+      return schema.add(ScalarExpressions.compile(text, sql, schema.uniquelyNamed(), needed));
     } catch (ExpressionException e) {
       Matcher unknown = Pattern.compile("Column '(.*)' not found").matcher(e.getMessage());
       if (unknown.find()) {
@@ -117,7 +166,8 @@ record FieldResolver(Schema schema, String table) {
       return token.group();
     }
     if (find(name) >= 0 || !name.equals(SqlParsing.unquote(name)) || name.contains(".")) {
-      return '"' + schema.names().get(require(name)) + '"';
+      int field = require(name);
+      return '"' + schema.uniquelyNamed().get(field).name() + '"';
     }
     return name.equalsIgnoreCase("STRING") ? "VARCHAR" : name;
   }

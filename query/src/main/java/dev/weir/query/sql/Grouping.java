@@ -64,20 +64,28 @@ final class Grouping {
   void select(int position) {
     SelectItem<?> item = items.get(position);
     int field = scope.fieldOf(item.getExpression(), where);
-    var computation = scope.field(field).computation();
     if (!fields.contains(field)) {
-      if (computation.isEmpty() || !fields.containsAll(computation.get().formula().inputs())) {
+      if (!followsFromGroup(field)) {
         throw new SqlException(
             "`" + item.getExpression() + "` is selected but not grouped",
             "Add it to GROUP BY, or aggregate it.");
       }
       fields.add(field);
     }
-    boolean keepsName = item.getAlias() == null && computation.isEmpty();
+    boolean keepsName = item.getAlias() == null && scope.isColumn(field);
     String name = keepsName ? scope.field(field).name() : nameOf(item, position);
     if (names.put(field, name) != null) {
       throw new SqlException("`" + item.getExpression() + "` is selected twice", "Remove one.");
     }
+  }
+
+  private boolean followsFromGroup(int field) {
+    return fields.contains(field)
+        || scope
+            .field(field)
+            .computation()
+            .filter(how -> how.formula().inputs().stream().allMatch(this::followsFromGroup))
+            .isPresent();
   }
 
   List<Integer> fields() {
@@ -93,7 +101,7 @@ final class Grouping {
       String own = scope.field(field).name();
       String name = names.get(field);
       if (name == null) {
-        name = scope.field(field).computation().isEmpty() ? own : "EXPR$" + unselected++;
+        name = scope.isColumn(field) ? own : "EXPR$" + unselected++;
       }
       if (!taken.add(name)) {
         throw new SqlException("two columns are called " + name, "Rename one with AS.");

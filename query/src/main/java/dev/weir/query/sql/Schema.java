@@ -6,10 +6,11 @@ import dev.weir.core.job.FieldComputation;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The one table that a job's SQL can see: its topic, with its declared fields as columns. It also
- * collects the fields that the job's queries compute from those.
+ * What a job's SQL can see: its topic, with its declared fields as columns, and its lookup tables.
+ * It also collects the fields that the job's queries compute from those.
  */
 public final class Schema {
 
@@ -19,8 +20,14 @@ public final class Schema {
   private final String topic;
   private final List<Field> declared;
   private final List<Field> fields;
+  private final List<LookupTable> tables;
 
   public Schema(String topic, List<Field> declared) {
+    this(topic, declared, List.of());
+  }
+
+  public Schema(String topic, List<Field> declared, List<LookupTable> tables) {
+    this.tables = tables;
     this.topic = topic;
     this.declared = List.copyOf(declared);
     fields = new ArrayList<>(declared);
@@ -30,8 +37,15 @@ public final class Schema {
     return topic;
   }
 
-  List<Field> declared() {
-    return declared;
+  List<LookupTable> tables() {
+    return tables;
+  }
+
+  /** The fields so far, under names that differ even where two tables share a column's name. */
+  List<Field> uniquelyNamed() {
+    return IntStream.range(0, fields.size())
+        .mapToObj(i -> i < declared.size() ? fields.get(i) : fields.get(i).named("#" + i))
+        .toList();
   }
 
   /** The declared fields, and then those that the queries so far compute. */

@@ -22,7 +22,7 @@ final class SqlParsing {
   static PlainSelect parse(String sql) {
     Statements statements;
     try {
-      statements = statements(sql);
+      statements = statements(LookupJoin.withoutVersionClauses(sql));
     } catch (ParseException e) {
       Token token = e.currentToken == null ? null : e.currentToken.next;
       String where =

@@ -36,9 +36,11 @@ public record SqlQuery(
     int tables = windows.size();
     Alias alias = select.getFromItem().getAlias();
     FieldResolver scope =
-        new FieldResolver(
-            schema, alias == null ? schema.topic() : SqlParsing.unquote(alias.getName()));
-    Condition where = new ConditionTranslator(scope).of(select.getWhere(), Condition.ALWAYS);
+        LookupJoin.joinAll(
+            new FieldResolver(
+                schema, alias == null ? schema.topic() : SqlParsing.unquote(alias.getName())),
+            select.getJoins());
+    Condition where = new ConditionTranslator(scope).ofWhere(select.getWhere());
     Grouping grouping = new Grouping(scope, where, select.getSelectItems());
     for (Expression term : groupTerms(select).stream().map(grouping::resolve).toList()) {
       if (TumblingWindow.isWindow(term)) {
@@ -59,12 +61,6 @@ public record SqlQuery(
   }
 
   private static void refuseOtherClauses(PlainSelect select) {
-    if (select.getJoins() != null && !select.getJoins().isEmpty()) {
-      throw new SqlException(
-          "joins are not supported: samples of two streams miss most pairs, and a job has no"
-              + " lookup tables",
-          "Join upstream, or write a small lookup as a CASE.");
-    }
     if (select.getDistinct() != null) {
       throw new SqlException(
           "SELECT DISTINCT is not supported, and each group has one row anyway",
@@ -86,6 +82,7 @@ public record SqlQuery(
     PlainSelect honoured = new PlainSelect();
     honoured.setSelectItems(select.getSelectItems());
     honoured.setFromItem(select.getFromItem());
+    honoured.setJoins(select.getJoins());
     honoured.setWhere(select.getWhere());
     if (select.getGroupBy() != null) {
       GroupByElement groupBy = new GroupByElement();
@@ -94,7 +91,7 @@ public record SqlQuery(
     }
     if (!honoured.toString().equals(select.toString())) {
       throw new SqlException(
-          "only SELECT, FROM, WHERE and a plain GROUP BY are supported",
+          "only SELECT, FROM, JOIN, WHERE and a plain GROUP BY are supported",
           "Remove the rest (WITH, ROLLUP, ...), and apply it to the results.");
     }
   }

@@ -1,0 +1,53 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.FieldFormula;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+
+/**
+ * One column of the row that an event matches.
+ *
+ * @param rowField the field that a {@link LookupRow} computes
+ * @param values by row
+ * @param outer whether events that match no row stay in the query, as in a LEFT JOIN
+ */
+record LookupColumn(int rowField, Field column, List<Object> values, boolean outer)
+    implements FieldFormula {
+
+  @Override
+  public List<Integer> inputs() {
+    return List.of(rowField);
+  }
+
+  @Override
+  public Object evaluate(Object[] fields) {
+    return fields[rowField] instanceof Long row ? values.get(row.intValue()) : null;
+  }
+
+  /**
+   * The computed field that holds it. After an inner join it is not optional, so it can be part of
+   * a stratum. Its limits are those of the values that the table has.
+   */
+  Field asField() {
+    LongSummaryStatistics range =
+        values.stream()
+            .filter(Long.class::isInstance)
+            .mapToLong(Long.class::cast)
+            .summaryStatistics();
+    boolean hasRange = column.isNumeric() && range.getCount() > 0;
+    return new Field(
+        column.name(),
+        List.of(),
+        column.type(),
+        column.scale(),
+        hasRange ? range.getMin() : column.min(),
+        hasRange ? Math.max(1, range.getMax()) : column.max(),
+        column.values(),
+        outer || column.optional(),
+        Optional.of(new FieldComputation(this, new Condition.Present(rowField, false))));
+  }
+}

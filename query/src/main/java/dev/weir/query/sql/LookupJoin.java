@@ -1,0 +1,159 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
+import dev.weir.query.message.SpellingSuggestions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
+import net.sf.jsqlparser.schema.Column;
+import net.sf.jsqlparser.schema.Table;
+import net.sf.jsqlparser.statement.select.Join;
+
+/**
+ * A join of each event with at most one row of a {@link LookupTable}. The row's columns become
+ * computed fields, and an inner join adds a condition to WHERE, so nothing after the decoder knows
+ * of joins.
+ *
+ * @param alias the name that may be put before one of the table's columns
+ * @param rowField the computed field that holds the number of the row
+ * @param outer true of a LEFT JOIN
+ */
+record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) {
+
+  /** A quoted string or name, or Flink's clause for the version of a table (group 1). */
+  private static final Pattern VERSION_CLAUSE =
+      Pattern.compile(
+          "'[^']*+'|\"[^\"]*+\"|`[^`]*+`|--.*+|(?i)\\b(FOR\\s+SYSTEM_TIME\\s+AS\\s+OF\\s+"
+              + "(?:[\\w$.]|`[^`]*+`|\"[^\"]*+\")++(?:\\s*+\\(\\s*+\\))?)");
+
+  private static final Pattern KEYWORDS = Pattern.compile("(INNER |LEFT (OUTER )?)?JOIN ");
+
+  /**
+   * Blanks out each FOR SYSTEM_TIME AS OF. A table changes only with its job, between windows, so
+   * the clause has one version to choose from.
+   */
+  static String withoutVersionClauses(String sql) {
+    return VERSION_CLAUSE
+        .matcher(sql)
+        .replaceAll(
+            match ->
+                match.group(1) == null
+                    ? Matcher.quoteReplacement(match.group())
+                    : match.group().replaceAll("\\S", " "));
+  }
+
+  /** A scope that also has the columns of a query's joins, which are null if it has none. */
+  static FieldResolver joinAll(FieldResolver events, List<Join> joins) {
+    FieldResolver scope = events;
+    for (Join join : joins == null ? List.<Join>of() : joins) {
+      scope = scope.with(of(join, scope));
+    }
+    return scope;
+  }
+
+  private static LookupJoin of(Join join, FieldResolver scope) {
+    LookupTable table = tableOf(join, scope.schema());
+    var named = join.getFromItem().getAlias();
+    String alias = named == null ? table.name() : SqlParsing.unquote(named.getName());
+    if (scope.hasTable(alias)) {
+      throw new SqlException("two tables are called " + alias, "Rename one with AS.");
+    }
+    LookupJoin unbound = new LookupJoin(table, alias, -1, join.isLeft());
+    List<Integer> columns = new ArrayList<>();
+    List<Integer> inputs = new ArrayList<>();
+    for (Expression part : ConditionTranslator.conjuncts(condition(join, table)).toList()) {
+      unbound.addKeyPart(part, scope, columns, inputs);
+    }
+    LookupRow formula = LookupRow.index(table, columns, inputs, scope.schema().fields());
+    Field row = Field.integer("the row of " + table.name(), 0, table.rows().size()).asOptional();
+    int rowField =
+        scope.schema().add(row.computedBy(new FieldComputation(formula, Condition.ALWAYS)));
+    return new LookupJoin(table, alias, rowField, join.isLeft());
+  }
+
+  private static LookupTable tableOf(Join join, Schema schema) {
+    String name =
+        join.getFromItem() instanceof Table table
+            ? SqlParsing.unquote(table.getFullyQualifiedName())
+            : join.getFromItem().toString();
+    List<String> names = schema.tables().stream().map(LookupTable::name).toList();
+    if (!names.contains(name)) {
+      throw new SqlException(
+          name + " is not under `tables`, and samples of two streams would miss most pairs",
+          "Join upstream, or give the job a lookup table."
+              + (names.isEmpty() ? "" : " " + SpellingSuggestions.hint(name, names)));
+    }
+    return schema.tables().get(names.indexOf(name));
+  }
+
+  /** The ON clause of a join that has nothing else but its table and an alias. */
+  private static Expression condition(Join join, LookupTable table) {
+    Table joined = (Table) join.getFromItem();
+    String alias = joined.getAlias() == null ? "" : joined.getAlias().toString();
+    Expression on = join.getOnExpressions().stream().findFirst().orElse(null);
+    String plain = joined.getFullyQualifiedName() + alias + " ON " + on;
+    if (alias.contains("(") || !KEYWORDS.matcher(join.toString()).replaceFirst("").equals(plain)) {
+      throw new SqlException(
+          "`" + join + "` is not a lookup, which gives each event at most one row",
+          "Write JOIN or LEFT JOIN %1$s ON field = %1$s.column.".formatted(table.name()));
+    }
+    return on;
+  }
+
+  private void addKeyPart(
+      Expression part, FieldResolver scope, List<Integer> columns, List<Integer> inputs) {
+    if (SqlParsing.unwrap(part) instanceof EqualsTo equals) {
+      int left = ownColumn(equals.getLeftExpression(), scope);
+      int right = ownColumn(equals.getRightExpression(), scope);
+      if ((left < 0) != (right < 0)) {
+        Expression other = left < 0 ? equals.getLeftExpression() : equals.getRightExpression();
+        int input = scope.fieldOf(other, scope.matched());
+        requireComparable(scope.field(input), table.columns().get(Math.max(left, right)));
+        columns.add(Math.max(left, right));
+        inputs.add(input);
+        return;
+      }
+    }
+    throw new SqlException(
+        "`%s` does not say which row of %s to look up".formatted(part, table.name()),
+        "In ON, write only field = %s.column, joined by AND, and put other tests in WHERE. It has %s."
+            .formatted(alias, table.columnNames()));
+  }
+
+  private int ownColumn(Expression side, FieldResolver scope) {
+    return SqlParsing.unwrap(side) instanceof Column column && scope.find(column.toString()) < 0
+        ? columnNamed(SqlParsing.unquote(column.toString()))
+        : -1;
+  }
+
+  private static void requireComparable(Field field, Field column) {
+    if (field.type() != column.type() && !(field.isNumeric() && column.isNumeric())) {
+      throw new SqlException(
+          "%s is %s, but is joined with %s, which is %s"
+              .formatted(field.name(), field.type().word(), column.name(), column.type().word()),
+          "Give them one type, or use CAST.");
+    }
+  }
+
+  /** The place among the table's columns of a name, which may be qualified, or -1. */
+  int columnNamed(String name) {
+    boolean qualified = name.startsWith(alias + ".");
+    return table.columnNames().indexOf(qualified ? name.substring(alias.length() + 1) : name);
+  }
+
+  /** The computed field that holds one of the table's columns. */
+  Field field(int column) {
+    return new LookupColumn(rowField, table.columns().get(column), table.valuesOf(column), outer)
+        .asField();
+  }
+
+  /** What an event must pass to stay in the query. */
+  Condition matched() {
+    return outer ? Condition.ALWAYS : new Condition.Present(rowField, false);
+  }
+}

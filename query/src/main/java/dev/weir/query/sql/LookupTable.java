@@ -1,0 +1,22 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.Field;
+import java.util.List;
+
+/**
+ * A small table whose rows are part of the job, so that every node, replay and recount sees the
+ * same ones.
+ *
+ * @param rows each has a value for each column: text, a {@code Long} of units, or null
+ */
+public record LookupTable(String name, List<Field> columns, List<List<Object>> rows) {
+
+  List<String> columnNames() {
+    return columns.stream().map(Field::name).toList();
+  }
+
+  /** One column's value in each row. */
+  List<Object> valuesOf(int column) {
+    return rows.stream().map(row -> row.get(column)).toList();
+  }
+}
