@@ -11,6 +11,7 @@
   <modules>
     <module>core</module>
     <module>query</module>
+    <module>kafka-io</module>
     <module>engine</module>
     <module>gateway</module>
     <module>broker</module>
@@ -38,6 +39,11 @@
       <dependency>
         <groupId>dev.weir</groupId>
         <artifactId>weir-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weir</groupId>
+        <artifactId>weir-kafka-io</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

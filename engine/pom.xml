@@ -16,16 +16,8 @@
       <artifactId>weir-query</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka-clients</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
+      <groupId>dev.weir</groupId>
+      <artifactId>weir-kafka-io</artifactId>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

@@ -1,16 +1,16 @@
 package dev.weir.cli;
 
 import dev.weir.cli.doctor.ClusterFacts;
-import dev.weir.cli.doctor.Diagnosis;
+import dev.weir.cli.doctor.ClusterSettingsRules;
 import dev.weir.cli.doctor.Finding;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.kafka.TopicSpec;
-import dev.weir.gateway.health.KafkaProbe;
+import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.KafkaState;
-import dev.weir.gateway.health.Triage;
+import dev.weir.gateway.health.TroubleDetector;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import dev.weir.query.JobFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 final class DoctorCommand implements Callable<Integer> {
 
   @Mixin private KafkaOptions kafkaOptions;
-  @Mixin private JobOptions jobOptions;
+  @Mixin private RunningJobOptions jobOptions;
 
   @Option(
       names = "--topic",
@@ -45,10 +45,10 @@ final class DoctorCommand implements Callable<Integer> {
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames topics = jobOptions.topics();
     String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
-    KafkaState state = KafkaProbe.look(kafka, topics, Optional.of(likelyInput));
+    KafkaState state = BrokerLivenessProbe.look(kafka, topics, Optional.of(likelyInput));
     List<Finding> findings = new ArrayList<>();
     if (!state.brokers().isEmpty()) { // Else none of the topics exists yet.
-      Triage.ofBrokers(state).map(Finding::of).ifPresent(findings::add);
+      TroubleDetector.ofBrokers(state).map(Finding::of).ifPresent(findings::add);
     }
     if (!state.stuck().isEmpty()) {
       print(findings, "Settings were not checked. Run this again when Kafka is back.");
@@ -64,12 +64,12 @@ final class DoctorCommand implements Callable<Integer> {
     try (Admin admin = kafka.admin()) {
       survey = ClusterFacts.take(admin, names);
     }
-    findings.addAll(Diagnosis.of(survey, input, own));
+    findings.addAll(ClusterSettingsRules.of(survey, input, own));
     String survival =
         survey.topics().stream()
             .filter(found -> found.name().equals(input))
             .findAny()
-            .map(Diagnosis::survivalOf)
+            .map(ClusterSettingsRules::survivalOf)
             .orElse("The input topic '" + input + "' does not exist yet.");
     print(
         findings,

@@ -1,15 +1,15 @@
 package dev.weir.cli;
 
-import dev.weir.cli.export.Exporter;
-import dev.weir.cli.export.FlatRows;
+import dev.weir.cli.export.FlatRowExporter;
+import dev.weir.cli.export.ResultFlattener;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.KafkaFutures;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -36,7 +36,7 @@ final class ExportCommand implements Runnable {
   private static final long RETRY_MS = 1000;
 
   @Mixin private KafkaOptions kafkaOptions;
-  @Mixin private JobOptions jobOptions;
+  @Mixin private RunningJobOptions jobOptions;
 
   @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
   private String queryName;
@@ -58,17 +58,17 @@ final class ExportCommand implements Runnable {
     JobManifest manifest = jobOptions.manifest(kafka);
     TopicNames topics = jobOptions.topics();
     Job job = manifest.job();
-    Query query = JobOptions.query(job, queryName);
+    Query query = RunningJobOptions.query(job, queryName);
     if (into == null) {
       into = topics.namespace() + ".rows." + query.name();
     }
     if (topics.all().contains(into) || into.equals(job.topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
-    FlatRows rows = new FlatRows(job, query, withSchema);
+    ResultFlattener rows = new ResultFlattener(job, query, withSchema);
     while (true) {
-      try (Exporter exporter =
-          new Exporter(kafka, topics, rows, into, id(kafka, manifest, query))) {
+      try (FlatRowExporter exporter =
+          new FlatRowExporter(kafka, topics, rows, into, id(kafka, manifest, query))) {
         exporter.run(manifest.shards());
       } catch (KafkaException e) {
         requirePassing(e);

@@ -1,11 +1,11 @@
 package dev.weir.cli;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.cli.author.JobDraft;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

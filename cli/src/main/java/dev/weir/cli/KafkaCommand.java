@@ -1,6 +1,6 @@
 package dev.weir.cli;
 
-import dev.weir.cli.local.Broker;
+import dev.weir.cli.local.BrokerProcess;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.job.SetupException;
 import java.nio.file.Path;
@@ -71,12 +71,12 @@ final class KafkaCommand implements Callable<Integer> {
       if (id != null && (id < 0 || id >= kafka.brokers().size())) {
         throw new SetupException("--id must be from 0 to " + (kafka.brokers().size() - 1) + ".");
       }
-      List<Broker> mine = id == null ? kafka.brokers() : List.of(kafka.broker(id));
-      mine.parallelStream().forEach(Broker::start);
+      List<BrokerProcess> mine = id == null ? kafka.brokers() : List.of(kafka.broker(id));
+      mine.parallelStream().forEach(BrokerProcess::start);
       if (id == null) {
         kafka.awaitReady();
       }
-      for (Broker broker : mine) {
+      for (BrokerProcess broker : mine) {
         System.out.printf(
             "Broker %d: pid %d, output in %s%n", broker.id(), broker.pid(), broker.logFile());
       }

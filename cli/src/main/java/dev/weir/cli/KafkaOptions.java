@@ -1,7 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

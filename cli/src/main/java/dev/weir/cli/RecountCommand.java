@@ -8,9 +8,9 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.recount.RangeRecount;
+import dev.weir.engine.recount.TimeRangeRecount;
 import dev.weir.gateway.http.CsvFormat;
+import dev.weir.kafka.KafkaSettings;
 import java.io.BufferedWriter;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 final class RecountCommand implements Callable<Integer> {
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();
-  @Mixin private JobOptions jobOptions = new JobOptions();
+  @Mixin private RunningJobOptions jobOptions = new RunningJobOptions();
 
   @Option(
       names = "--from",
@@ -61,7 +61,7 @@ final class RecountCommand implements Callable<Integer> {
     if (toMs <= fromMs) {
       throw new SetupException("No window starts between --from and --to. Give a longer range.");
     }
-    ExactTotals totals = new RangeRecount(settings, manifest, job, query, fromMs, toMs).run();
+    ExactTotals totals = new TimeRangeRecount(settings, manifest, job, query, fromMs, toMs).run();
     String range = Instant.ofEpochMilli(fromMs) + "," + Instant.ofEpochMilli(toMs);
     boolean printed = print(job, query, range, totals);
     if (totals.invalid() > 0) {

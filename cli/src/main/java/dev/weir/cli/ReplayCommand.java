@@ -2,10 +2,10 @@ package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaFutures;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.replay.Replay;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 final class ReplayCommand implements Callable<Integer>, Replay.Listener {
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();
-  @Mixin private JobOptions job = new JobOptions();
+  @Mixin private RunningJobOptions job = new RunningJobOptions();
 
   @Option(names = "--into", required = true, paramLabel = "TOPIC", description = "Where to write.")
   private String into;

@@ -1,9 +1,9 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.node.Node;
 import dev.weir.gateway.Gateway;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.JobFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -90,7 +90,7 @@ final class RunCommand implements Callable<Integer> {
     try (Gateway gateway = listen(meters);
         Node node = Node.start(options, meters, gateway::markWaiting)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
-      System.setErr(new WarningCapture(System.err, node::note));
+      System.setErr(new WarningForwardingStream(System.err, node::note));
       if (roles.contains(Node.Role.GATEWAY)) {
         gateway.serve(
             settings,

@@ -2,10 +2,10 @@ package dev.weir.cli;
 
 import dev.weir.cli.watch.ClusterStatus;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.gateway.health.KafkaProbe;
+import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.KafkaState;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Callable<Integer> {
 
   @Mixin private KafkaOptions kafkaOptions;
-  @Mixin private JobOptions jobOptions;
+  @Mixin private RunningJobOptions jobOptions;
 
   @Option(names = "--json", description = "Print one JSON object.")
   private boolean json;
@@ -38,7 +38,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private ClusterStatus read(KafkaSettings kafka) {
-    KafkaState state = KafkaProbe.look(kafka, jobOptions.topics(), Optional.empty());
+    KafkaState state = BrokerLivenessProbe.look(kafka, jobOptions.topics(), Optional.empty());
     if (!state.stuck().isEmpty()) {
       return ClusterStatus.ofOutage(jobOptions.topics().namespace(), state);
     }

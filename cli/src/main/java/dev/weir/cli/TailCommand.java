@@ -1,14 +1,14 @@
 package dev.weir.cli;
 
-import dev.weir.cli.watch.Result;
-import dev.weir.cli.watch.TopicFeed;
+import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
 final class TailCommand implements Runnable {
 
   @Mixin private KafkaOptions kafkaOptions;
-  @Mixin private JobOptions jobOptions;
+  @Mixin private RunningJobOptions jobOptions;
 
   @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
   private String queryName;
@@ -62,18 +62,19 @@ final class TailCommand implements Runnable {
     }
     long fromMs =
         fromStart ? 0 : System.currentTimeMillis() - job.windowLengthMs() - job.deadlineMs();
-    try (TopicFeed<Result> feed =
-        new TopicFeed<>(kafka, jobOptions.topics().results(), fromMs, Result::parse)) {
+    try (CommittedRecordReader<ResultRecord> feed =
+        new CommittedRecordReader<>(
+            kafka, jobOptions.topics().results(), fromMs, ResultRecord::parse)) {
       follow(feed, query);
     }
   }
 
-  private void follow(TopicFeed<Result> feed, Query query) {
+  private void follow(CommittedRecordReader<ResultRecord> feed, Query query) {
     WindowSummarizer summaries = new WindowSummarizer();
     long seen = 0;
     // An error on standard output is how a closed pipe shows, as in `weir tail | head`.
     while (!System.out.checkError()) {
-      for (Result result : feed.poll()) {
+      for (ResultRecord result : feed.poll()) {
         if (result.query().equals(query.name())) {
           Optional<WindowSummary> completed = summaries.add(result);
           print(result, completed);
@@ -85,7 +86,7 @@ final class TailCommand implements Runnable {
     }
   }
 
-  private void print(Result result, Optional<WindowSummary> completed) {
+  private void print(ResultRecord result, Optional<WindowSummary> completed) {
     if (rows && result.matches(where)) {
       out.println(json ? result.text() : result.line());
     } else if (json && !result.isRow()) {
@@ -96,7 +97,7 @@ final class TailCommand implements Runnable {
   }
 
   private Query choose(Job job) {
-    Query query = JobOptions.query(job, queryName);
+    Query query = RunningJobOptions.query(job, queryName);
     List<String> fields = job.groupFields(query).stream().map(Field::name).toList();
     if (!fields.containsAll(where.keySet())) {
       throw new SetupException(

@@ -1,7 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,7 +69,8 @@ final class TokenCommand implements Runnable {
       values.computeIfAbsent(parts[0], field -> new HashSet<>()).add(parts[1]);
     }
     long expiresMs = System.currentTimeMillis() + Duration.ofHours(hours).toMillis();
-    Access access = new Access(reader, values, operator, expiresMs, Optional.ofNullable(subject));
+    AccessRights access =
+        new AccessRights(reader, values, operator, expiresMs, Optional.ofNullable(subject));
     spec.commandLine().getOut().println(TokenVerifier.sign(secretFile, token.parties(), access));
   }
 }

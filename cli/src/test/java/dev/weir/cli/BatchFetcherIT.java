@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.log.BlockingBatchFetcher;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.BlockingBatchFetcher;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.weir.core;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Condition;
@@ -83,7 +83,7 @@ public final class Toy {
 
   public static Partial partial(Partial.Header header) {
     BatchScanner scanner = new BatchScanner(scanning(LAYOUT));
-    scanner.begin(header.windowMs(), 1, new SamplePlans(LAYOUT, 1));
+    scanner.begin(header.windowMs(), 1, new LatestSamplePlans(LAYOUT, 1));
     for (OffsetSpan span : header.spans()) {
       scanner.read(span.partition(), block(span.from(), span.to(), header.windowMs()), true);
     }

@@ -1,9 +1,9 @@
 package dev.weir.engine;
 
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.log.BrokerClient;
-import dev.weir.engine.log.BrokerClockProbe;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.BrokerClockProbe;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

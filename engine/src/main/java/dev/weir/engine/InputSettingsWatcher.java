@@ -1,8 +1,8 @@
 package dev.weir.engine;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;

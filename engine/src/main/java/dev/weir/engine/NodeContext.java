@@ -1,8 +1,8 @@
 package dev.weir.engine;
 
 import dev.weir.core.job.CompiledJob;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
@@ -29,7 +29,7 @@ public record NodeContext(
     Producer<byte[], byte[]> bulkProducer,
     BrokerClock clock,
     InputSettingsWatcher input,
-    WindowCloseTimes closeTimes,
+    WindowCloseTimeRecorder closeTimes,
     MeterRegistry meters,
     CompletableFuture<Void> failure) {
 
@@ -47,7 +47,7 @@ public record NodeContext(
         other,
         clock,
         input,
-        new WindowCloseTimes(),
+        new WindowCloseTimeRecorder(),
         meters,
         failure);
   }

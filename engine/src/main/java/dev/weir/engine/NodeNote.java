@@ -1,6 +1,6 @@
 package dev.weir.engine;
 
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.util.Optional;
 
 /** Something that a node says once on the status topic, between its {@link NodeStatus} reports. */

@@ -1,6 +1,6 @@
 package dev.weir.engine;
 
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -3,16 +3,16 @@ package dev.weir.gateway;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.http.ApiDataSource;
 import dev.weir.gateway.http.HttpListener;
 import dev.weir.gateway.http.MonitoringPort;
 import dev.weir.gateway.http.Router;
-import dev.weir.gateway.log.HealthFollower;
-import dev.weir.gateway.log.StoreFollower;
+import dev.weir.gateway.log.BrokerAndDeadLetterWatcher;
+import dev.weir.gateway.log.FollowerSupervisor;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.kafka.KafkaSettings;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetAddress;
@@ -84,8 +84,8 @@ public final class Gateway implements AutoCloseable {
   private final HttpListener listener;
   private volatile HttpListener monitoring;
   private final String urlHost;
-  private volatile StoreFollower follower;
-  private volatile HealthFollower healthFollower;
+  private volatile FollowerSupervisor follower;
+  private volatile BrokerAndDeadLetterWatcher healthFollower;
 
   private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
     this.options = options;
@@ -139,10 +139,10 @@ public final class Gateway implements AutoCloseable {
         new ResultStore(job, manifest.shards(), manifest.firstWindowMs(), options.historyBytes());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
-    follower = new StoreFollower(kafka, store, cluster, cpus, router::wake);
+    follower = new FollowerSupervisor(kafka, store, cluster, cpus, router::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
-    healthFollower = new HealthFollower(kafka, job, cluster, clock);
+    healthFollower = new BrokerAndDeadLetterWatcher(kafka, job, cluster, clock);
     healthFollower.start();
   }
 
@@ -154,7 +154,7 @@ public final class Gateway implements AutoCloseable {
     Gauge.builder("weir.gateway.ready", () -> store.ready() ? 1 : 0)
         .description("1 once the gateway can total the whole of the last day")
         .register(meters);
-    new AuditMeters(store).bindTo(meters);
+    new CoverageAuditMetrics(store).bindTo(meters);
     Gauge.builder("weir.gateway.current", () -> source.current().getAsBoolean() ? 1 : 0)
         .register(meters);
   }

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -51,8 +51,9 @@ class AbuseTest {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
     long expiresMs = System.currentTimeMillis() + 3_600_000;
     var one = Map.of("campaign_id", Set.of("c1"));
-    honest = TokenVerifier.sign(secret, PARTIES, new Access(true, one, false, expiresMs));
-    greedy = TokenVerifier.sign(secret, PARTIES, new Access(true, Map.of(), false, expiresMs));
+    honest = TokenVerifier.sign(secret, PARTIES, new AccessRights(true, one, false, expiresMs));
+    greedy =
+        TokenVerifier.sign(secret, PARTIES, new AccessRights(true, Map.of(), false, expiresMs));
     served = new Served(Served.options(TokenVerifier.signedWith(secret, PARTIES), null)).serve(log);
     Log.Draft window = log.window(0, 0);
     for (int campaign = 0; campaign < 6000; campaign++) {

@@ -4,7 +4,7 @@ import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +48,8 @@ class ClientsCheck {
     var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
     long nowMs = System.currentTimeMillis();
     token =
-        TokenVerifier.sign(secret, parties, new Access(true, Map.of(), true, nowMs + 3_600_000));
+        TokenVerifier.sign(
+            secret, parties, new AccessRights(true, Map.of(), true, nowMs + 3_600_000));
     scene = new Scene();
     served =
         new Served(Served.options(TokenVerifier.signedWith(secret, parties), null))

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import java.io.File;
 import java.io.IOException;
@@ -300,7 +300,8 @@ class DashboardIT {
     var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
     var only = Map.of("campaign_id", Set.of("c0042"));
     long expiresMs = System.currentTimeMillis() + 3_600_000;
-    String token = TokenVerifier.sign(secret, parties, new Access(true, only, false, expiresMs));
+    String token =
+        TokenVerifier.sign(secret, parties, new AccessRights(true, only, false, expiresMs));
     served.close();
     served = new Served(Served.options(TokenVerifier.signedWith(secret, parties), scene.demo()));
     play("/");

@@ -5,10 +5,10 @@ import static dev.weir.gateway.Log.WINDOW;
 import static dev.weir.gateway.Log.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.JsonRecords;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;

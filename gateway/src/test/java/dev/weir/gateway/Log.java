@@ -2,12 +2,12 @@ package dev.weir.gateway;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -5,7 +5,7 @@ import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.store.ResultLocation;
 import dev.weir.gateway.store.ResultStore;
@@ -100,7 +100,8 @@ class OldRangesTest {
       throws Exception {
     var only = Map.of("campaign_id", Set.of(campaign));
     long expiresMs = System.currentTimeMillis() + 3_600_000;
-    String token = TokenVerifier.sign(secret, PARTIES, new Access(true, only, false, expiresMs));
+    String token =
+        TokenVerifier.sign(secret, PARTIES, new AccessRights(true, only, false, expiresMs));
     String path = Served.PACING + "totals?from=" + (START + fromWindow * WINDOW);
     return served.get(path, "Authorization", "Bearer " + token);
   }

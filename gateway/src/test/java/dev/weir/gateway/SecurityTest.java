@@ -17,7 +17,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.weir.core.job.SetupException;
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.http.HttpListener;
 import java.io.IOException;
@@ -86,7 +86,7 @@ class SecurityTest {
     return Map.of("campaign_id", campaign, "region", "east", "device", "phone");
   }
 
-  private String[] bearer(Access access) {
+  private String[] bearer(AccessRights access) {
     return bearer(TokenVerifier.sign(secret, PARTIES, access));
   }
 
@@ -107,8 +107,8 @@ class SecurityTest {
       })
   void aTokenSeesOnlyItsOwnCampaignsOnEveryEndpoint(String question) throws Exception {
     String path = PACING + question;
-    String[] manager = bearer(new Access(true, MINE, false, tomorrowMs));
-    String[] operator = bearer(new Access(false, Map.of(), true, tomorrowMs));
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+    String[] operator = bearer(new AccessRights(false, Map.of(), true, tomorrowMs));
 
     assertThat(served.get(path, manager).text())
         .contains("4242")
@@ -121,7 +121,7 @@ class SecurityTest {
 
   @Test
   void aStreamIsScopedAndEndsWhenItsTokenDoes() throws Exception {
-    String[] brief = bearer(new Access(true, MINE, false, System.currentTimeMillis() + 4000));
+    String[] brief = bearer(new AccessRights(true, MINE, false, System.currentTimeMillis() + 4000));
     assertThat(served.get(PACING + "stream?campaign_id=theirs", brief).status()).isEqualTo(403);
     assertThat(served.get(PACING + "stream").status()).isEqualTo(401);
 
@@ -134,9 +134,12 @@ class SecurityTest {
 
   @Test
   void streamsWithTheSameAddressShareNothingBetweenTokens() throws Exception {
-    try (var operator = served.subscribe("", bearer(new Access(true, MINE, true, tomorrowMs)));
-        var everyone = served.subscribe("", bearer(new Access(true, Map.of(), false, tomorrowMs)));
-        var manager = served.subscribe("", bearer(new Access(true, MINE, false, tomorrowMs)))) {
+    try (var operator =
+            served.subscribe("", bearer(new AccessRights(true, MINE, true, tomorrowMs)));
+        var everyone =
+            served.subscribe("", bearer(new AccessRights(true, Map.of(), false, tomorrowMs)));
+        var manager =
+            served.subscribe("", bearer(new AccessRights(true, MINE, false, tomorrowMs)))) {
       assertThat(operator.next().data().has("events")).isTrue();
       assertThat(everyone.next().data().get("rows")).hasSize(2);
       assertThat(manager.next().data().toString()).doesNotContain("theirs", "events");
@@ -145,9 +148,10 @@ class SecurityTest {
 
   @Test
   void dashboardsShareTheirSumsButShowEachTokenOnlyItsOwn() throws Exception {
-    String[] everyone = bearer(new Access(true, Map.of(), false, tomorrowMs));
-    String[] manager = bearer(new Access(true, MINE, false, tomorrowMs));
-    String[] west = bearer(new Access(true, Map.of("region", Set.of("west")), false, tomorrowMs));
+    String[] everyone = bearer(new AccessRights(true, Map.of(), false, tomorrowMs));
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+    String[] west =
+        bearer(new AccessRights(true, Map.of("region", Set.of("west")), false, tomorrowMs));
 
     assertThat(summary(everyone)).contains("4242", "theirs", "\"groups\":2");
     assertThat(summary(manager)).contains("4242", "\"groups\":1").doesNotContain("theirs");
@@ -166,7 +170,7 @@ class SecurityTest {
   @Test
   void aQueryThatMixesTheTokensFieldIsClosedToIt() throws Exception {
     String[] phones =
-        bearer(new Access(true, Map.of("device", Set.of("phone")), false, tomorrowMs));
+        bearer(new AccessRights(true, Map.of("device", Set.of("phone")), false, tomorrowMs));
 
     assertThat(served.get(PACING + "totals", phones).status()).isEqualTo(403);
     assertThat(served.get("/api/job", phones).json().at("/queries")).hasSize(1);
@@ -174,15 +178,16 @@ class SecurityTest {
 
   @Test
   void aTokenWithAnEmptyListSeesNothing() throws Exception {
-    String[] none = bearer(new Access(true, Map.of("campaign_id", Set.of()), false, tomorrowMs));
+    String[] none =
+        bearer(new AccessRights(true, Map.of("campaign_id", Set.of()), false, tomorrowMs));
 
     assertThat(served.get(PACING + "latest", none).json().get("rows")).isEmpty();
   }
 
   @Test
   void operatorViewsNeedTheirOwnScope() throws Exception {
-    String[] reader = bearer(new Access(true, Map.of(), false, tomorrowMs));
-    String[] operator = bearer(new Access(false, Map.of(), true, tomorrowMs));
+    String[] reader = bearer(new AccessRights(true, Map.of(), false, tomorrowMs));
+    String[] operator = bearer(new AccessRights(false, Map.of(), true, tomorrowMs));
 
     for (String path : List.of("/api/cluster", "/metrics")) {
       assertThat(served.get(path).status()).isEqualTo(401);
@@ -197,7 +202,7 @@ class SecurityTest {
 
   @Test
   void refusesTokensThatAreForgedExpiredEndlessOrMeantForAnother() throws Exception {
-    Access all = new Access(true, Map.of(), true, tomorrowMs);
+    AccessRights all = new AccessRights(true, Map.of(), true, tomorrowMs);
     JWTClaimsSet claims =
         SignedJWT.parse(TokenVerifier.sign(secret, PARTIES, all)).getJWTClaimsSet();
     SignedJWT endless =
@@ -219,7 +224,7 @@ class SecurityTest {
             TokenVerifier.sign(
                 secret,
                 PARTIES,
-                new Access(true, Map.of(), true, System.currentTimeMillis() - 1000)))) {
+                new AccessRights(true, Map.of(), true, System.currentTimeMillis() - 1000)))) {
       Served.Answer answer = served.get(PACING + "latest", bearer(token));
       assertThat(answer.error()).as(token).isEqualTo("401 unauthorized");
       assertThat(answer.text()).doesNotContain(token);
@@ -230,7 +235,7 @@ class SecurityTest {
   void acceptsAnIdentityProvidersSignatureButNotItsPublicKeyUsedAsASecret() throws Exception {
     RSAKey key = new RSAKeyGenerator(2048).generate();
     Path jwks = Files.writeString(folder.resolve("jwks"), new JWKSet(key).toString(true));
-    Access access = new Access(true, MINE, false, tomorrowMs / 1000 * 1000);
+    AccessRights access = new AccessRights(true, MINE, false, tomorrowMs / 1000 * 1000);
     JWTClaimsSet claims =
         SignedJWT.parse(TokenVerifier.sign(secret, PARTIES, access)).getJWTClaimsSet();
     SignedJWT genuine = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims);

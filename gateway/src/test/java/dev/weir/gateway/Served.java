@@ -1,12 +1,12 @@
 package dev.weir.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.http.ApiDataSource;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.JsonRecords;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.BufferedReader;

@@ -22,7 +22,7 @@ class ArchitectureTest {
 
   /** Each may use only those before it. */
   private static final List<String> MODULES =
-      List.of("core", "query", "engine", "gateway", "cli", "tools", "lab");
+      List.of("core", "query", "kafka", "engine", "gateway", "cli", "tools", "lab");
 
   private static final String CORE = "dev.weir.core..";
 
@@ -77,10 +77,10 @@ class ArchitectureTest {
 
   /** The generator and the lab are exempt: they write batches themselves, and no node runs them. */
   @Test
-  void onlyOnePackageUsesKafkasNonPublicClasses() {
+  void onlyOneModuleUsesKafkasNonPublicClasses() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("dev.weir.engine.log", "dev.weir.tools.generate", "dev.weir.lab..")
+        .resideOutsideOfPackages(packages("kafka"), "dev.weir.tools.generate", "dev.weir.lab..")
         .should()
         .dependOnClassesThat(
             resideInAPackage("org.apache.kafka..").and(resideOutsideOfPackages(KAFKA_PUBLIC_API)))
@@ -120,7 +120,7 @@ class ArchitectureTest {
     Pattern shared =
         Pattern.compile(
             "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile)"
-                + "|engine\\.(?!JobManifest|kafka\\.(JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
+                + "|engine\\.(?!JobManifest)|kafka\\.(?!(JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
     noClasses()
         .that()
         .resideInAPackage("dev.weir.tools.verify..")

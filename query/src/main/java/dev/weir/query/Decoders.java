@@ -17,9 +17,10 @@ public final class Decoders {
       job ->
           JsonDecoder.canRead(job)
               ? new JsonDecoder(job)
-              : new FullDecoder(job, new NestedJsonReader(job.members()));
+              : new PeeklessDecoder(job, new NestedJsonReader(job.members()));
 
-  private static final Format BINARY = job -> new FullDecoder(job, new BinaryFieldValidator(job));
+  private static final Format BINARY =
+      job -> new PeeklessDecoder(job, new BinaryFieldValidator(job));
 
   private Decoders() {}
 
@@ -33,8 +34,8 @@ public final class Decoders {
     if (!computes(job)) {
       return members;
     }
-    ComputingDecoder computing = new ComputingDecoder(job, members);
-    return peekComputes(job) ? new FullDecoder(job, computing) : computing;
+    ComputedFieldsDecoder computing = new ComputedFieldsDecoder(job, members);
+    return peekComputes(job) ? new PeeklessDecoder(job, computing) : computing;
   }
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */

@@ -9,9 +9,9 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.query.sql.Schema;
 import dev.weir.query.sql.SqlException;
 import dev.weir.query.sql.SqlQuery;
+import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -88,12 +88,12 @@ public final class JobFile {
         "recounts",
         "bounds");
     String topic = topicName(file.require("topic", "impressions"));
-    Schema schema =
-        new Schema(
+    SqlTableSchema schema =
+        new SqlTableSchema(
             topic,
-            FieldSettings.read(file.require("fields", "{region: {type: text}}")),
+            FieldSettingsParser.read(file.require("fields", "{region: {type: text}}")),
             TableSettings.read(file));
-    Encoding encoding = EncodingSettings.read(file, schema.fields());
+    Encoding encoding = EncodingSettingsParser.read(file, schema.fields());
 
     List<Query> queries = new ArrayList<>();
     long windowMs = 0;
@@ -195,7 +195,7 @@ public final class JobFile {
     return entry.name();
   }
 
-  private static SqlQuery sql(JobFileSetting entry, Schema schema) {
+  private static SqlQuery sql(JobFileSetting entry, SqlTableSchema schema) {
     entry.allowOnly("sql", "target", "confidence", "deadline");
     JobFileSetting sql = entry.require("sql", "SELECT ...");
     try {
@@ -225,7 +225,8 @@ public final class JobFile {
     return signs.isEmpty() ? '|' : signs.charAt(0);
   }
 
-  private static List<Integer> strata(JobFileSetting file, Schema schema, List<Query> queries) {
+  private static List<Integer> strata(
+      JobFileSetting file, SqlTableSchema schema, List<Query> queries) {
     Optional<JobFileSetting> key = file.find("key");
     Optional<JobFileSetting> strata = file.find("strata");
     if (key.isPresent() && strata.isPresent()) {
@@ -243,7 +244,7 @@ public final class JobFile {
   }
 
   private static List<Integer> stratumFields(
-      JobFileSetting setting, List<String> names, Schema schema) {
+      JobFileSetting setting, List<String> names, SqlTableSchema schema) {
     List<Integer> strata = new ArrayList<>();
     for (String name : names) {
       int field = schema.names().indexOf(name);

@@ -5,7 +5,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
-import dev.weir.query.json.IllegalValue;
+import dev.weir.query.json.IllegalValueLocation;
 import dev.weir.query.json.JsonValidator;
 import dev.weir.query.json.KeyReader;
 import dev.weir.query.json.MemberNameSearch;
@@ -23,7 +23,7 @@ public final class JsonDecoder implements Decoder {
 
   private final List<Field> fields;
   private final FieldReader[] readers;
-  private final IllegalValue illegal = new IllegalValue();
+  private final IllegalValueLocation illegal = new IllegalValueLocation();
   private final int[] strata;
   private final int[] summed;
   private final boolean peeksSizes;

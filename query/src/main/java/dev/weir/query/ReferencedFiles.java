@@ -14,11 +14,13 @@ final class ReferencedFiles {
 
   /** The job's text, which is unchanged if it names no file. */
   static String inline(String text, Path jobFile) throws IOException {
-    if (!text.contains(EncodingSettings.SCHEMA_FILE) && !text.contains(TableSettings.CSV_FILE)) {
+    if (!text.contains(EncodingSettingsParser.SCHEMA_FILE)
+        && !text.contains(TableSettings.CSV_FILE)) {
       return text;
     }
     JobFileSetting file = JobFileSetting.parse(text);
-    boolean changed = inline(file, EncodingSettings.SCHEMA_FILE, EncodingSettings.SCHEMA, jobFile);
+    boolean changed =
+        inline(file, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
     for (JobFileSetting table :
         file.find(TableSettings.TABLES).map(JobFileSetting::entries).orElse(List.of())) {
       changed |= inline(table, TableSettings.CSV_FILE, TableSettings.CSV, jobFile);

@@ -37,7 +37,7 @@ final class TableSettings {
 
   private static LookupTable table(JobFileSetting entry) {
     entry.allowOnly("columns", "rows", CSV, CSV_FILE);
-    List<Field> columns = FieldSettings.read(entry.require("columns", "{id: {type: text}}"));
+    List<Field> columns = FieldSettingsParser.read(entry.require("columns", "{id: {type: text}}"));
     Optional<JobFileSetting> inline = entry.find("rows");
     Optional<JobFileSetting> csv = entry.find(CSV);
     if (inline.isPresent() == csv.isPresent() || entry.find(CSV_FILE).isPresent()) {

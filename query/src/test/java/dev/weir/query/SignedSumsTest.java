@@ -7,7 +7,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.core.signed.SignedAnswer;
+import dev.weir.core.signed.SignedSumAnswer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +37,7 @@ class SignedSumsTest {
 
   @Test
   void partsOnTargetThatNearlyCancelAreFlagged() {
-    SignedAnswer joined = join(new Bound(1000, 995, 1005), new Bound(990, 985, 995));
+    SignedSumAnswer joined = join(new Bound(1000, 995, 1005), new Bound(990, 985, 995));
 
     assertThat(net(joined)).isEqualTo(new Bound(0.1, 0, 0.2));
     assertThat(joined.answer().rows().get(0).reasons()).containsExactly(Result.Reason.ACCURACY);
@@ -47,24 +47,25 @@ class SignedSumsTest {
   @Test
   void whatIsUnseenMayLieOnEitherSide() {
     Bound open = new Bound(100, 100, Double.POSITIVE_INFINITY);
-    SignedAnswer joined = join(open, open);
+    SignedSumAnswer joined = join(open, open);
 
-    assertThat(net(joined)).isEqualTo(new Bound(0, SignedAnswer.NO_LOW, Double.POSITIVE_INFINITY));
+    assertThat(net(joined))
+        .isEqualTo(new Bound(0, SignedSumAnswer.NO_LOW, Double.POSITIVE_INFINITY));
     assertThat(joined.leastUnlisted()).containsEntry("net", -7.0);
     assertThat(joined.answer().unlisted().get("net").together()).isEqualTo(3);
   }
 
-  private static SignedAnswer join(Bound positive, Bound negative) {
+  private static SignedSumAnswer join(Bound positive, Bound negative) {
     var row =
         new Result.Row(List.of(), List.of(positive, negative), Result.Basis.SAMPLED, Set.of());
     var unlisted =
         Map.of(
             SPLIT.measures().get(0).name(), new Result.Unlisted(300, 300),
             SPLIT.measures().get(1).name(), new Result.Unlisted(700, 700));
-    return SignedAnswer.of(JOB, new Result.Answer(SPLIT, List.of(row), unlisted, Set.of()));
+    return SignedSumAnswer.of(JOB, new Result.Answer(SPLIT, List.of(row), unlisted, Set.of()));
   }
 
-  private static Bound net(SignedAnswer joined) {
+  private static Bound net(SignedSumAnswer joined) {
     return joined.answer().rows().get(0).measures().get(0);
   }
 }

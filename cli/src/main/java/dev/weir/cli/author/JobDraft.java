@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.JobFile;
-import dev.weir.query.sql.Schema;
+import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -133,7 +133,7 @@ public final class JobDraft {
   private void name(JsonMemberProfile member) {
     String whole = String.join("_", member.path());
     String name = whole.substring(Math.max(0, whole.length() - 90));
-    for (int n = 2; names.containsValue(name) || name.equals(Schema.LOG_TIME); n++) {
+    for (int n = 2; names.containsValue(name) || name.equals(SqlTableSchema.LOG_TIME); n++) {
       name = whole.substring(Math.max(0, whole.length() - 90)) + n;
     }
     names.put(member, name);

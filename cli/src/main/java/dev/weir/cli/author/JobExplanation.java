@@ -6,7 +6,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.signed.SignedAnswer;
+import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class JobExplanation {
   }
 
   private void describeQuery(CompiledJob.Output output) {
-    Query query = SignedAnswer.stated(job, output.query());
+    Query query = SignedSumAnswer.stated(job, output.query());
     lines.add("");
     lines.add(
         "Query %s, %s: within %s%% at %s%% confidence, %s s after each window."

@@ -4,15 +4,15 @@ import dev.weir.cli.demo.DemoControlServer.Answer;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.ClusterStatus;
-import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.TerminalFormats;
-import dev.weir.cli.watch.TopicFeed;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -91,7 +91,8 @@ public final class Demo implements AutoCloseable {
         "  Load:      %s events/s%n", TerminalFormats.number((double) size.eventsPerSecond()));
     out.printf("  Ctrl-C stops everything and deletes %s%n%n", stage.folder());
     out.println(WindowSummary.HEADING);
-    try (TopicFeed<Result> feed = new TopicFeed<>(kafka, TOPICS.results(), 0, Result::parse)) {
+    try (CommittedRecordReader<ResultRecord> feed =
+        new CommittedRecordReader<>(kafka, TOPICS.results(), 0, ResultRecord::parse)) {
       return verify(show(feed));
     }
   }
@@ -141,11 +142,11 @@ public final class Demo implements AutoCloseable {
   }
 
   /** Prints windows until one has covered the end of the load, and returns the end of that one. */
-  private long show(TopicFeed<Result> feed) {
+  private long show(CommittedRecordReader<ResultRecord> feed) {
     WindowSummarizer summaries = new WindowSummarizer();
     long shownUpToMs = 0;
     while (advance(System.currentTimeMillis(), shownUpToMs)) {
-      for (Result result : feed.poll()) {
+      for (ResultRecord result : feed.poll()) {
         if (result.query().equals(QUERY)) {
           for (WindowSummary window : summaries.add(result).stream().toList()) {
             out.println(window.line());

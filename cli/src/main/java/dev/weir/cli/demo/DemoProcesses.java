@@ -1,11 +1,11 @@
 package dev.weir.cli.demo;
 
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.CleanupOnExit;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.OnExitCommand;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,14 +28,14 @@ final class DemoProcesses implements AutoCloseable {
   private static final String QUICK_JIT = "-XX:TieredStopAtLevel=1";
 
   private final Path folder;
-  private final OnExitCommand will;
+  private final CleanupOnExit will;
   private final LocalKafka kafka;
   private final Map<String, ChildProcess> children = new HashMap<>();
   private boolean closed;
 
   DemoProcesses() throws IOException {
     folder = Files.createTempDirectory(InstallDirectory.scratch(), "demo-");
-    will = OnExitCommand.toDelete(folder);
+    will = CleanupOnExit.toDelete(folder);
     kafka =
         LocalKafka.in(folder)
             .heap("512m")

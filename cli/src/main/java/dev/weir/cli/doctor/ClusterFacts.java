@@ -1,6 +1,6 @@
 package dev.weir.cli.doctor;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 
 /**
- * The facts about a cluster that a {@link Diagnosis} is made from.
+ * The facts about a cluster that a {@link ClusterSettingsRules} is made from.
  *
  * @param brokers each broker's settings, by id
  * @param topics those of the topics asked about that exist

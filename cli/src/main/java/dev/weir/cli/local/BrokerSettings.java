@@ -3,7 +3,7 @@ package dev.weir.cli.local;
 import static java.util.Map.entry;
 import static java.util.stream.Collectors.joining;
 
-import dev.weir.cli.local.Broker.Address;
+import dev.weir.cli.local.BrokerProcess.Address;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

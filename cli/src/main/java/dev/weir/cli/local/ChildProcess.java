@@ -23,7 +23,7 @@ public final class ChildProcess implements AutoCloseable {
   private ChildProcess(Process process, Path logFile) {
     this.process = process;
     this.logFile = logFile;
-    OnExitCommand will = OnExitCommand.toKill(process);
+    CleanupOnExit will = CleanupOnExit.toKill(process);
     this.exitCode =
         process
             .onExit()

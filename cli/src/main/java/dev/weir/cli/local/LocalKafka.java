@@ -2,9 +2,9 @@ package dev.weir.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.weir.cli.local.Broker.Address;
+import dev.weir.cli.local.BrokerProcess.Address;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,9 +34,9 @@ public final class LocalKafka implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final String LOOPBACK = "127.0.0.1";
 
-  private final List<Broker> brokers;
+  private final List<BrokerProcess> brokers;
 
-  private LocalKafka(List<Broker> brokers) {
+  private LocalKafka(List<BrokerProcess> brokers) {
     this.brokers = brokers;
   }
 
@@ -56,11 +56,11 @@ public final class LocalKafka implements AutoCloseable {
   }
 
   /** The brokers in order of id, which counts from 0. */
-  public List<Broker> brokers() {
+  public List<BrokerProcess> brokers() {
     return brokers;
   }
 
-  public Broker broker(int id) {
+  public BrokerProcess broker(int id) {
     return brokers.get(id);
   }
 
@@ -69,7 +69,7 @@ public final class LocalKafka implements AutoCloseable {
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
     try (Admin admin = settings().admin()) {
       while (serving(admin) < brokers.size()) {
-        for (Broker broker : brokers) {
+        for (BrokerProcess broker : brokers) {
           if (!broker.isAlive() || System.nanoTime() - deadline > 0) {
             throw new SetupException(
                 "Kafka's broker %s did not start. Is port %s in use? %s ends:%n%s"
@@ -90,7 +90,7 @@ public final class LocalKafka implements AutoCloseable {
   /** Kills every broker. Their files stay. */
   @Override
   public void close() {
-    brokers.forEach(Broker::kill);
+    brokers.forEach(BrokerProcess::kill);
   }
 
   private static int serving(Admin admin) throws InterruptedException {
@@ -193,7 +193,7 @@ public final class LocalKafka implements AutoCloseable {
     public LocalKafka start() {
       LocalKafka kafka = build();
       try {
-        kafka.brokers().parallelStream().forEach(Broker::start);
+        kafka.brokers().parallelStream().forEach(BrokerProcess::start);
         kafka.awaitReady();
         return kafka;
       } catch (RuntimeException e) {
@@ -202,12 +202,12 @@ public final class LocalKafka implements AutoCloseable {
       }
     }
 
-    private Broker broker(Address self, List<Address> all) {
+    private BrokerProcess broker(Address self, List<Address> all) {
       Map<String, String> settings =
           BrokerSettings.of(self, listenHost == null ? self.host() : listenHost, all, stock);
       changes.forEach(change -> change.accept(self, settings));
       Path own = folder.resolve("broker-" + self.id());
-      return new Broker(self, own, settings, prefix.apply(self.id()), List.copyOf(jvmFlags));
+      return new BrokerProcess(self, own, settings, prefix.apply(self.id()), List.copyOf(jvmFlags));
     }
   }
 }

@@ -4,16 +4,16 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.HealthEvidence;
-import dev.weir.gateway.health.KafkaProbe;
 import dev.weir.gateway.health.KafkaState;
-import dev.weir.gateway.health.Triage;
 import dev.weir.gateway.health.Trouble;
+import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.gateway.health.WindowHealth;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -51,7 +51,7 @@ public record ClusterStatus(
   /** Reads the job's topics, which takes a Kafka that works. */
   public static ClusterStatus read(KafkaSettings kafka, Job job, JobManifest manifest) {
     TopicNames topics = new TopicNames(job.namespace());
-    KafkaState state = KafkaProbe.look(kafka, topics, Optional.of(job.topic()));
+    KafkaState state = BrokerLivenessProbe.look(kafka, topics, Optional.of(job.topic()));
     long nowMs = System.currentTimeMillis();
     ClusterState cluster = new ClusterState();
     readAll(
@@ -92,12 +92,12 @@ public record ClusterStatus(
         members.stream().filter(node -> !node.silent()).map(ClusterState.Member::status).toList(),
         List.copyOf(latest.values()),
         state.brokers(),
-        Triage.of(job, evidence));
+        TroubleDetector.of(job, evidence));
   }
 
   /** All that can be said while Kafka is too broken for the job's topics to be read. */
   public static ClusterStatus ofOutage(String namespace, KafkaState state) {
-    List<Trouble> troubles = Triage.ofBrokers(state).stream().toList();
+    List<Trouble> troubles = TroubleDetector.ofBrokers(state).stream().toList();
     return new ClusterStatus(namespace, null, 0, List.of(), List.of(), state.brokers(), troubles);
   }
 
@@ -180,7 +180,7 @@ public record ClusterStatus(
         kafka,
         topics.results(),
         sinceMs,
-        (json, ms) -> Result.parse(json, ms).flatMap(summaries::add));
+        (json, ms) -> ResultRecord.parse(json, ms).flatMap(summaries::add));
   }
 
   private static <T> List<T> readAll(
@@ -189,7 +189,8 @@ public record ClusterStatus(
       long sinceMs,
       BiFunction<byte[], Long, Optional<T>> parser) {
     List<T> all = new ArrayList<>();
-    try (TopicFeed<T> feed = new TopicFeed<>(kafka, topic, sinceMs, parser)) {
+    try (CommittedRecordReader<T> feed =
+        new CommittedRecordReader<>(kafka, topic, sinceMs, parser)) {
       while (!feed.isCaughtUp()) {
         all.addAll(feed.poll());
       }

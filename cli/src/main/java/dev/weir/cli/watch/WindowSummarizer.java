@@ -20,7 +20,7 @@ public final class WindowSummarizer {
   private final Map<Key, Tally> open = new LinkedHashMap<>();
 
   /** Returns the window that this result completes, if it does. */
-  public Optional<WindowSummary> add(Result result) {
+  public Optional<WindowSummary> add(ResultRecord result) {
     Key key = new Key(result.query(), result.windowStart());
     Tally tally = open.computeIfAbsent(key, absent -> new Tally());
     if (open.size() > MAX_OPEN) {
@@ -53,14 +53,14 @@ public final class WindowSummarizer {
     private boolean late;
     private long appendedMs;
 
-    void addRow(Result row) {
+    void addRow(ResultRecord row) {
       firstArms.add(row.firstArm());
       rowsDegraded += row.reasons().isEmpty() ? 0 : 1;
       reasons.addAll(row.reasons());
       widestArm = Math.max(widestArm, row.widestArm());
     }
 
-    void addShard(Result window) {
+    void addShard(ResultRecord window) {
       shards.set(window.json().path("shard").asInt());
       events += window.json().path("events").asLong();
       eventsDecoded += window.json().path("events_decoded").asLong();
@@ -70,7 +70,7 @@ public final class WindowSummarizer {
       appendedMs = Math.max(appendedMs, window.appendedMs());
     }
 
-    WindowSummary summary(Result window) {
+    WindowSummary summary(ResultRecord window) {
       double medianArm =
           firstArms.stream().sorted().skip(firstArms.size() / 2).findFirst().orElse(0.0);
       return new WindowSummary(

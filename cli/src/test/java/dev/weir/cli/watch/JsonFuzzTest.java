@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +48,9 @@ class JsonFuzzTest {
   @Test
   void results() {
     WindowSummarizer summaries = new WindowSummarizer();
-    List<Result> read =
+    List<ResultRecord> read =
         Stream.concat(junkLike(ROW), junkLike(WINDOW))
-            .flatMap(junk -> Result.parse(junk, 20).stream())
+            .flatMap(junk -> ResultRecord.parse(junk, 20).stream())
             .toList();
 
     assertThat(read)

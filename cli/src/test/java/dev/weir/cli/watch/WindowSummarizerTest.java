@@ -35,7 +35,7 @@ class WindowSummarizerTest {
 
   @Test
   void anOpenBoundIsNeverShownAsExact() {
-    Result open = row(0, "a", 5, 5, null);
+    ResultRecord open = row(0, "a", 5, 5, null);
     summaries.add(open);
     summaries.add(window(0, 0, 1, 10_100));
 
@@ -56,7 +56,8 @@ class WindowSummarizerTest {
     assertThat(row(0, "b", 1, 1, 1).matches(Map.of("campaign", "a"))).isFalse();
   }
 
-  private static Result row(long start, String group, Number estimate, Number low, Number high) {
+  private static ResultRecord row(
+      long start, String group, Number estimate, Number low, Number high) {
     return result(
         """
         {"kind":"row","query":"q","window_start":%s,"shard":0,"group":{"campaign":"%s"},"reasons":[],
@@ -65,7 +66,7 @@ class WindowSummarizerTest {
         0);
   }
 
-  private static Result window(long start, int shard, int rows, long appendedMs) {
+  private static ResultRecord window(long start, int shard, int rows, long appendedMs) {
     return result(
         """
         {"kind":"window","query":"q","window_start":%s,"window_end":%s,"shard":%s,"shards":2,
@@ -74,7 +75,7 @@ class WindowSummarizerTest {
         appendedMs);
   }
 
-  private static Result result(String json, long appendedMs) {
-    return Result.parse(json.getBytes(StandardCharsets.UTF_8), appendedMs).orElseThrow();
+  private static ResultRecord result(String json, long appendedMs) {
+    return ResultRecord.parse(json.getBytes(StandardCharsets.UTF_8), appendedMs).orElseThrow();
   }
 }

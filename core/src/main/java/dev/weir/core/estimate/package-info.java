@@ -9,7 +9,7 @@
  *       dev.weir.core.estimate.SkippedSumEstimate}.
  *   <li>Breakdowns: the {@link dev.weir.core.estimate.HorvitzThompsonEstimator}.
  *   <li>What no sample showed: {@link dev.weir.core.estimate.PeerOutlierAllowance} and {@link
- *       dev.weir.core.estimate.TailRateEstimator}.
+ *       dev.weir.core.estimate.LargeEventRateEstimator}.
  * </ul>
  *
  * <p>{@code docs/bounds.md} has the formulas, and {@code docs/glossary.md} the terms and the

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * The size of a field's value if it has one sign, and otherwise 0.
  *
  * <p>Sampling and every bound rest on values that are never negative. So a field that may be is
- * summed as two that are not, and {@code SignedAnswer} subtracts one from the other at the end.
+ * summed as two that are not, and {@code SignedSumAnswer} subtracts one from the other at the end.
  */
 public record SignedPart(int field, boolean negative) implements FieldFormula {
 

@@ -7,7 +7,7 @@ import dev.weir.core.estimate.HorvitzThompsonEstimator;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.sample.RowReservoir;
+import dev.weir.core.sample.BreakdownRowReservoir;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -159,7 +159,7 @@ final class BreakdownEstimator {
             labels.isEmpty() ? unnamed : byLabels.computeIfAbsent(labels, newPart).estimators[s];
     for (StratumSums stratum : group.strata()) {
       if (group.addsTo(stratum, s)) {
-        RowReservoir reservoir = stratum.rows(source.division());
+        BreakdownRowReservoir reservoir = stratum.rows(source.division());
         reach = Math.max(reach, reservoir.threshold());
         reservoir.addTo(estimatorOf);
         if (unopened.events() > 0) {

@@ -1,6 +1,6 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.TailRateEstimator;
+import dev.weir.core.estimate.LargeEventRateEstimator;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.BitSet;
@@ -22,7 +22,7 @@ public record GroupHistory(
     BitSet newGroups,
     SortedMap<Long, Float> outliers,
     SortedMap<Long, Float> spreads,
-    SortedMap<Integer, TailRateEstimator> tails,
+    SortedMap<Integer, LargeEventRateEstimator> tails,
     float emptyShare) {
 
   static GroupHistory none() {
@@ -68,10 +68,10 @@ public record GroupHistory(
     return byPlace;
   }
 
-  private static SortedMap<Integer, TailRateEstimator> tails(WireReader in) {
-    SortedMap<Integer, TailRateEstimator> bySource = new TreeMap<>();
+  private static SortedMap<Integer, LargeEventRateEstimator> tails(WireReader in) {
+    SortedMap<Integer, LargeEventRateEstimator> bySource = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
-      bySource.put(in.integer(), TailRateEstimator.read(in));
+      bySource.put(in.integer(), LargeEventRateEstimator.read(in));
     }
     return bySource;
   }

@@ -1,8 +1,8 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.sample.BreakdownRowReservoir;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.RowReservoir;
 import dev.weir.core.wire.WireReader;
 import java.util.Comparator;
 import java.util.List;
@@ -47,7 +47,9 @@ final class LastPartialSums {
   private final double laggingShare;
 
   LastPartialSums(CompiledJob layout, WindowSums sums) {
-    cell = new StratumSums(layout, GroupMappingCache.overflow(), -1, RowReservoir.Capacity.LEAST);
+    cell =
+        new StratumSums(
+            layout, StratumToGroupCache.overflow(), -1, BreakdownRowReservoir.Capacity.LEAST);
     this.sums = sums;
     coverage = sums.coverage();
     terms = layout.terms().size();

@@ -70,7 +70,7 @@ public final class Merger {
   private final Settings settings;
   private final DeadlineSchedule schedule;
   private final SamplePlanner planner;
-  private final RunningSums running;
+  private final IncrementalWindowSums running;
   private final long startedMs;
   private final NavigableMap<Long, PendingWindow> pending = new TreeMap<>();
 
@@ -107,7 +107,7 @@ public final class Merger {
     this.partitions = partitions;
     schedule = new DeadlineSchedule(layout.job());
     planner = new SamplePlanner(layout);
-    running = new RunningSums(layout, settings.room());
+    running = new IncrementalWindowSums(layout, settings.room());
     plan = SamplePlan.of(new long[0], false, layout.channels(), List.of());
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;

@@ -24,9 +24,10 @@ import java.util.TreeMap;
  * @param tails what single events have been like
  * @param emptyShare the highest share of a recent window's offsets that held no event
  */
-public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, float emptyShare) {
+public record OutlierMemory(
+    Map<Integer, Float> residuals, LargeEventHistory tails, float emptyShare) {
 
-  public static final OutlierMemory EMPTY = new OutlierMemory(Map.of(), TailMemory.EMPTY, 0);
+  public static final OutlierMemory EMPTY = new OutlierMemory(Map.of(), LargeEventHistory.EMPTY, 0);
 
   /** They take eight bytes each. */
   static final int MOST_OUTLIERS = 4096;
@@ -133,7 +134,7 @@ public record OutlierMemory(Map<Integer, Float> residuals, TailMemory tails, flo
       return EMPTY;
     }
     float emptyShare = entries.shortReal();
-    TailMemory tails = TailMemory.read(entries);
+    LargeEventHistory tails = LargeEventHistory.read(entries);
     Map<Integer, Float> residuals = new LinkedHashMap<>();
     while (entries.remaining() > 0) {
       long entry = entries.word();

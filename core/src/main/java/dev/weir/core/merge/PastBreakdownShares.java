@@ -1,6 +1,6 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.CompiledJob;
 import java.util.BitSet;
@@ -42,7 +42,7 @@ final class PastBreakdownShares {
       for (int source : sources) {
         // No luck takes a part from outside the target to well inside it: it has really grown.
         boolean wellInside =
-            part.canExpect(SamplePlans.AIM * target, part.share(source), source, confidence);
+            part.canExpect(LatestSamplePlans.AIM * target, part.share(source), source, confidence);
         if (!wellInside
             && (past == null || !part.canExpect(target, past[source], source, confidence))) {
           flagged.set(i);

@@ -1,6 +1,6 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedSumEstimate;
@@ -59,7 +59,7 @@ final class RatioVarianceHistory {
 
   private static List<Demand> demands(CompiledJob.Output output) {
     Query query = output.query();
-    double aim = SamplePlans.AIM * query.target();
+    double aim = LatestSamplePlans.AIM * query.target();
     List<Demand> demands = new ArrayList<>();
     for (Measure measure : query.measures()) {
       int top = output.sourceOf().get(measure.numerator());
@@ -143,7 +143,7 @@ final class RatioVarianceHistory {
     double arm = skipped.arms(confidence, skipped.reach()).above();
     double ofTarget = arm / (query.target() * Math.max(1, group.estimate(source)));
     double left = Math.sqrt(Math.max(0, 1 - ofTarget * ofTarget));
-    return Math.max(left, SHARE_OF_SKIPPING * ofTarget / SamplePlans.AIM);
+    return Math.max(left, SHARE_OF_SKIPPING * ofTarget / LatestSamplePlans.AIM);
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
-import dev.weir.core.control.SamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ public final class SamplePlanner {
 
   public SamplePlanner(CompiledJob layout) {
     this.layout = layout;
-    unplannedCapacity = SamplePlans.unplannedCapacity(layout);
+    unplannedCapacity = LatestSamplePlans.unplannedCapacity(layout);
     ratioVariance = layout.outputs().stream().map(RatioVarianceHistory::new).toList();
     shares = layout.outputs().stream().map(PastBreakdownShares::new).toList();
   }

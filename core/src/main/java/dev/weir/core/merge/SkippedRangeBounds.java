@@ -77,7 +77,8 @@ final class SkippedRangeBounds {
       mostSkipped[source] = sums.unopened().events() * cap;
       if (learned) {
         runLengths[source] = SkippedRangeExtrapolator.runLength(groups, source);
-        TailAllowance tail = new TailAllowance(history, source, output.query().confidence());
+        LargeEventAllowance tail =
+            new LargeEventAllowance(history, source, output.query().confidence());
         learnReaches(
             groups, source, history, new PeerOutlierAllowance(output.query().confidence()));
         learnTailReaches(groups, source, tail);
@@ -109,7 +110,7 @@ final class SkippedRangeBounds {
    * Sets each group's allowance for large events among its skipped ones. Those number as many as
    * were extrapolated, plus a few that the sample may not have shown.
    */
-  private void learnTailReaches(List<GroupSums> groups, int source, TailAllowance tail) {
+  private void learnTailReaches(List<GroupSums> groups, int source, LargeEventAllowance tail) {
     double phantoms = ConfidenceConstants.stated(output.query().confidence()).phantoms();
     for (GroupSums group : groups) {
       double unseen = group.skippedEvents(source) + group.extrapolation(source).exposure();
@@ -126,7 +127,7 @@ final class SkippedRangeBounds {
    * whose worth was in a single block. With no group at all, nothing is known.
    */
   private double unlistedReach(
-      List<GroupSums> groups, int source, double meanExposure, TailAllowance tail) {
+      List<GroupSums> groups, int source, double meanExposure, LargeEventAllowance tail) {
     if (groups.isEmpty()) {
       return Double.POSITIVE_INFINITY;
     }

@@ -3,8 +3,8 @@ package dev.weir.core.merge;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.BreakdownRowReservoir;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.RowReservoir;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 
@@ -20,14 +20,14 @@ public final class StratumSums {
   private static final int COLUMNS = 3;
 
   private static final int[] NO_BLOCKS = {};
-  private static final RowReservoir[] NO_ROWS = {};
+  private static final BreakdownRowReservoir[] NO_ROWS = {};
 
-  private final GroupMappingCache.Member member;
+  private final StratumToGroupCache.Member member;
   private final byte[] name;
   private final boolean[][] addsTo;
   private final int number;
   private final RatioEstimator[] estimators;
-  private final RowReservoir[] rows;
+  private final BreakdownRowReservoir[] rows;
 
   /** For each cell that has blocks, where their worths are. They stay in their partial's bytes. */
   private int[] blocks = NO_BLOCKS;
@@ -46,18 +46,21 @@ public final class StratumSums {
 
   StratumSums(
       CompiledJob layout,
-      GroupMappingCache.Member member,
+      StratumToGroupCache.Member member,
       int number,
-      RowReservoir.Capacity rowCapacity) {
+      BreakdownRowReservoir.Capacity rowCapacity) {
     this.member = member;
     name = member.stratum().name();
     addsTo = member.addsTo();
     this.number = number;
     estimators = new RatioEstimator[layout.terms().size()];
     Arrays.setAll(estimators, term -> new RatioEstimator());
-    rows = layout.divisions().isEmpty() ? NO_ROWS : new RowReservoir[layout.divisions().size()];
+    rows =
+        layout.divisions().isEmpty()
+            ? NO_ROWS
+            : new BreakdownRowReservoir[layout.divisions().size()];
     for (int division = 0; division < rows.length; division++) {
-      rows[division] = new RowReservoir(rowCapacity);
+      rows[division] = new BreakdownRowReservoir(rowCapacity);
     }
   }
 
@@ -73,7 +76,7 @@ public final class StratumSums {
     double added = estimators[0].size() - events;
     events += added;
     pairs += added * (added - 1) / (double) Math.max(1, partial.counts().eventsRead());
-    for (RowReservoir reservoir : rows) {
+    for (BreakdownRowReservoir reservoir : rows) {
       reservoir.add(cell);
     }
     vote(cell.integer(), (double) cell.number());
@@ -131,7 +134,7 @@ public final class StratumSums {
     return member.stratum();
   }
 
-  GroupMappingCache.Member member() {
+  StratumToGroupCache.Member member() {
     return member;
   }
 
@@ -161,21 +164,21 @@ public final class StratumSums {
     return estimators[term];
   }
 
-  RowReservoir rows(int division) {
+  BreakdownRowReservoir rows(int division) {
     return rows[division];
   }
 
   /** Each row repeats the stratum's name in a result, so one with long names counts as several. */
   long rowsHeld() {
     long held = 0;
-    for (RowReservoir reservoir : rows) {
+    for (BreakdownRowReservoir reservoir : rows) {
       long nameBytes = (long) member.nameBytes() + reservoir.longestLabelBytes();
       held += reservoir.size() * (1 + nameBytes / NAME_BYTES_PER_ROW);
     }
     return held;
   }
 
-  void shrinkRowsTo(RowReservoir.Capacity capacity) {
+  void shrinkRowsTo(BreakdownRowReservoir.Capacity capacity) {
     Arrays.stream(rows).forEach(each -> each.shrinkTo(capacity));
   }
 

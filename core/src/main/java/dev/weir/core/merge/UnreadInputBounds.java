@@ -47,7 +47,7 @@ final class UnreadInputBounds {
   private final double[] typicalEvent;
   private final double[] runs;
   private final int[] mostStrata;
-  private final TailAllowance[] tails;
+  private final LargeEventAllowance[] tails;
 
   /** By source and group. */
   private final Allowance[][] allowances;
@@ -74,13 +74,13 @@ final class UnreadInputBounds {
     typicalEvent = new double[sources];
     runs = new double[sources];
     mostStrata = new int[sources];
-    tails = new TailAllowance[sources];
+    tails = new LargeEventAllowance[sources];
     List<GroupSums> groups = sums.groups(output);
     allowances = new Allowance[sources][groups.size()];
     for (int source = 0; source < sources; source++) {
       double cap = layout.cap(output.sources().get(source).channel());
       worstCases[source] = (double) coverage.unread() * cap;
-      tails[source] = new TailAllowance(history, source, output.query().confidence());
+      tails[source] = new LargeEventAllowance(history, source, output.query().confidence());
       survey(groups, source, cap);
       runs[source] = last.runLength(groups, source);
       for (GroupSums group : groups) {

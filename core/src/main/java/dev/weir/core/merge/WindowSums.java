@@ -5,9 +5,9 @@ import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.BreakdownRowReservoir.Capacity;
 import dev.weir.core.sample.EventCounts;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.RowReservoir.Capacity;
 import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +30,7 @@ public final class WindowSums {
   private static final int SEVERAL_EVENTS = 3;
 
   private final CompiledJob layout;
-  private final GroupMappingCache groupMappings;
+  private final StratumToGroupCache groupMappings;
   private final StrataByName strata = new StrataByName();
   private final IdentityHashMap<CompiledJob.Output, List<GroupSums>> groups =
       new IdentityHashMap<>();
@@ -74,17 +74,17 @@ public final class WindowSums {
       List<MergeDecision.Used> used,
       PastStratumRates past,
       int room) {
-    this(layout, new GroupMappingCache(layout, room), room);
+    this(layout, new StratumToGroupCache(layout, room), room);
     partials.forEach(this::add);
     close(used, past);
   }
 
   /** Has no partial yet. */
-  WindowSums(CompiledJob layout, GroupMappingCache groupMappings, int room) {
+  WindowSums(CompiledJob layout, StratumToGroupCache groupMappings, int room) {
     this.layout = layout;
     this.groupMappings = groupMappings;
     rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
-    overflow = new StratumSums(layout, GroupMappingCache.overflow(), -1, Capacity.LEAST);
+    overflow = new StratumSums(layout, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
     this.room = room;
   }
 

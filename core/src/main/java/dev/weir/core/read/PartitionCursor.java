@@ -9,8 +9,8 @@ import dev.weir.core.sample.OffsetSpan;
  * what the cursor needs to know, and reports back.
  *
  * <p>A cursor moves in two ways. It takes the batch at its position, or it passes a whole range of
- * offsets by reading an {@link CircularSample} of them. A window closes only on proof: a record
- * that a broker stamped at or after its end, or {@link #provenEnd}.
+ * offsets by reading a {@link CircularSample} of them. A window closes only on proof: a record that
+ * a broker stamped at or after its end, or {@link #provenEnd}.
  */
 public final class PartitionCursor {
 
@@ -22,7 +22,7 @@ public final class PartitionCursor {
   /** A wild timestamp closes windows no faster than the clock does, beyond this. */
   private static final long MOST_AHEAD_MS = 60_000;
 
-  final PartitionArrivals arrivals = new PartitionArrivals();
+  final PartitionGrowthTracker arrivals = new PartitionGrowthTracker();
   final LoadShedder.History pace = new LoadShedder.History();
 
   private final int partition;

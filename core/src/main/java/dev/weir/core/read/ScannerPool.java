@@ -1,6 +1,6 @@
 package dev.weir.core.read;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.PpsReservoir;
@@ -53,7 +53,7 @@ final class ScannerPool implements SampleAllocation {
   ScannerPool(BatchScanner.Setup setup) {
     this.setup = setup;
     rehearsal = new SamplingWarmUp(setup);
-    allocation = new SamplePlans(setup.layout(), setup.shards());
+    allocation = new LatestSamplePlans(setup.layout(), setup.shards());
   }
 
   BatchScanner borrow(long windowMs) {

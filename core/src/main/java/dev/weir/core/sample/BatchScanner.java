@@ -34,11 +34,11 @@ public final class BatchScanner {
   private final int terms;
   private final Decoder decoder;
   private final StratumTable strata;
-  private final RowSampler rows;
+  private final BreakdownRowSampler rows;
   private final EventSampler sampler;
-  private final BlockSums blockSums;
-  private final Map<Integer, UnweightedEvents> openRanges = new HashMap<>();
-  private final List<UnweightedEvents> spareRanges = new ArrayList<>();
+  private final SkippedBlockSums blockSums;
+  private final Map<Integer, EventsAwaitingWeights> openRanges = new HashMap<>();
+  private final List<EventsAwaitingWeights> spareRanges = new ArrayList<>();
 
   // The partial in hand.
   private final List<SamplingRecord.Step> steps = new ArrayList<>();
@@ -56,9 +56,9 @@ public final class BatchScanner {
     decoder = setup.decoder();
     ThresholdCache gates = new ThresholdCache(layout.channels());
     strata = new StratumTable(layout, decoder, setup.shards(), gates);
-    rows = new RowSampler(layout);
+    rows = new BreakdownRowSampler(layout);
     sampler = new EventSampler(setup, gates, strata, rows);
-    blockSums = new BlockSums(terms);
+    blockSums = new SkippedBlockSums(terms);
   }
 
   /**
@@ -106,13 +106,14 @@ public final class BatchScanner {
     scan(partition, part, decodesAll, openRanges.computeIfAbsent(partition, p -> spareRange()));
   }
 
-  private UnweightedEvents spareRange() {
+  private EventsAwaitingWeights spareRange() {
     return spareRanges.isEmpty()
-        ? new UnweightedEvents(terms)
+        ? new EventsAwaitingWeights(terms)
         : spareRanges.remove(spareRanges.size() - 1);
   }
 
-  private void scan(int partition, EventBatch part, boolean decodesAll, UnweightedEvents range) {
+  private void scan(
+      int partition, EventBatch part, boolean decodesAll, EventsAwaitingWeights range) {
     if (part.events() == 0) {
       return;
     }
@@ -144,7 +145,7 @@ public final class BatchScanner {
     if (skipped > 0) {
       ranges.add(range);
     }
-    UnweightedEvents events = openRanges.remove(partition);
+    EventsAwaitingWeights events = openRanges.remove(partition);
     if (events != null) {
       if (skipped > 0) {
         blockSums.reserve(strata.cells().size());

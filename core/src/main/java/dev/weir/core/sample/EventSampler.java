@@ -16,7 +16,7 @@ final class EventSampler {
   private final Decoder decoder;
   private final ThresholdCache gates;
   private final StratumTable strata;
-  private final RowSampler rows;
+  private final BreakdownRowSampler rows;
   private final CompiledJob.Term[] terms;
   private final int[] channelOfTerm;
   private final int[] fieldOfChannel;
@@ -34,14 +34,17 @@ final class EventSampler {
   private long decodeStream;
   private long rowStream;
   private boolean decodesAll;
-  private UnweightedEvents range;
+  private EventsAwaitingWeights range;
 
   // The partial in hand.
   long decoded;
   long invalid;
 
   EventSampler(
-      BatchScanner.Setup setup, ThresholdCache gates, StratumTable strata, RowSampler rows) {
+      BatchScanner.Setup setup,
+      ThresholdCache gates,
+      StratumTable strata,
+      BreakdownRowSampler rows) {
     this.setup = setup;
     this.gates = gates;
     this.strata = strata;
@@ -64,7 +67,7 @@ final class EventSampler {
    *
    * @param inRange where to note them if they might have been skipped; otherwise null
    */
-  void scan(int ofPartition, EventBatch.Events events, boolean all, UnweightedEvents inRange) {
+  void scan(int ofPartition, EventBatch.Events events, boolean all, EventsAwaitingWeights inRange) {
     if (all != decodesAll) {
       gates.closeAll();
     }

@@ -18,7 +18,7 @@ import dev.weir.core.wire.WireWriter;
  * another. This one admits events with the same falling probability, about capacity/n. But the
  * scarce resource is the decode, and evicting an event would not refund it. So it stores no events
  * and evicts none, and each one that it admits goes straight into a {@code RatioEstimator}. {@link
- * RowReservoir} does store and evict.
+ * BreakdownRowReservoir} does store and evict.
  */
 public final class PpsReservoir {
 

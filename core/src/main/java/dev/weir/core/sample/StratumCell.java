@@ -23,7 +23,7 @@ final class StratumCell {
   final boolean keyed;
   final PpsReservoir[] reservoirs;
   final RatioEstimator[] estimators;
-  final RowReservoir[] rows;
+  final BreakdownRowReservoir[] rows;
   private final List<CompiledJob.Term> terms;
   private final boolean sizesArePeeked;
 
@@ -60,7 +60,7 @@ final class StratumCell {
     Arrays.setAll(estimators, term -> new RatioEstimator());
     terms = layout.terms();
     sizesArePeeked = layout.job().peek();
-    rows = new RowReservoir[layout.divisions().size()];
+    rows = new BreakdownRowReservoir[layout.divisions().size()];
   }
 
   /** Whether every channel would shed the next event. Sizes go by channel, here and below. */
@@ -146,7 +146,7 @@ final class StratumCell {
     for (RatioEstimator estimator : estimators) {
       estimator.write(out);
     }
-    for (RowReservoir reservoir : rows) {
+    for (BreakdownRowReservoir reservoir : rows) {
       reservoir.write(out);
     }
     out.number(home).number(eventsAtHome);

@@ -244,8 +244,8 @@ final class StratumTable {
     }
     for (int division = 0; division < cell.rows.length; division++) {
       cell.rows[division] =
-          new RowReservoir(
-              new RowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
+          new BreakdownRowReservoir(
+              new BreakdownRowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
     }
     cell.windowMs = windowMs;
     cell.home = partition;
@@ -258,7 +258,9 @@ final class StratumTable {
   private int rowCapacity() {
     int rows = layout.job().rowsPerStratum();
     if (recorded == null) {
-      rows = Math.max(RowReservoir.Capacity.LEAST.rows(), (int) (rows * allocation.rowShare()));
+      rows =
+          Math.max(
+              BreakdownRowReservoir.Capacity.LEAST.rows(), (int) (rows * allocation.rowShare()));
     } else if (recorded.remaining() > 0) {
       rows = recorded.integer();
     }

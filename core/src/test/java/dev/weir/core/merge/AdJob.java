@@ -3,7 +3,7 @@ package dev.weir.core.merge;
 import static dev.weir.core.Toy.window;
 import static dev.weir.core.merge.AdTraffic.STEPS;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
@@ -152,7 +152,7 @@ final class AdJob {
     int[] own = IntStream.range(0, traffic.partitions).filter(p -> p % readers == reader).toArray();
     int sent = 0;
     int done = 0;
-    scanner.begin(window(window), ROOM, new SamplePlans(layout, 1));
+    scanner.begin(window(window), ROOM, new LatestSamplePlans(layout, 1));
     for (int step = 0; step < STEPS; step++) {
       double keep = reading.keep(reader, step);
       boolean waits = step + 1 < STEPS && reading.keep(reader, step + 1) == keep;
@@ -196,6 +196,6 @@ final class AdJob {
     }
     var header = new Partial.Header(random.nextLong(), reader, window(window), spans);
     partials.add(scanner.finish(header).partials().get(0));
-    scanner.begin(window(window), ROOM, new SamplePlans(layout, 1));
+    scanner.begin(window(window), ROOM, new LatestSamplePlans(layout, 1));
   }
 }

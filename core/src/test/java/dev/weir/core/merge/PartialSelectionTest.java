@@ -3,7 +3,7 @@ package dev.weir.core.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
@@ -87,7 +87,7 @@ class PartialSelectionTest {
   @Test
   void aRescueNeverDisplacesAFullerSample() {
     BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
-    scanner.begin(Toy.FIRST_MS, 1, new SamplePlans(Toy.LAYOUT, 1));
+    scanner.begin(Toy.FIRST_MS, 1, new LatestSamplePlans(Toy.LAYOUT, 1));
     scanner.readInRange(0, Toy.block(6, END, Toy.FIRST_MS), true);
     scanner.endRange(0, 0, 2, 6);
     var header = new Partial.Header(-1, 0, Toy.FIRST_MS, List.of(span(0, 0, END)));

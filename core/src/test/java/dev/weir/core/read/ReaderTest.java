@@ -6,7 +6,7 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.PartialSelection;
@@ -317,7 +317,7 @@ class ReaderTest {
 
   private static SamplingRecord samplingRecordOf(EventBatch block) {
     BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
-    scanner.begin(window(0), 1, new SamplePlans(Toy.LAYOUT, 1));
+    scanner.begin(window(0), 1, new LatestSamplePlans(Toy.LAYOUT, 1));
     scanner.read(0, block, true);
     OffsetSpan span = new OffsetSpan(0, 0, 6, true, true, false);
     return scanner.finish(new Partial.Header(1, 1, window(0), List.of(span))).samplingRecord();
@@ -400,7 +400,7 @@ class ReaderTest {
   @Test
   void windowsThatArePublishedAlreadyAreNotReadAgain() {
     nowMs = window(9) + 5000;
-    reader.follow(new SamplePlans(Toy.LAYOUT, 1), window(7));
+    reader.follow(new LatestSamplePlans(Toy.LAYOUT, 1), window(7));
     reader.tick(nowMs, 1);
 
     assertThat(ready(LATE, nowMs)).extracting(PartitionCursor::windowMs).containsExactly(window(7));

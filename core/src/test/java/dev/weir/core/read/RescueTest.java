@@ -5,7 +5,7 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PriorWindowEvidence;
@@ -127,7 +127,7 @@ class RescueTest {
   void aReaderThatNeverShedsReadsAWindowOnceMoreIfItStaysUnpublished() {
     Reader exact = reader(true);
     exact.assign(0, new Checkpoint(window(1), 30, true, window(1)));
-    exact.follow(new SamplePlans(Toy.LAYOUT, 1), window(0));
+    exact.follow(new LatestSamplePlans(Toy.LAYOUT, 1), window(0));
     CursorGroup again = exact.cursorGroups().get(RESCUE);
     exact.tick(CLOSE_MS, 0);
     exact.tick(CLOSE_MS + 5000, 0);

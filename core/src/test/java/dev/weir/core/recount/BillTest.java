@@ -22,7 +22,7 @@ class BillTest {
   private final ExactTotals totals =
       new ExactTotals(
           Toy.LAYOUT, Toy.LAYOUT.job().queries().get(0), Toy.scanning(Toy.LAYOUT).decoder());
-  private PublishedExtents known = knownIn(TOPIC, true);
+  private PublishedOffsetRanges known = knownIn(TOPIC, true);
 
   @Test
   void aLogThatHasGrownBackPastItsOldEndIsStillShortInTheWindowThatWasCut() {
@@ -94,9 +94,12 @@ class BillTest {
     assertThat(known.has(window(3))).as("a decision that names no topic").isFalse();
   }
 
-  private static PublishedExtents knownIn(String topicId, boolean isOriginal) {
-    return new PublishedExtents(
-        window(1), window(4), Toy.WINDOW_MS, new PublishedExtents.Input(topicId, isOriginal, 2));
+  private static PublishedOffsetRanges knownIn(String topicId, boolean isOriginal) {
+    return new PublishedOffsetRanges(
+        window(1),
+        window(4),
+        Toy.WINDOW_MS,
+        new PublishedOffsetRanges.Input(topicId, isOriginal, 2));
   }
 
   private static WindowExtent closed(long from, long to) {

@@ -3,8 +3,8 @@ package dev.weir.core.wire;
 import static dev.weir.core.Toy.window;
 
 import dev.weir.core.Toy;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
-import dev.weir.core.control.SamplePlans;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
@@ -15,8 +15,8 @@ import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
-import dev.weir.core.recount.RecountReport;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.rescue.ReadProgress;
@@ -36,7 +36,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
 
   static List<RecordKind> all() {
     BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
-    scanner.begin(window(0), 1, new SamplePlans(Toy.LAYOUT, 1));
+    scanner.begin(window(0), 1, new LatestSamplePlans(Toy.LAYOUT, 1));
     scanner.read(0, Toy.block(0, 9, window(0)), true);
     scanner.readInRange(0, Toy.block(12, 15, window(0)), false);
     scanner.endRange(0, 9, 3, 8);
@@ -62,14 +62,15 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
     RecountBacklog backlog = new RecountBacklog(job, 1, window(0), "id");
     backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
     RecountRequest request = new RecountRequest(1, window(1), Map.of(0, WindowExtent.UNKNOWN));
-    RecountReport report = new RecountReport(1, 0, 2, Optional.of(UnrecountableReason.INPUT_LOST));
+    PartitionRecountReport report =
+        new PartitionRecountReport(1, 0, 2, Optional.of(UnrecountableReason.INPUT_LOST));
     var largest = new LargestEvents(List.of(new LargestEvents.OfGroup(1, 2, 30, 400, 50)));
     return List.of(
         new RecordKind(
             "backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(job, 1, "id", bytes)),
         new RecordKind("requests", RecountRequest.toBytes(List.of(request)), RecountRequest::parse),
         new RecordKind("largest events", largest.toBytes(), LargestEvents::parse),
-        new RecordKind("report", report.toBytes(), RecountReport::parse),
+        new RecordKind("report", report.toBytes(), PartitionRecountReport::parse),
         new RecordKind("partial", read.partials().get(0).toBytes(), Partial::parse),
         new RecordKind("trail", read.samplingRecord().toBytes(), SamplingRecord::parse),
         new RecordKind("decision", decision.toBytes(), MergeDecision::parse),

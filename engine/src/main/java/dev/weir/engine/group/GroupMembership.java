@@ -1,6 +1,6 @@
 package dev.weir.engine.group;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
@@ -77,7 +77,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private final Offer offer;
   private final ReaderThreads readerThreads;
   private final MergerReplicas replicas;
-  private final Supplier<SamplePlans> plans;
+  private final Supplier<LatestSamplePlans> plans;
   private final JitWarmUp warmUp;
   private final Map<Integer, OffsetAndMetadata> uncommitted = new HashMap<>();
 
@@ -111,7 +111,7 @@ public final class GroupMembership implements WorkerThread.Task {
       Offer offer,
       ReaderThreads readerThreads,
       MergerReplicas replicas,
-      Supplier<SamplePlans> plans,
+      Supplier<LatestSamplePlans> plans,
       JitWarmUp warmUp) {
     this.context = context;
     this.offer = offer;

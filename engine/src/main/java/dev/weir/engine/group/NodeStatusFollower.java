@@ -2,7 +2,7 @@ package dev.weir.engine.group;
 
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

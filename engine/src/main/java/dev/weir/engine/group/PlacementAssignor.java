@@ -1,6 +1,6 @@
 package dev.weir.engine.group;
 
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.TopicNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;

@@ -9,7 +9,7 @@ import dev.weir.core.merge.Result;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.log.KafkaConventions;
+import dev.weir.kafka.log.KafkaConventions;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;

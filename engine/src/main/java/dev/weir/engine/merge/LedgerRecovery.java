@@ -29,7 +29,8 @@ final class LedgerRecovery {
    */
   static PublicationLedger recover(NodeContext context, int shard, PublicationLedger known) {
     Job job = context.layout().job();
-    try (DecisionLog log = DecisionLog.ofShard(context.kafka(), context.topics(), shard)) {
+    try (DecisionsTopicReader log =
+        DecisionsTopicReader.ofShard(context.kafka(), context.topics(), shard)) {
       for (long backMs = FIRST_LOOK_BACK_MS; ; backMs *= 8) {
         long fromMs =
             Math.max(known.settledBeforeMs(), job.windowOf(context.clock().nowMs() - backMs));

@@ -5,7 +5,7 @@ import dev.weir.core.failover.ReplicaState;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.WindowCloseReport;
-import dev.weir.engine.WindowCloseTimes;
+import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,9 +25,9 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   private final int shard;
   private final long windowMs;
   private final KafkaShardLog log;
-  private final MergeMeters meters;
+  private final MergerMetrics meters;
   private final MergerReplica replica;
-  private final WindowCloseTimes closeTimes;
+  private final WindowCloseTimeRecorder closeTimes;
 
   /** When it first entered each state since its last claim or result. */
   private final Map<ReplicaState, Long> enteredMs = new EnumMap<>(ReplicaState.class);
@@ -39,8 +39,8 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
       MergerReplica.Setup setup,
       List<String> replicas,
       KafkaShardLog log,
-      MergeMeters meters,
-      WindowCloseTimes closeTimes) {
+      MergerMetrics meters,
+      WindowCloseTimeRecorder closeTimes) {
     this.closeTimes = closeTimes;
     this.log = log;
     this.meters = meters;

@@ -22,7 +22,7 @@ public final class MergerReplicas implements AutoCloseable {
   private record Running(MergerReplica replica, List<WorkerThread> workers) {}
 
   private final NodeContext context;
-  private final MergeMeters meters;
+  private final MergerMetrics meters;
   private final long startedMs;
   private final Map<Integer, Running> running = new TreeMap<>();
 
@@ -32,7 +32,7 @@ public final class MergerReplicas implements AutoCloseable {
 
   public MergerReplicas(NodeContext context) {
     this.context = context;
-    meters = new MergeMeters(context.meters(), context.layout().job().queries());
+    meters = new MergerMetrics(context.meters(), context.layout().job().queries());
     startedMs = context.clock().nowMs();
   }
 

@@ -10,7 +10,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
-import dev.weir.core.signed.SignedAnswer;
+import dev.weir.core.signed.SignedSumAnswer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
@@ -88,7 +88,7 @@ public final class ResultJson {
 
   private static List<byte[]> records(
       Job job, int shards, Result result, Result.Answer split, boolean late) {
-    SignedAnswer signed = SignedAnswer.of(job, split);
+    SignedSumAnswer signed = SignedSumAnswer.of(job, split);
     Result.Answer answer = signed.answer();
     ResultJson writer = new ResultJson(job, result, answer.query(), late);
     List<byte[]> records = new ArrayList<>();
@@ -105,12 +105,12 @@ public final class ResultJson {
   /** A window record that promises nothing, and says why there will be no recount. */
   public static byte[] unrecountable(
       Job job, int shards, long windowMs, int shard, Query asked, UnrecountableReason why) {
-    Query query = SignedAnswer.stated(job, asked);
+    Query query = SignedSumAnswer.stated(job, asked);
     Map<String, Double> least = new LinkedHashMap<>();
     Map<String, Result.Unlisted> open = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
       if (measure.denominator().isEmpty()) {
-        least.put(measure.name(), job.isSigned(measure) ? SignedAnswer.NO_LOW : 0);
+        least.put(measure.name(), job.isSigned(measure) ? SignedSumAnswer.NO_LOW : 0);
         open.put(
             measure.name(),
             new Result.Unlisted(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
@@ -119,7 +119,7 @@ public final class ResultJson {
     var answer = new Result.Answer(query, List.of(), open, Set.of(Result.Reason.MISSING_INPUT));
     var nothing = new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of(answer));
     ResultJson writer = new ResultJson(job, nothing, query, false);
-    writer.window(new SignedAnswer(answer, least), shards);
+    writer.window(new SignedSumAnswer(answer, least), shards);
     return writer.end(writer.field("unrecountable").string(why.code()), answer.reasons()).take();
   }
 
@@ -150,7 +150,7 @@ public final class ResultJson {
     return end(new JsonRecordBuilder(), reasons).take();
   }
 
-  private JsonRecordBuilder window(SignedAnswer signed, int shards) {
+  private JsonRecordBuilder window(SignedSumAnswer signed, int shards) {
     Result.Answer answer = signed.answer();
     // Only shard 0 gives the counts of the whole window, so that adding up shards counts them once.
     boolean first = result.shard() == 0;

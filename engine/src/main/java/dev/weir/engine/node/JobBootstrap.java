@@ -1,15 +1,15 @@
 package dev.weir.engine.node;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.BrokerClock;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
@@ -71,7 +71,9 @@ final class JobBootstrap {
     int replicas = input.get(0).replicas().size();
     ownTopics =
         new JobTopicMaintainer(
-            admin, kafka.bootstrap(), new TopicPlacement(admin, topics, awaitBrokers(), replicas));
+            admin,
+            kafka.bootstrap(),
+            new TopicReplicaPlacement(admin, topics, awaitBrokers(), replicas));
   }
 
   private List<Integer> awaitBrokers() {

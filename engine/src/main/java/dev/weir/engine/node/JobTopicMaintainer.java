@@ -1,11 +1,11 @@
 package dev.weir.engine.node;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,9 +40,9 @@ final class JobTopicMaintainer {
 
   private final Admin admin;
   private final String bootstrap;
-  private final TopicPlacement placement;
+  private final TopicReplicaPlacement placement;
 
-  JobTopicMaintainer(Admin admin, String bootstrap, TopicPlacement placement) {
+  JobTopicMaintainer(Admin admin, String bootstrap, TopicReplicaPlacement placement) {
     this.admin = admin;
     this.bootstrap = bootstrap;
     this.placement = placement;

@@ -1,12 +1,12 @@
 package dev.weir.engine.node;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.kafka.TopicSpec;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.Map;

@@ -9,13 +9,11 @@ import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeNote;
-import dev.weir.engine.WindowCloseTimes;
+import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.group.GroupMembership;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.merge.MergerReplicas;
-import dev.weir.engine.read.CapacityProbe;
+import dev.weir.engine.read.DecodeCapacityProbe;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.rescue.ProgressSender;
@@ -23,6 +21,8 @@ import dev.weir.engine.rescue.RescuePlanFollower;
 import dev.weir.engine.rescue.RescuePlannerTask;
 import dev.weir.engine.warm.JitWarmUp;
 import dev.weir.engine.warm.VectorWarmUp;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -119,7 +119,7 @@ public final class Node implements AutoCloseable {
     clock.awaitFirstReading();
     manifest = founding.agree(producer, options, clock);
     founding.createShardedTopics(manifest);
-    WindowCloseTimes closeTimes = new WindowCloseTimes();
+    WindowCloseTimeRecorder closeTimes = new WindowCloseTimeRecorder();
     notes =
         new NoteSender(
             options.name(),
@@ -239,7 +239,7 @@ public final class Node implements AutoCloseable {
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     var capacity =
-        new CapacityProbe(context, cpu, readerThreads::partitions, warmUp::isQuietMoment);
+        new DecodeCapacityProbe(context, cpu, readerThreads::partitions, warmUp::isQuietMoment);
     closers.push(context.start("capacity", capacity)::abandon);
     NodeMetrics nodeMetrics =
         new NodeMetrics(context, roles, cpu, capacity, readerThreads, replicas, membership);

@@ -6,10 +6,10 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.group.GroupMembership;
-import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.engine.merge.MergerReplicas;
-import dev.weir.engine.read.CapacityProbe;
+import dev.weir.engine.read.DecodeCapacityProbe;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.kafka.JsonRecords;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -40,7 +40,7 @@ final class NodeMetrics implements WorkerThread.Task {
   private final NodeContext context;
   private final List<String> roles;
   private final CpuLimit cpu;
-  private final CapacityProbe capacity;
+  private final DecodeCapacityProbe capacity;
   private final ReaderThreads readerThreads;
   private final MergerReplicas replicas;
   private final GroupMembership membership;
@@ -58,7 +58,7 @@ final class NodeMetrics implements WorkerThread.Task {
       NodeContext context,
       List<String> roles,
       CpuLimit cpu,
-      CapacityProbe capacity,
+      DecodeCapacityProbe capacity,
       ReaderThreads readerThreads,
       MergerReplicas replicas,
       GroupMembership membership) {

@@ -3,7 +3,7 @@ package dev.weir.engine.node;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Queue;

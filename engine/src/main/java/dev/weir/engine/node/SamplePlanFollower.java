@@ -1,10 +1,10 @@
 package dev.weir.engine.node;
 
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
-import dev.weir.core.control.SamplePlans;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +16,16 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.WakeupException;
 
 /** Keeps each shard's latest plan at hand. Nothing ever waits for it. */
-final class SamplePlanFollower implements WorkerThread.Task, Supplier<SamplePlans> {
+final class SamplePlanFollower implements WorkerThread.Task, Supplier<LatestSamplePlans> {
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final List<TopicPartition> partitions;
-  private volatile SamplePlans plans;
+  private volatile LatestSamplePlans plans;
   private boolean positioned;
 
   SamplePlanFollower(NodeContext context) {
     int shards = context.manifest().shards();
-    plans = new SamplePlans(context.layout(), shards);
+    plans = new LatestSamplePlans(context.layout(), shards);
     consumer =
         context.kafka().consumer(Map.of("fetch.max.wait.ms", 3000, "request.timeout.ms", 5000));
     partitions =
@@ -36,7 +36,7 @@ final class SamplePlanFollower implements WorkerThread.Task, Supplier<SamplePlan
   }
 
   @Override
-  public SamplePlans get() {
+  public LatestSamplePlans get() {
     return plans;
   }
 

@@ -3,7 +3,7 @@ package dev.weir.engine.read;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import io.micrometer.core.instrument.Counter;
 import org.apache.kafka.clients.producer.ProducerRecord;
 

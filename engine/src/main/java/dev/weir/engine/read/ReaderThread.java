@@ -2,7 +2,7 @@ package dev.weir.engine.read;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.job.DeadlineSchedule;
@@ -17,7 +17,7 @@ import dev.weir.engine.CpuLimit;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.log.BrokerClient;
+import dev.weir.kafka.log.BrokerClient;
 import dev.weir.query.Decoders;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -50,7 +50,7 @@ final class ReaderThread implements WorkerThread.Task {
   record Shared(
       CpuLimit cpu,
       IntSupplier readerThreads,
-      Supplier<SamplePlans> plans,
+      Supplier<LatestSamplePlans> plans,
       int room,
       Consumer<Map<Integer, Checkpoint>> onSaved,
       long outboxBytes) {}
@@ -58,11 +58,11 @@ final class ReaderThread implements WorkerThread.Task {
   private final Shared shared;
   private final BrokerClock clock;
   private final BrokerClient brokers;
-  private final KafkaOutbox outbox;
+  private final KafkaReaderOutbox outbox;
   private final Reader reader;
   private final InputFeed feed;
   private final WindowCloseTimer closes;
-  private final BusyMeter meter;
+  private final ReaderDutyCycle meter;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
   private volatile Reader.Stats stats;
@@ -73,9 +73,10 @@ final class ReaderThread implements WorkerThread.Task {
     this.shared = shared;
     Job job = context.layout().job();
     clock = context.clock();
-    meter = new BusyMeter(shared.cpu());
+    meter = new ReaderDutyCycle(shared.cpu());
     brokers = new BrokerClient(context.kafka(), job.topic());
-    outbox = new KafkaOutbox(context, shared.onSaved(), brokers::wakeUp, shared.outboxBytes());
+    outbox =
+        new KafkaReaderOutbox(context, shared.onSaved(), brokers::wakeUp, shared.outboxBytes());
     Decoder decoder = Decoders.of(job);
     BatchScanner.Setup scanning =
         new BatchScanner.Setup(
@@ -198,7 +199,7 @@ final class ReaderThread implements WorkerThread.Task {
   private void tick() {
     double busyShare = meter.lap(shared.readerThreads().getAsInt());
     tickedMs = clock.nowMs();
-    SamplePlans plans = shared.plans().get();
+    LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.tick(tickedMs, busyShare);
     stats = reader.stats();

@@ -1,6 +1,6 @@
 package dev.weir.engine.read;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.ThreadBalancer;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.read.Checkpoint;
@@ -58,7 +58,7 @@ public final class ReaderThreads implements AutoCloseable {
   private final Map<Integer, Checkpoint> handedOver = new HashMap<>();
   private volatile int readerThreadsInUse = 1;
 
-  public ReaderThreads(NodeContext context, CpuLimit cpu, Supplier<SamplePlans> plans) {
+  public ReaderThreads(NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans) {
     this.context = context;
     mostReaderThreads = readerThreadsFor(cpu.cpus());
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostReaderThreads;

@@ -1,7 +1,7 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.job.Job;
-import dev.weir.engine.WindowCloseTimes;
+import dev.weir.engine.WindowCloseTimeRecorder;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,7 +31,7 @@ final class WindowCloseTimer {
       LongUnaryOperator liveWindow) {}
 
   private final Job job;
-  private final WindowCloseTimes times;
+  private final WindowCloseTimeRecorder times;
   private final Source readerThread;
 
   /** For each window's end, the partitions that have not reached it. */
@@ -39,7 +39,7 @@ final class WindowCloseTimer {
 
   private long nextEndMs;
 
-  WindowCloseTimer(Job job, long nowMs, WindowCloseTimes times, Source readerThread) {
+  WindowCloseTimer(Job job, long nowMs, WindowCloseTimeRecorder times, Source readerThread) {
     this.job = job;
     this.times = times;
     this.readerThread = readerThread;
@@ -54,7 +54,7 @@ final class WindowCloseTimer {
     if (nowMs >= nextEndMs) {
       // After a pause, every window that ended during it was held up.
       long earliestMs =
-          job.windowOf(nowMs) - (WindowCloseTimes.MOST_WINDOWS - 1) * job.windowLengthMs();
+          job.windowOf(nowMs) - (WindowCloseTimeRecorder.MOST_WINDOWS - 1) * job.windowLengthMs();
       for (nextEndMs = Math.max(nextEndMs, earliestMs);
           nextEndMs <= nowMs;
           nextEndMs += job.windowLengthMs()) {

@@ -1,9 +1,9 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
-import dev.weir.core.recount.RecountReport;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -55,10 +55,10 @@ final class RecountCoordinator implements WorkerThread.Task {
   private final Counter exact;
   private final Counter unrecountable;
   private final Map<Need, AtomicInteger> waiting = new EnumMap<>(Need.class);
-  private final Map<Long, WindowRecount> inHand = new HashMap<>();
+  private final Map<Long, WindowRecountState> inHand = new HashMap<>();
 
   // Null unless it holds the claim.
-  private TopicReader reader;
+  private JobTopicRangeReader reader;
   private RecountPublisher log;
   private RecountBacklog backlog;
 
@@ -120,7 +120,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   }
 
   private void claim() {
-    reader = new TopicReader(context.kafka(), context.admin());
+    reader = new JobTopicRangeReader(context.kafka(), context.admin());
     log = new RecountPublisher(context);
     backlog = log.claim(reader);
     savedMs = nowMs();
@@ -135,9 +135,9 @@ final class RecountCoordinator implements WorkerThread.Task {
       request(next);
     }
     for (long windowMs : next) {
-      WindowRecount window = inHand.get(windowMs);
+      WindowRecountState window = inHand.get(windowMs);
       if (window == null) {
-        inHand.put(windowMs, new WindowRecount(context, layout, reader, windowMs));
+        inHand.put(windowMs, new WindowRecountState(context, layout, reader, windowMs));
         return;
       }
       if (window.isReported()) {
@@ -145,7 +145,7 @@ final class RecountCoordinator implements WorkerThread.Task {
         return;
       }
     }
-    for (RecountReport report : log.poll(Duration.ofMillis(ROUND_MS))) {
+    for (PartitionRecountReport report : log.poll(Duration.ofMillis(ROUND_MS))) {
       inHand.values().forEach(window -> window.take(report));
     }
     retention.check(backlog.oldestWaitingMs(), reader);
@@ -174,7 +174,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     }
   }
 
-  private void publish(long windowMs, WindowRecount window) {
+  private void publish(long windowMs, WindowRecountState window) {
     if (!log.publish(windowMs, window::records)) {
       LOG.info("What a recount was made from has gone, so it begins again");
     } else if (window.obstacle().isPresent()) {

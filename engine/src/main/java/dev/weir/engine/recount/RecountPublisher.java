@@ -3,14 +3,14 @@ package dev.weir.engine.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
-import dev.weir.core.recount.RecountReport;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.kafka.KafkaFutures;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,7 +101,7 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   /** Fences every earlier coordinator, and loads the backlog as the last of them left it. */
-  RecountBacklog claim(TopicReader reader) {
+  RecountBacklog claim(JobTopicRangeReader reader) {
     producer.initTransactions();
     producer.beginTransaction();
     Future<RecordMetadata> sent = send(CLAIM, key(context.node()));
@@ -129,16 +129,16 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   /** Whether the recounts topic has been created again, so that the backlog is of no more use. */
-  boolean isOutdated(TopicReader reader) {
+  boolean isOutdated(JobTopicRangeReader reader) {
     return !recountsId(reader).equals(recountsId);
   }
 
-  private String recountsId(TopicReader reader) {
+  private String recountsId(JobTopicRangeReader reader) {
     return reader.describe(topics.recounts()).topicId().toString();
   }
 
   /** Finds nothing new unless the ledger has been deleted or has lost its tail. */
-  private void settleWhatIsPublished(TopicReader reader) {
+  private void settleWhatIsPublished(JobTopicRangeReader reader) {
     TopicPartition recounts = new TopicPartition(topics.recounts(), 0);
     reader.read(
         recounts,
@@ -152,18 +152,18 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
-  List<RecountReport> poll(Duration wait) {
+  List<PartitionRecountReport> poll(Duration wait) {
     if (backlog.isFull()) {
       follower.pause(results);
     } else {
       follower.resume(results);
     }
-    List<RecountReport> reports = new ArrayList<>();
+    List<PartitionRecountReport> reports = new ArrayList<>();
     for (var record : follower.poll(wait)) {
       if (record.topic().equals(topics.results())) {
         takeResult(record);
       } else if (Arrays.equals(record.key(), key(REPORT))) {
-        RecountReport.parse(record.value()).ifPresent(reports::add);
+        PartitionRecountReport.parse(record.value()).ifPresent(reports::add);
       }
     }
     return reports;

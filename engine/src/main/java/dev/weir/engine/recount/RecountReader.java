@@ -2,16 +2,16 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.recount.ExactScan;
-import dev.weir.core.recount.RecountReport;
-import dev.weir.core.recount.RecountWorkList;
+import dev.weir.core.recount.ExactPartitionScan;
+import dev.weir.core.recount.NodeRecountQueue;
+import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.KafkaFutures;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.query.Decoders;
 import io.micrometer.core.instrument.Counter;
 import java.security.SecureRandom;
@@ -52,8 +52,8 @@ final class RecountReader implements WorkerThread.Task {
   private Producer<byte[], byte[]> producer;
 
   // The task in hand; null if there is none.
-  private RecountWorkList.Task task;
-  private ExactScan scan;
+  private NodeRecountQueue.Task task;
+  private ExactPartitionScan scan;
   private long spanId;
 
   RecountReader(
@@ -120,7 +120,7 @@ final class RecountReader implements WorkerThread.Task {
               PATIENCE_MS);
     }
     spanId = random.nextLong();
-    scan = new ExactScan(scanning, task, spanId, this::send);
+    scan = new ExactPartitionScan(scanning, task, spanId, this::send);
     input.begin(scan.read());
   }
 
@@ -142,7 +142,7 @@ final class RecountReader implements WorkerThread.Task {
       obstacle = Optional.of(UnrecountableReason.TOO_LARGE);
     }
     byte[] report =
-        new RecountReport(task.requestId(), task.partition(), spanId, obstacle).toBytes();
+        new PartitionRecountReport(task.requestId(), task.partition(), spanId, obstacle).toBytes();
     byte[] key = RecountPublisher.key(RecountPublisher.REPORT);
     KafkaFutures.await(
         producer.send(new ProducerRecord<>(context.topics().recountLedger(), 0, key, report)));

@@ -1,11 +1,11 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.RecountRequest;
-import dev.weir.core.recount.RecountWorkList;
 import dev.weir.engine.BrokerClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +29,7 @@ final class RecountRequestFollower implements WorkerThread.Task {
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final BrokerClock clock;
-  private final RecountWorkList work = new RecountWorkList(new SplittableRandom());
+  private final NodeRecountQueue work = new NodeRecountQueue(new SplittableRandom());
 
   RecountRequestFollower(NodeContext context) {
     clock = context.clock();
@@ -70,8 +70,8 @@ final class RecountRequestFollower implements WorkerThread.Task {
 
   /** A task, or else nothing after the next request or a wait. */
   @SuppressWarnings("WaitNotInLoop") // The caller asks again.
-  synchronized Optional<RecountWorkList.Task> take(Set<Integer> ownPartitions) {
-    Optional<RecountWorkList.Task> task = work.take(ownPartitions, clock.nowMs());
+  synchronized Optional<NodeRecountQueue.Task> take(Set<Integer> ownPartitions) {
+    Optional<NodeRecountQueue.Task> task = work.take(ownPartitions, clock.nowMs());
     if (task.isEmpty()) {
       try {
         wait(WAIT_MS);
@@ -82,11 +82,11 @@ final class RecountRequestFollower implements WorkerThread.Task {
     return task;
   }
 
-  synchronized boolean isWanted(RecountWorkList.Task task) {
+  synchronized boolean isWanted(NodeRecountQueue.Task task) {
     return work.isWanted(task);
   }
 
-  synchronized void ended(RecountWorkList.Task task) {
+  synchronized void ended(NodeRecountQueue.Task task) {
     work.ended(task, clock.nowMs());
   }
 

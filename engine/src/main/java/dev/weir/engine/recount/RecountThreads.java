@@ -2,7 +2,7 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.recount.ExactJob;
+import dev.weir.core.recount.UnsampledJob;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -33,7 +33,7 @@ public final class RecountThreads implements AutoCloseable {
     if (job.recounts() == Job.Recounts.OFF) {
       return;
     }
-    CompiledJob layout = ExactJob.layout(job, job.queries());
+    CompiledJob layout = UnsampledJob.layout(job, job.queries());
     RecountCpuThrottle pacer = new RecountCpuThrottle(context, cpu, readerThreads, isWarm);
     FunctionCounter.builder("weir.recount.cpu.seconds", cpu, CpuLimit::backgroundSeconds)
         .description("CPU time spent on recounts")

@@ -1,6 +1,6 @@
 package dev.weir.engine.recount;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.engine.NodeContext;
 import io.micrometer.core.instrument.Gauge;
@@ -41,7 +41,7 @@ final class RetentionWarning {
   }
 
   /** Call often; it asks the brokers only now and then. */
-  void check(OptionalLong oldestWaitingMs, TopicReader reader) {
+  void check(OptionalLong oldestWaitingMs, JobTopicRangeReader reader) {
     long nowMs = context.clock().nowMs();
     if (oldestWaitingMs.isEmpty()) {
       clear();
@@ -67,7 +67,7 @@ final class RetentionWarning {
   }
 
   /** A limit in bytes shows as a time only once it has begun to delete. */
-  private double keptMs(TopicReader reader, long nowMs) {
+  private double keptMs(JobTopicRangeReader reader, long nowMs) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config config =
         await(context.admin().describeConfigs(List.of(resource)).values().get(resource));

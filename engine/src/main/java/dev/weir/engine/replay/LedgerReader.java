@@ -1,8 +1,8 @@
 package dev.weir.engine.replay;
 
 import dev.weir.core.merge.PublicationLedger;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

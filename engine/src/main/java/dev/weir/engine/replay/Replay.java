@@ -10,11 +10,11 @@ import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.log.BlockingBatchFetcher;
-import dev.weir.engine.merge.DecisionLog;
+import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.nio.BufferUnderflowException;
@@ -54,7 +54,7 @@ public final class Replay implements AutoCloseable {
   private final JobManifest manifest;
   private final CompiledJob layout;
   private final Map<Integer, PublicationLedger> ledgers;
-  private final DecisionLog decisions;
+  private final DecisionsTopicReader decisions;
   private final Queue<BlockingBatchFetcher> idleFetchers = new ConcurrentLinkedQueue<>();
 
   public Replay(KafkaSettings kafka, JobManifest manifest) {
@@ -64,7 +64,7 @@ public final class Replay implements AutoCloseable {
     TopicNames topics = new TopicNames(layout.job().namespace());
     ledgers =
         LedgerReader.latest(kafka, topics); // First, so that all it lists has a decision by now.
-    decisions = new DecisionLog(kafka, topics);
+    decisions = new DecisionsTopicReader(kafka, topics);
   }
 
   /** Replays the published windows that start in [fromMs, toMs). */
@@ -113,7 +113,7 @@ public final class Replay implements AutoCloseable {
       listener.impossible(windowMs, "its bounds were computed by another version of Weir");
       return;
     }
-    List<Long> ids = DecisionLog.partialsOf(shards);
+    List<Long> ids = DecisionsTopicReader.partialsOf(shards);
     if (!ids.stream().allMatch(samplingRecords::containsKey)) {
       listener.impossible(windowMs, "some of its readers' decisions have been deleted");
       return;

@@ -1,12 +1,12 @@
 package dev.weir.engine.rescue;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.rescue.ProgressReportTimer;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.kafka.TopicNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -20,7 +20,7 @@ public final class ProgressSender implements WorkerThread.Task {
 
   private final NodeContext context;
   private final ReaderThreads readerThreads;
-  private final Supplier<SamplePlans> plans;
+  private final Supplier<LatestSamplePlans> plans;
   private final BooleanSupplier isAvailable;
   private final ProgressReportTimer reporter;
   private Future<?> awaited = CompletableFuture.completedFuture(null);
@@ -29,7 +29,7 @@ public final class ProgressSender implements WorkerThread.Task {
   public ProgressSender(
       NodeContext context,
       ReaderThreads readerThreads,
-      Supplier<SamplePlans> plans,
+      Supplier<LatestSamplePlans> plans,
       BooleanSupplier isAvailable) {
     this.isAvailable = isAvailable;
     this.context = context;

@@ -1,16 +1,16 @@
 package dev.weir.engine.rescue;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
 import dev.weir.core.rescue.RescuePlanner;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.PartitionCountWatcher;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
 
   private final NodeContext context;
   private final MergerReplicas replicas;
-  private final Supplier<SamplePlans> plans;
+  private final Supplier<LatestSamplePlans> plans;
   private final RescueSchedule times;
   private final PartitionCountWatcher width;
   private KafkaConsumer<byte[], byte[]> consumer;
@@ -47,7 +47,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
   private long readToMs;
 
   public RescuePlannerTask(
-      NodeContext context, MergerReplicas replicas, Supplier<SamplePlans> plans) {
+      NodeContext context, MergerReplicas replicas, Supplier<LatestSamplePlans> plans) {
     this.context = context;
     this.replicas = replicas;
     this.plans = plans;

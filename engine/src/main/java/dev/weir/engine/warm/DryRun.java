@@ -1,6 +1,6 @@
 package dev.weir.engine.warm;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
@@ -31,7 +31,8 @@ final class DryRun implements AutoCloseable {
   private final ReaderThreads readerThreads;
   private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
 
-  DryRun(NodeContext real, CpuLimit cpu, Supplier<SamplePlans> plans, List<Integer> partitions) {
+  DryRun(
+      NodeContext real, CpuLimit cpu, Supplier<LatestSamplePlans> plans, List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
     readerThreads = new ReaderThreads(context, cpu, plans);
     Checkpoint now = Checkpoint.startOf(context.layout().job().windowOf(context.clock().nowMs()));

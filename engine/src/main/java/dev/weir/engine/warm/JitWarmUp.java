@@ -1,6 +1,6 @@
 package dev.weir.engine.warm;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.NodeContext;
@@ -38,7 +38,7 @@ public final class JitWarmUp implements WorkerThread.Task {
 
   private final NodeContext context;
   private final CpuLimit cpu;
-  private final Supplier<SamplePlans> plans;
+  private final Supplier<LatestSamplePlans> plans;
   private final DeadlineSchedule schedule;
   private final long startedMs;
   private final CompletableFuture<Void> available = new CompletableFuture<>();
@@ -51,7 +51,7 @@ public final class JitWarmUp implements WorkerThread.Task {
   private long compiledMs = compiledMs();
   private boolean compilerIsIdle;
 
-  public JitWarmUp(NodeContext context, CpuLimit cpu, Supplier<SamplePlans> plans) {
+  public JitWarmUp(NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans) {
     this.context = context;
     this.cpu = cpu;
     this.plans = plans;

@@ -3,8 +3,8 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
-import dev.weir.core.control.SamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -113,7 +113,7 @@ class RecordedResultsTest {
 
   private Partial read(Reading reading, long windowMs, long from) {
     SamplePlan plan = SamplePlan.parse(merger.plan().toBytes()).orElseThrow();
-    scanner.begin(windowMs, MAX_STRATA, new SamplePlans(layout, 1).with(0, plan));
+    scanner.begin(windowMs, MAX_STRATA, new LatestSamplePlans(layout, 1).with(0, plan));
     for (int number = 0; number < BATCHES; number++) {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long offset = from + (long) number * BATCH_EVENTS;

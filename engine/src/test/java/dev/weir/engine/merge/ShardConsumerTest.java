@@ -8,7 +8,7 @@ import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

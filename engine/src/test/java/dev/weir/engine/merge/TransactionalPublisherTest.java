@@ -7,7 +7,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.PublicationLedger;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

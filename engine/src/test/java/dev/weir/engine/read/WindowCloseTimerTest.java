@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WindowCloseReport.Read;
-import dev.weir.engine.WindowCloseTimes;
+import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.query.JobFile;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class WindowCloseTimerTest {
 
   private final Map<Integer, Long> windows = new HashMap<>(Map.of(0, 0L, 1, 0L, 2, 0L));
-  private final WindowCloseTimes times = new WindowCloseTimes();
+  private final WindowCloseTimeRecorder times = new WindowCloseTimeRecorder();
   private long nowMs = 5000;
   private long liveWindowMs;
   private final WindowCloseTimer watch =

@@ -11,11 +11,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Reads {@link Access} from a token's claims. A token grants only what it names, in one of two
- * ways. {@code weir_groups} is {@code "*"} or an object such as {@code {"campaign_id": ["c0042"]}}.
- * Since few identity providers can issue an object, a list of the user's groups or roles will do
- * instead, with names such as {@code weir:campaign_id:c0042}, {@code weir:all} and {@code
- * weir:operate}.
+ * Reads {@link AccessRights} from a token's claims. A token grants only what it names, in one of
+ * two ways. {@code weir_groups} is {@code "*"} or an object such as {@code {"campaign_id":
+ * ["c0042"]}}. Since few identity providers can issue an object, a list of the user's groups or
+ * roles will do instead, with names such as {@code weir:campaign_id:c0042}, {@code weir:all} and
+ * {@code weir:operate}.
  *
  * @param rolesClaim the claim that has that list, with dots between the names of nested claims
  */
@@ -27,13 +27,13 @@ record ClaimGrants(Optional<String> rolesClaim) {
 
   private static final String ALL = "weir:all";
 
-  Access in(JWTClaimsSet claims) throws ParseException {
+  AccessRights in(JWTClaimsSet claims) throws ParseException {
     List<String> roles = roles(claims);
     Object explicit = claims.getClaim(GROUPS);
     boolean all = explicit == null ? roles.contains(ALL) : EVERY_GROUP.equals(explicit);
     Map<String, Set<String>> only =
         all ? Map.of() : explicit == null ? namedIn(roles) : listedIn(explicit);
-    return new Access(
+    return new AccessRights(
         all || !only.isEmpty(),
         only,
         roles.contains(OPERATE) || hasScope(claims, "scope") || hasScope(claims, "scp"),

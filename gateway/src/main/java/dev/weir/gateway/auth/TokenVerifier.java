@@ -31,7 +31,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Turns bearer tokens into {@link Access}. {@link ClaimGrants} says what their claims mean. */
+/**
+ * Turns bearer tokens into {@link AccessRights}. {@link ClaimGrants} says what their claims mean.
+ */
 public final class TokenVerifier implements AutoCloseable {
 
   private static final int LEAST_SECRET_BYTES = 32;
@@ -138,7 +140,7 @@ public final class TokenVerifier implements AutoCloseable {
   }
 
   /** The access that a token grants, or empty if it is forged, expired or meant for another. */
-  public Optional<Access> verify(String token) {
+  public Optional<AccessRights> verify(String token) {
     try {
       return Optional.of(grants.in(processor.process(token, null)))
           .filter(access -> access.expiresMs() > System.currentTimeMillis());
@@ -154,7 +156,7 @@ public final class TokenVerifier implements AutoCloseable {
   }
 
   /** Makes a token that {@link #signedWith} the same secret and parties turns back into access. */
-  public static String sign(Path secretFile, Parties parties, Access access) {
+  public static String sign(Path secretFile, Parties parties, AccessRights access) {
     var claims =
         new JWTClaimsSet.Builder()
             .issuer(parties.issuer().orElse(null))

@@ -1,5 +1,5 @@
 /**
  * Bearer tokens and OpenID Connect. A {@link dev.weir.gateway.auth.TokenVerifier} turns a token
- * into an {@link dev.weir.gateway.auth.Access}.
+ * into an {@link dev.weir.gateway.auth.AccessRights}.
  */
 package dev.weir.gateway.auth;

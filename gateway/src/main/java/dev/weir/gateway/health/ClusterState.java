@@ -79,8 +79,8 @@ public final class ClusterState {
 
   private final Map<String, Reports> reports = new TreeMap<>();
   private final Deque<Sample> timeline = new ArrayDeque<>();
-  private final RepeatedMessages<NodeNote> notes = new RepeatedMessages<>();
-  private final RepeatedMessages<DeadLetter> deadLetters = new RepeatedMessages<>();
+  private final DistinctMessageLog<NodeNote> notes = new DistinctMessageLog<>();
+  private final DistinctMessageLog<DeadLetter> deadLetters = new DistinctMessageLog<>();
   private final RecentWindowCloses closes = new RecentWindowCloses();
   private volatile KafkaState kafka = KafkaState.UNKNOWN;
 
@@ -166,11 +166,11 @@ public final class ClusterState {
   }
 
   /** The warnings and errors that nodes have logged. */
-  public RepeatedMessages<NodeNote> notes() {
+  public DistinctMessageLog<NodeNote> notes() {
     return notes;
   }
 
-  public RepeatedMessages<DeadLetter> deadLetters() {
+  public DistinctMessageLog<DeadLetter> deadLetters() {
     return deadLetters;
   }
 

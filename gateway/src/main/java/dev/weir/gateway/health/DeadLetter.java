@@ -1,6 +1,6 @@
 package dev.weir.gateway.health;
 
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.util.Optional;
 
 /** A record of the dead-letter topic: where an invalid event is, and what is wrong with it. */

@@ -3,7 +3,7 @@ package dev.weir.gateway.health;
 import java.util.List;
 
 /**
- * All that {@link Triage} goes by.
+ * All that {@link TroubleDetector} goes by.
  *
  * @param firstWindowMs the start of the job's first window
  * @param current whether the observer has been able to read the job's topics lately
@@ -17,5 +17,5 @@ public record HealthEvidence(
     KafkaState kafka,
     List<ClusterState.Member> nodes,
     List<WindowHealth> windows,
-    List<RepeatedMessages.Entry<DeadLetter>> deadLetters,
+    List<DistinctMessageLog.Entry<DeadLetter>> deadLetters,
     boolean auditAlarm) {}

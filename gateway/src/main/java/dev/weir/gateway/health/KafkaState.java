@@ -3,7 +3,7 @@ package dev.weir.gateway.health;
 import java.util.List;
 
 /**
- * Kafka as a {@link KafkaProbe} last found it.
+ * Kafka as a {@link BrokerLivenessProbe} last found it.
  *
  * @param brokers those that hold a replica of the input or of the job's own topics
  * @param unreachable whether no broker has ever answered, so that none is known

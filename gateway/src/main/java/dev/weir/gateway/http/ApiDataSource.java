@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
 import dev.weir.gateway.health.ClusterState;
-import dev.weir.gateway.health.Health;
+import dev.weir.gateway.health.JobHealth;
 import dev.weir.gateway.store.ResultStore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 public record ApiDataSource(
     ResultStore store, ClusterState cluster, BooleanSupplier current, LongSupplier clock) {
 
-  Health health() {
-    return new Health(store, cluster, current, clock);
+  JobHealth health() {
+    return new JobHealth(store, cluster, current, clock);
   }
 
   static ApiError behind() {

@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.weir.gateway.store.Unanswerable;
+import dev.weir.gateway.store.UnanswerableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpHeader;
@@ -45,7 +45,7 @@ final class ApiError extends RuntimeException {
     return new ApiError(500, "internal", "The gateway failed. Its log says why.");
   }
 
-  static ApiError of(Unanswerable cause) {
+  static ApiError of(UnanswerableException cause) {
     return switch (cause.why()) {
       case CATCHING_UP -> catchingUp(cause.getMessage());
       case FORGOTTEN -> new ApiError(410, "too_old", cause.getMessage());

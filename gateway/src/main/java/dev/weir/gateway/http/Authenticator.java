@@ -1,6 +1,6 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +17,9 @@ record Authenticator(Optional<TokenVerifier> tokens) {
           "(.+\\.)?localhost|127(\\.[0-9]{1,3}){3}|\\[(::|0:0:0:0:0:0:0:)1]",
           Pattern.CASE_INSENSITIVE);
 
-  Access identify(Request request) {
+  AccessRights identify(Request request) {
     if (MonitoringPort.carried(request)) {
-      return Access.MONITOR;
+      return AccessRights.MONITOR;
     }
     if (tokens.isEmpty()) {
       // Any web page can point its own name at 127.0.0.1, and would then be allowed to read us.
@@ -27,7 +27,7 @@ record Authenticator(Optional<TokenVerifier> tokens) {
         throw ApiError.forbidden(
             "Without authentication this gateway answers only as localhost or 127.0.0.1.");
       }
-      return Access.FULL;
+      return AccessRights.FULL;
     }
     String token =
         bearer(request)
@@ -76,7 +76,7 @@ record Authenticator(Optional<TokenVerifier> tokens) {
     }
   }
 
-  static void requireOperator(Access access) {
+  static void requireOperator(AccessRights access) {
     if (!access.operator()) {
       throw ApiError.forbidden("This is for operators. Use a token with the scope weir:operate.");
     }

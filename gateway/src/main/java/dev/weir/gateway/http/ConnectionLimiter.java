@@ -14,8 +14,8 @@ import org.eclipse.jetty.server.Request;
 /**
  * Limits what connections hold by closing some, never by ceasing to accept: a port that stops
  * accepting is closed to health checks too. Those that have shown a valid token are kept apart from
- * those that have not, so no flood without a token can displace them. {@link EventStreams} limits
- * the connections that carry streams.
+ * those that have not, so no flood without a token can displace them. {@link SseStreams} limits the
+ * connections that carry streams.
  */
 final class ConnectionLimiter implements Connection.Listener {
 
@@ -92,7 +92,7 @@ final class ConnectionLimiter implements Connection.Listener {
     hold(identified, caller, connection, 1);
   }
 
-  /** Leaves a connection to {@link EventStreams}, which closes it when its stream ends. */
+  /** Leaves a connection to {@link SseStreams}, which closes it when its stream ends. */
   void handOver(Connection connection) {
     identified.remove(connection);
   }

@@ -4,10 +4,10 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
+import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.GroupValues;
-import dev.weir.gateway.store.Rows;
 import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.Total;
+import dev.weir.gateway.store.ShardRows;
 import dev.weir.gateway.store.WindowResult;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -44,7 +44,7 @@ public final class CsvFormat {
     for (WindowResult window : windows) {
       boolean late = window.late();
       for (ShardResult result : window.shards()) {
-        Rows rows = result.rows();
+        ShardRows rows = result.rows();
         int[] picked = rows.select(selection.filter());
         csv.body.then(
             picked.length,
@@ -66,7 +66,7 @@ public final class CsvFormat {
     return csv.body.then(
         totals.rows().size(),
         (out, index) -> {
-          Total total = totals.rows().get(index);
+          GroupTotal total = totals.rows().get(index);
           StringJoiner line = csv.start(range.fromMs(), range.toMs(), total.group());
           out.writeRaw(
               csv.finish(

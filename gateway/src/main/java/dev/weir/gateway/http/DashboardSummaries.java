@@ -4,9 +4,9 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.RunningTotals;
-import dev.weir.gateway.store.Unanswerable;
-import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.TotalsAccumulator;
+import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.gateway.store.WindowCountsByCertainty;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,14 +51,14 @@ final class DashboardSummaries {
   }
 
   /** The summary of a view up to at least a window's end. It never fails, but may be a refusal. */
-  synchronized CompletableFuture<DashboardSummary> upTo(DashboardView view, long toMs) {
+  synchronized CompletableFuture<DashboardSummary> upTo(DashboardSelection view, long toMs) {
     return startOf(view, toMs)
         .map(start -> start.upTo(toMs, view))
         .orElseGet(() -> CompletableFuture.completedFuture(tooMany()));
   }
 
   /** Empty if there is no room for another. */
-  private Optional<Start> startOf(DashboardView view, long toMs) {
+  private Optional<Start> startOf(DashboardSelection view, long toMs) {
     WindowRange range = view.range(store.job(), store.firstWindowMs(), toMs);
     Query query = view.covered().query();
     Key key = new Key(query.name(), view.otherLimits(), range.fromMs(), range.clipped());
@@ -71,7 +71,7 @@ final class DashboardSummaries {
   /** Adds up in advance the periods whose start will move with the next window. */
   private synchronized void prepareNext(Start start) {
     long toMs = start.wantedToMs;
-    for (DashboardView view : List.copyOf(start.views.values())) {
+    for (DashboardSelection view : List.copyOf(start.views.values())) {
       var unused =
           startOf(view, toMs + store.job().windowLengthMs())
               .filter(next -> next.key.fromMs < toMs)
@@ -97,13 +97,13 @@ final class DashboardSummaries {
     final Query query;
 
     // Guarded by the outer lock.
-    final Map<WindowRange.Asked, DashboardView> views = new HashMap<>();
+    final Map<WindowRange.Asked, DashboardSelection> views = new HashMap<>();
     long wantedToMs;
     long wantedAtMs = System.currentTimeMillis();
     CompletableFuture<DashboardSummary> wanted;
 
     // Guarded by this.
-    private RunningTotals running;
+    private TotalsAccumulator running;
     private CoverageAudit audit;
     private long runningToMs;
     private boolean refreshing;
@@ -114,7 +114,7 @@ final class DashboardSummaries {
       this.query = query;
     }
 
-    CompletableFuture<DashboardSummary> upTo(long toMs, DashboardView view) {
+    CompletableFuture<DashboardSummary> upTo(long toMs, DashboardSelection view) {
       views.putIfAbsent(view.period(), view);
       if (toMs > wantedToMs) {
         wantedAtMs = System.currentTimeMillis();
@@ -146,7 +146,7 @@ final class DashboardSummaries {
       }
     }
 
-    private RunningTotals addUp(long toMs) {
+    private TotalsAccumulator addUp(long toMs) {
       int[] by = query.groupBy().isEmpty() ? new int[0] : new int[] {0};
       return store.span(query, key.fromMs, toMs).running(key.limits, by);
     }
@@ -174,7 +174,7 @@ final class DashboardSummaries {
           }
         }
         long startNs = System.nanoTime();
-        RunningTotals fresh = addUp(toMs);
+        TotalsAccumulator fresh = addUp(toMs);
         CoverageAudit freshAudit = store.audit(query, key.fromMs, toMs);
         synchronized (this) {
           running = fresh;
@@ -190,7 +190,7 @@ final class DashboardSummaries {
     }
 
     /** An open total is of little use, so closing one does not wait. */
-    private boolean isDue(WindowCounts held, WindowCounts now) {
+    private boolean isDue(WindowCountsByCertainty held, WindowCountsByCertainty now) {
       return held.open() != now.open()
           || (!held.equals(now) && System.nanoTime() - restsUntilNs >= 0);
     }
@@ -201,7 +201,7 @@ final class DashboardSummaries {
   }
 
   private static ApiError explain(RuntimeException failure) {
-    if (failure instanceof Unanswerable cause) {
+    if (failure instanceof UnanswerableException cause) {
       return ApiError.of(cause);
     }
     LOG.error("Failed to add up a dashboard's totals", failure);

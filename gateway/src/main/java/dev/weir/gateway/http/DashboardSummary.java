@@ -7,12 +7,12 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.store.CoverageAudit;
+import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.RunningTotals;
-import dev.weir.gateway.store.Total;
+import dev.weir.gateway.store.TotalsAccumulator;
 import dev.weir.gateway.store.TotalsRules;
-import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.WindowCountsByCertainty;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -25,17 +25,17 @@ import java.util.stream.IntStream;
 interface DashboardSummary {
 
   /** The whole event. Any thread may ask. */
-  ByteBuffer eventFor(DashboardView view);
+  ByteBuffer eventFor(DashboardSelection view);
 
   static DashboardSummary refusing(ApiError why) {
-    return view -> Subscriber.event("summary", why).nextChunk();
+    return view -> SseSubscriber.event("summary", why).nextChunk();
   }
 
   static DashboardSummary of(
       ResultStore store,
       Query query,
       WindowRange range,
-      RunningTotals running,
+      TotalsAccumulator running,
       CoverageAudit audit) {
     return new Ranking(store, query, range, running, audit);
   }
@@ -47,8 +47,8 @@ interface DashboardSummary {
 
     private final List<Field> by;
     private final List<Measure> measures;
-    private final WindowCounts counts;
-    private final List<Total> totals;
+    private final WindowCountsByCertainty counts;
+    private final List<GroupTotal> totals;
     private final Map<GroupValues, Integer> ranks = new HashMap<>();
     private final byte[] heading;
     private final byte[] withoutRows;
@@ -58,7 +58,7 @@ interface DashboardSummary {
         ResultStore store,
         Query query,
         WindowRange range,
-        RunningTotals running,
+        TotalsAccumulator running,
         CoverageAudit audit) {
       Job job = store.job();
       by = GroupSelection.fields(job, query).stream().limit(1).toList();
@@ -76,7 +76,7 @@ interface DashboardSummary {
     }
 
     @Override
-    public ByteBuffer eventFor(DashboardView view) {
+    public ByteBuffer eventFor(DashboardSelection view) {
       int[] covered = covered(view);
       Integer picked = ranks.get(view.pick());
       var event = new ByteArrayOutputStream(4096);
@@ -97,7 +97,7 @@ interface DashboardSummary {
     }
 
     /** The ranks that a token covers, in order; if that is all of them, only the first few. */
-    private int[] covered(DashboardView view) {
+    private int[] covered(DashboardSelection view) {
       var granted = view.covered().filter().allowedAt(0);
       if (granted.isEmpty()) {
         return IntStream.range(0, Math.min(totals.size(), MOST_LEADERS)).toArray();
@@ -117,7 +117,7 @@ interface DashboardSummary {
       return rows[rank];
     }
 
-    private byte[] render(List<Field> fields, Total total) {
+    private byte[] render(List<Field> fields, GroupTotal total) {
       return bytes(out -> JsonFormat.totalRow(out, fields, measures, total, counts));
     }
 

@@ -3,7 +3,7 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.GroupFilter;
 import java.util.List;
 import java.util.Set;
@@ -15,10 +15,10 @@ import java.util.stream.Stream;
  *
  * @param fields the query's group fields
  */
-record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Access access) {
+record GroupSelection(Query query, List<Field> fields, GroupFilter filter, AccessRights access) {
 
   /** Takes the last of a request's parameters. */
-  static GroupSelection take(Job job, Query query, QueryParameters params, Access access) {
+  static GroupSelection take(Job job, Query query, QueryParameters params, AccessRights access) {
     if (!mayRead(job, query, access)) {
       throw ApiError.forbidden(
           access.reader()
@@ -60,7 +60,7 @@ record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Acces
     }
   }
 
-  static boolean mayRead(Job job, Query query, Access access) {
+  static boolean mayRead(Job job, Query query, AccessRights access) {
     return access.reader() && names(job, query).containsAll(access.only().keySet());
   }
 

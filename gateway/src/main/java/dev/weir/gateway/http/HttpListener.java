@@ -111,7 +111,7 @@ public final class HttpListener implements AutoCloseable {
     connector.setIdleTimeout(IDLE_MS);
     connector.setAcceptedSendBufferSize(SEND_BUFFER_BYTES);
     // When another gateway dies, all of its subscribers arrive at once.
-    connector.setAcceptQueueSize(EventStreams.MOST_SUBSCRIBERS);
+    connector.setAcceptQueueSize(SseStreams.MOST_SUBSCRIBERS);
     server.addConnector(connector);
     server.setHandler(handler);
     server.setErrorHandler(HttpListener::explain);

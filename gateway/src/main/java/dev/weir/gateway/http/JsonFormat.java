@@ -10,11 +10,11 @@ import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
+import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.GroupValues;
-import dev.weir.gateway.store.Rows;
 import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.Total;
-import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.ShardRows;
+import dev.weir.gateway.store.WindowCountsByCertainty;
 import dev.weir.gateway.store.WindowResult;
 import java.io.IOException;
 import java.util.List;
@@ -42,7 +42,7 @@ final class JsonFormat {
           out.writeArrayFieldStart("rows");
         });
     for (ShardResult result : window.shards()) {
-      Rows rows = result.rows();
+      ShardRows rows = result.rows();
       int[] picked = rows.select(selection.filter());
       body.then(
           picked.length,
@@ -94,7 +94,11 @@ final class JsonFormat {
   }
 
   static void totalRow(
-      JsonGenerator out, List<Field> by, List<Measure> measures, Total total, WindowCounts counts)
+      JsonGenerator out,
+      List<Field> by,
+      List<Measure> measures,
+      GroupTotal total,
+      WindowCountsByCertainty counts)
       throws IOException {
     out.writeStartObject();
     group(out, by, total.group());
@@ -107,7 +111,7 @@ final class JsonFormat {
       JsonGenerator out,
       Query query,
       WindowRange range,
-      WindowCounts counts,
+      WindowCountsByCertainty counts,
       CoverageAudit audit,
       Optional<Long> exactByMs)
       throws IOException {
@@ -200,7 +204,7 @@ final class JsonFormat {
     out.writeBooleanField("alarm", score.alarm());
   }
 
-  private static void counts(JsonGenerator out, WindowCounts counts) throws IOException {
+  private static void counts(JsonGenerator out, WindowCountsByCertainty counts) throws IOException {
     out.writeNumberField("windows", counts.all());
     out.writeNumberField("exact_windows", counts.exact());
     out.writeNumberField("recounted_windows", counts.recounted());
@@ -212,7 +216,7 @@ final class JsonFormat {
 
   /** All of a total but its group. */
   private static void total(
-      JsonGenerator out, List<Measure> measures, Total total, WindowCounts counts)
+      JsonGenerator out, List<Measure> measures, GroupTotal total, WindowCountsByCertainty counts)
       throws IOException {
     measures(out, measures, total.bounds()::get);
     if (!total.pace().isEmpty()) {

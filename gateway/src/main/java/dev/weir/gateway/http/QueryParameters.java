@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

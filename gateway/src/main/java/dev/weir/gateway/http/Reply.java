@@ -1,13 +1,13 @@
 package dev.weir.gateway.http;
 
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpHeader;
 
 /** An answer, ready to be sent without blocking. */
 interface Reply {
 
-  void send(Exchange exchange);
+  void send(ResponseChannel exchange);
 
   static Reply of(String contentType, byte[] content) {
     return exchange -> {

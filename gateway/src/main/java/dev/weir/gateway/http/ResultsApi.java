@@ -4,14 +4,14 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.BreakdownTotals;
 import dev.weir.gateway.store.CumulativeSeries;
+import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.Total;
 import dev.weir.gateway.store.TotalsRules;
-import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.WindowCountsByCertainty;
 import dev.weir.gateway.store.WindowResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,16 +28,18 @@ final class ResultsApi {
   private static final int MOST_TOTALS = 10_000;
   private static final int MOST_POINTS = 400;
 
-  static final Comparator<Total> LARGEST_FIRST =
-      Comparator.<Total>comparingDouble(ResultsApi::size).reversed().thenComparing(Total::group);
+  static final Comparator<GroupTotal> LARGEST_FIRST =
+      Comparator.<GroupTotal>comparingDouble(ResultsApi::size)
+          .reversed()
+          .thenComparing(GroupTotal::group);
 
   private final ResultStore store;
   private final Job job;
   private final QueryParameters params;
-  private final Access access;
+  private final AccessRights access;
   private final long nowMs;
 
-  ResultsApi(ResultStore store, QueryParameters params, Access access, long nowMs) {
+  ResultsApi(ResultStore store, QueryParameters params, AccessRights access, long nowMs) {
     this.nowMs = nowMs;
     this.store = store;
     this.job = store.job();
@@ -108,7 +110,7 @@ final class ResultsApi {
   }
 
   /** The queries that measure the same events as this one, by some field that it lacks. */
-  static List<Query> breakdowns(Job job, Query query, Access access) {
+  static List<Query> breakdowns(Job job, Query query, AccessRights access) {
     return job.queries().stream()
         .filter(other -> other.where().equals(query.where()))
         .filter(other -> !query.groupBy().containsAll(other.groupBy()))
@@ -130,10 +132,10 @@ final class ResultsApi {
     List<Measure> measures = totalled(query);
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
-    Comparator<Total> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
+    Comparator<GroupTotal> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
     WindowRange range = resolve(asked, query);
     Sum sum = add(selection, range, positions);
-    List<Total> all =
+    List<GroupTotal> all =
         sum.totals.stream()
             .filter(total -> search.isEmpty() || mentions(total.group(), search))
             .sorted(order)
@@ -196,7 +198,7 @@ final class ResultsApi {
     return JsonFormat.audit(query, range, store.audit(query, range.fromMs(), range.toMs()));
   }
 
-  private record Sum(List<Total> totals, WindowCounts counts) {}
+  private record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts) {}
 
   private Sum add(GroupSelection selection, WindowRange range, int[] by) {
     Query query = selection.query();
@@ -217,13 +219,13 @@ final class ResultsApi {
     return new Sum(sums.totals(), sums.counts());
   }
 
-  private static double size(Total total) {
+  private static double size(GroupTotal total) {
     double estimate = total.bounds().get(0).estimate();
     return Double.isNaN(estimate) ? Double.NEGATIVE_INFINITY : estimate;
   }
 
   /** By a field or a measure's estimate; descending if its name follows a minus sign. */
-  private static Comparator<Total> order(String key, List<String> by, List<Measure> measures) {
+  private static Comparator<GroupTotal> order(String key, List<String> by, List<Measure> measures) {
     boolean descending = key.startsWith("-");
     String name = key.substring(descending ? 1 : 0);
     List<String> names = measures.stream().map(Measure::name).toList();
@@ -231,8 +233,9 @@ final class ResultsApi {
       Comparator<String> values =
           descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
       return Comparator.comparing(
-              (Total total) -> total.group().value(by.indexOf(name)), Comparator.nullsLast(values))
-          .thenComparing(Total::group);
+              (GroupTotal total) -> total.group().value(by.indexOf(name)),
+              Comparator.nullsLast(values))
+          .thenComparing(GroupTotal::group);
     }
     if (!names.contains(name)) {
       throw ApiError.badRequest(
@@ -240,9 +243,9 @@ final class ResultsApi {
     }
     // An undefined estimate is NaN, which comes last with either sign.
     return Comparator.comparingDouble(
-            (Total total) ->
+            (GroupTotal total) ->
                 (descending ? -1 : 1) * total.bounds().get(names.indexOf(name)).estimate())
-        .thenComparing(Total::group);
+        .thenComparing(GroupTotal::group);
   }
 
   private static boolean mentions(GroupValues group, String lowerCase) {

@@ -1,9 +1,9 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
-import dev.weir.gateway.health.HealthMeters;
-import dev.weir.gateway.store.Unanswerable;
+import dev.weir.gateway.health.HealthMetrics;
+import dev.weir.gateway.store.UnanswerableException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
@@ -48,7 +48,7 @@ public final class Router extends Handler.Abstract {
               "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"));
 
   private final Authenticator guard;
-  private final Optional<DemoControl> demo;
+  private final Optional<DemoButtonProxy> demo;
   private final Optional<Currency> currency;
   private final PrometheusMeterRegistry meters;
   private final ConnectionLimiter connections;
@@ -59,8 +59,8 @@ public final class Router extends Handler.Abstract {
   /** These wait for the identity provider, so that the others never do. */
   private final RequestWorkers signIns = new RequestWorkers("weir-sign-in", 8, 4000);
 
-  private volatile Api api;
-  private volatile HealthMeters healthMeters;
+  private volatile ApiRoutes api;
+  private volatile HealthMetrics healthMeters;
   private volatile boolean readyWithoutApi;
   private volatile String whyBroken;
   private volatile String whyNotStarted = "This node is starting.";
@@ -72,7 +72,7 @@ public final class Router extends Handler.Abstract {
       PrometheusMeterRegistry meters) {
     this.guard = new Authenticator(tokens);
     this.signIn = tokens.flatMap(TokenVerifier::signIn).map(SignInApi::new);
-    this.demo = demoControl.map(DemoControl::new);
+    this.demo = demoControl.map(DemoButtonProxy::new);
     this.currency = currency;
     this.meters = meters;
     this.connections = new ConnectionLimiter(meters);
@@ -88,8 +88,8 @@ public final class Router extends Handler.Abstract {
    * @param patience how long a subscriber may take over one event
    */
   public void serve(ApiDataSource source, Duration patience) {
-    healthMeters = new HealthMeters(source.health(), meters);
-    api = new Api(source, new EventStreams(source, patience, workers, meters), demo, currency);
+    healthMeters = new HealthMetrics(source.health(), meters);
+    api = new ApiRoutes(source, new SseStreams(source, patience, workers, meters), demo, currency);
   }
 
   /** Says why the node has not started yet. */
@@ -119,7 +119,7 @@ public final class Router extends Handler.Abstract {
     response.getHeaders().add(ALWAYS);
     String path = request.getHttpURI().getDecodedPath();
     Object address = ConnectionLimiter.addressOf(ConnectionLimiter.of(request));
-    Exchange exchange = new Exchange(response, done, address, connections, workers);
+    ResponseChannel exchange = new ResponseChannel(response, done, address, connections, workers);
     if (path.startsWith("/api/")) {
       inTurn(exchange, () -> admitOnceKeyIsKnown(path, request));
       return true;
@@ -169,7 +169,7 @@ public final class Router extends Handler.Abstract {
       }
       case "/metrics" -> {
         Authenticator.requireOperator(guard.identify(request));
-        Optional.ofNullable(healthMeters).ifPresent(HealthMeters::update);
+        Optional.ofNullable(healthMeters).ifPresent(HealthMetrics::update);
         byte[] text = meters.scrape().getBytes(StandardCharsets.UTF_8);
         yield Reply.of("text/plain;version=0.0.4;charset=utf-8", text);
       }
@@ -195,7 +195,7 @@ public final class Router extends Handler.Abstract {
 
   /** Checks the token in its address's turn, and queues the question for its holder's. */
   private Reply admit(String path, Request request) {
-    Access access = guard.identify(request);
+    AccessRights access = guard.identify(request);
     return exchange -> {
       connections.identify(exchange.connection(), access.caller());
       inTurn(exchange.from(access.caller()), () -> answer(path, request, access));
@@ -203,10 +203,10 @@ public final class Router extends Handler.Abstract {
   }
 
   /** A question that needs old rows gives up its worker, and waits for a turn at the archive. */
-  private Reply answer(String path, Request request, Access access) {
+  private Reply answer(String path, Request request, AccessRights access) {
     try {
       return api().answer(path, request, access);
-    } catch (Unanswerable notYet) {
+    } catch (UnanswerableException notYet) {
       if (!notYet.needsRead()) {
         throw notYet;
       }
@@ -219,12 +219,13 @@ public final class Router extends Handler.Abstract {
   }
 
   /** The answer is made in the same turn, before another caller's read can displace its rows. */
-  private Reply readAndAnswer(String path, Request request, Access access) {
+  private Reply readAndAnswer(String path, Request request, AccessRights access) {
     for (int reads = 0; ; reads++) {
       try {
         return api().answer(path, request, access);
-      } catch (Unanswerable notYet) {
-        Optional<Unanswerable> failure = reads < MOST_READS ? notYet.read() : Optional.of(notYet);
+      } catch (UnanswerableException notYet) {
+        Optional<UnanswerableException> failure =
+            reads < MOST_READS ? notYet.read() : Optional.of(notYet);
         if (failure.isPresent()) {
           throw failure.get();
         }
@@ -232,14 +233,14 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  private void inTurn(Exchange exchange, Supplier<Reply> reply) {
+  private void inTurn(ResponseChannel exchange, Supplier<Reply> reply) {
     exchange.later(
         () -> send(reply, exchange),
         () ->
             refuse(ApiError.tooMany("You have too many requests waiting. Send fewer."), exchange));
   }
 
-  private void send(Supplier<Reply> reply, Exchange exchange) {
+  private void send(Supplier<Reply> reply, ResponseChannel exchange) {
     try {
       if (exchange.response().getRequest().getLength() > 0) {
         throw new ApiError(413, "too_large", "No request here takes a body. Leave it out.");
@@ -247,12 +248,12 @@ public final class Router extends Handler.Abstract {
       reply.get().send(exchange);
     } catch (ApiError problem) {
       refuse(problem, exchange);
-    } catch (Unanswerable cause) {
+    } catch (UnanswerableException cause) {
       refuse(ApiError.of(cause), exchange);
     }
   }
 
-  private void refuse(ApiError problem, Exchange exchange) {
+  private void refuse(ApiError problem, ResponseChannel exchange) {
     Counter.builder("weir.gateway.refusals")
         .description("Requests that were answered with an error")
         .tag("status", Integer.toString(problem.status()))
@@ -264,7 +265,7 @@ public final class Router extends Handler.Abstract {
     exchange.finish(problem.describeIn(exchange.response()));
   }
 
-  private Api api() {
+  private ApiRoutes api() {
     if (api != null) {
       return api;
     }

@@ -3,8 +3,8 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.Total;
-import dev.weir.gateway.store.WindowCounts;
+import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.store.WindowCountsByCertainty;
 import java.util.List;
 
 /**
@@ -17,8 +17,8 @@ record TotalsResponse(
     Query query,
     WindowRange range,
     long staleMs,
-    WindowCounts counts,
+    WindowCountsByCertainty counts,
     List<Field> by,
     List<Measure> measures,
     int groups,
-    List<Total> rows) {}
+    List<GroupTotal> rows) {}

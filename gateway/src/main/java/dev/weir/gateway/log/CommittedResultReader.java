@@ -2,10 +2,10 @@ package dev.weir.gateway.log;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.log.FetchedBatch;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.FetchedBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

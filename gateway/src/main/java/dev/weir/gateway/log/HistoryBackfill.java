@@ -1,9 +1,9 @@
 package dev.weir.gateway.log;
 
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.log.FetchedBatch;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.FetchedBatch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.weir.gateway.log;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
 import java.util.Arrays;
 import java.util.List;

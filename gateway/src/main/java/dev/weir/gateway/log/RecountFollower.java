@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.Unanswerable;
+import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,9 +152,9 @@ final class RecountFollower implements RetryingThread.Work {
       try {
         store.addRecount(recount);
         return;
-      } catch (Unanswerable notYet) {
-        Optional<Unanswerable> failure = notYet.read();
-        if (failure.isPresent() && failure.get().why() == Unanswerable.Why.FORGOTTEN) {
+      } catch (UnanswerableException notYet) {
+        Optional<UnanswerableException> failure = notYet.read();
+        if (failure.isPresent() && failure.get().why() == UnanswerableException.Why.FORGOTTEN) {
           LOG.warn(
               "Totals cannot use the recount of {}: {}",
               recount[0].startMs(),

@@ -5,13 +5,13 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.engine.kafka.JsonRecords;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultLocation;
-import dev.weir.gateway.store.Rows;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.store.ShardRows;
 import dev.weir.gateway.store.WindowRecord;
+import dev.weir.kafka.JsonRecords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -26,16 +26,16 @@ import java.util.Map;
  */
 public final class ResultParser {
 
-  private static final byte[] KIND = JsonCursor.name("kind");
-  private static final byte[] QUERY = JsonCursor.name("query");
-  private static final byte[] GROUP = JsonCursor.name("group");
-  private static final byte[] MEASURES = JsonCursor.name("measures");
-  private static final byte[] REASONS = JsonCursor.name("reasons");
-  private static final byte[] BASIS = JsonCursor.name("basis");
-  private static final byte[] ESTIMATE = JsonCursor.name("estimate");
-  private static final byte[] LOW = JsonCursor.name("low");
-  private static final byte[] HIGH = JsonCursor.name("high");
-  private static final byte[] STD_ERROR = JsonCursor.name("std_error");
+  private static final byte[] KIND = JsonRecordScanner.name("kind");
+  private static final byte[] QUERY = JsonRecordScanner.name("query");
+  private static final byte[] GROUP = JsonRecordScanner.name("group");
+  private static final byte[] MEASURES = JsonRecordScanner.name("measures");
+  private static final byte[] REASONS = JsonRecordScanner.name("reasons");
+  private static final byte[] BASIS = JsonRecordScanner.name("basis");
+  private static final byte[] ESTIMATE = JsonRecordScanner.name("estimate");
+  private static final byte[] LOW = JsonRecordScanner.name("low");
+  private static final byte[] HIGH = JsonRecordScanner.name("high");
+  private static final byte[] STD_ERROR = JsonRecordScanner.name("std_error");
 
   /** What a row says of a measure that it leaves out. */
   private static final Bound UNKNOWN = new Bound(Double.NaN, 0, Double.POSITIVE_INFINITY);
@@ -56,10 +56,10 @@ public final class ResultParser {
     }
   }
 
-  private record Uncommitted(WindowRecord summary, Rows rows, ResultLocation location) {}
+  private record Uncommitted(WindowRecord summary, ShardRows rows, ResultLocation location) {}
 
   /** The rows so far of one query's result. */
-  private record Begun(long firstOffset, Rows.Builder rows) {}
+  private record Begun(long firstOffset, ShardRows.Builder rows) {}
 
   private final Job job;
   private final boolean recounts;
@@ -71,7 +71,7 @@ public final class ResultParser {
   private long lastTornOffset = -1;
 
   // The record being read, whose fields may come in any order: so by the job's names for them.
-  private final JsonCursor in = new JsonCursor();
+  private final JsonRecordScanner in = new JsonRecordScanner();
   private final byte[][] fieldNames;
   private final byte[][] measureNames;
   private final String[] fields;
@@ -98,8 +98,8 @@ public final class ResultParser {
             .distinct()
             .toList();
     job.queries().forEach(q -> queries.put(q.name(), new Shape(job, q, groupNames, names)));
-    fieldNames = groupNames.stream().map(JsonCursor::name).toArray(byte[][]::new);
-    measureNames = names.stream().map(JsonCursor::name).toArray(byte[][]::new);
+    fieldNames = groupNames.stream().map(JsonRecordScanner::name).toArray(byte[][]::new);
+    measureNames = names.stream().map(JsonRecordScanner::name).toArray(byte[][]::new);
     fields = new String[fieldNames.length];
     measures = new Bound[measureNames.length];
     standardErrors = new double[measureNames.length];
@@ -114,7 +114,7 @@ public final class ResultParser {
     try {
       parse(buffer, start, length, offset);
     } catch (UncheckedIOException | NumberFormatException e) {
-      throw JsonCursor.malformed();
+      throw JsonRecordScanner.malformed();
     }
   }
 
@@ -185,7 +185,7 @@ public final class ResultParser {
   }
 
   private Begun begun(String query, long offset) {
-    return rowsByQuery.computeIfAbsent(query, name -> new Begun(offset, new Rows.Builder()));
+    return rowsByQuery.computeIfAbsent(query, name -> new Begun(offset, new ShardRows.Builder()));
   }
 
   private void addRow(Shape shape, Basis basis, long offset) {
@@ -200,7 +200,7 @@ public final class ResultParser {
       errors[bounds.size()] = standardErrors[measure];
       bounds.add(measures[measure]);
     }
-    Rows.Builder rows = begun(shape.query, offset).rows;
+    ShardRows.Builder rows = begun(shape.query, offset).rows;
     GroupValues fresh = new GroupValues(values);
     GroupValues shared = groups.share(fresh);
     rows.add(shared == null ? fresh : shared, bounds, errors, basis, reasons);
@@ -211,11 +211,11 @@ public final class ResultParser {
 
   private void endWindow(WindowRecord summary, long offset) throws IOException {
     if (!summary.fits(job, shard)) {
-      throw JsonCursor.malformed();
+      throw JsonRecordScanner.malformed();
     }
     Begun begun = begun(summary.query(), offset);
     rowsByQuery.remove(summary.query());
-    Rows rows = begun.rows.build();
+    ShardRows rows = begun.rows.build();
     if (rows.size() == summary.rows()) {
       uncommitted.add(
           new Uncommitted(
@@ -270,7 +270,7 @@ public final class ResultParser {
     Bound bound = new Bound(estimate, low, high);
     boolean ordered = Double.isFinite(low) && low <= high && !Double.isInfinite(estimate);
     if (!ordered && !bound.isNull()) {
-      throw JsonCursor.malformed();
+      throw JsonRecordScanner.malformed();
     }
     return bound;
   }

@@ -2,9 +2,9 @@ package dev.weir.gateway.log;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultsCursor;
-import dev.weir.gateway.store.ShardSums;
-import dev.weir.gateway.store.Snapshot;
+import dev.weir.gateway.store.ShardQuarterHourSums;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,19 +12,23 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A {@link Snapshot} as it is saved: its cursors, and where in the sums topic each of its parts is.
+ * A {@link DaySumsSnapshot} as it is saved: its cursors, and where in the sums topic each of its
+ * parts is.
  *
  * @param origin names the job and the topics to which the cursors refer
  */
 record SnapshotIndex(
-    String origin, ResultsCursor results, ResultsCursor recounts, Map<ShardSums.Key, Part> parts) {
+    String origin,
+    ResultsCursor results,
+    ResultsCursor recounts,
+    Map<ShardQuarterHourSums.Key, Part> parts) {
 
   private static final int VERSION = 1;
 
-  record Part(ShardSums.Edition edition, long offset) {
+  record Part(ShardQuarterHourSums.Edition edition, long offset) {
 
     /** Whether it can be listed in place of some sums with the same key. */
-    boolean standsFor(ShardSums.Edition other) {
+    boolean standsFor(ShardQuarterHourSums.Edition other) {
       return edition.results() == other.results()
           && edition.recounts() == other.recounts()
           && (edition.hasSums() || !other.hasSums());
@@ -37,10 +41,10 @@ record SnapshotIndex(
   }
 
   /** How many results and recounts a snapshot has that this one lacks. */
-  long lacks(Snapshot snapshot) {
+  long lacks(DaySumsSnapshot snapshot) {
     long lacking = 0;
-    for (ShardSums sums : snapshot.sums()) {
-      ShardSums.Edition theirs = sums.edition();
+    for (ShardQuarterHourSums sums : snapshot.sums()) {
+      ShardQuarterHourSums.Edition theirs = sums.edition();
       Part part = parts.get(sums.key());
       lacking += Math.max(0, theirs.results() - (part == null ? 0 : part.edition.results()));
       lacking += Math.max(0, theirs.recounts() - (part == null ? 0 : part.edition.recounts()));
@@ -73,10 +77,10 @@ record SnapshotIndex(
   private static SnapshotIndex read(WireReader in, String origin, int shards) {
     ResultsCursor results = cursor(in, shards);
     ResultsCursor recounts = cursor(in, shards);
-    Map<ShardSums.Key, Part> parts = new HashMap<>();
+    Map<ShardQuarterHourSums.Key, Part> parts = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      var key = new ShardSums.Key(in.text(), in.integer(), in.number());
-      var edition = new ShardSums.Edition(in.integer(), in.integer(), in.flag());
+      var key = new ShardQuarterHourSums.Key(in.text(), in.integer(), in.number());
+      var edition = new ShardQuarterHourSums.Edition(in.integer(), in.integer(), in.flag());
       if (key.shard() < 0 || key.shard() >= shards) {
         return null;
       }

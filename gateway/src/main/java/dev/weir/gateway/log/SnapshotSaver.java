@@ -13,11 +13,11 @@ final class SnapshotSaver implements RetryingThread.Work {
   private static final long MOST_PAUSE_MS = 4000;
 
   private final ResultStore store;
-  private final SumsTopic topic;
+  private final SnapshotTopic topic;
   private final int worthSaving;
   private long dueVersion;
 
-  SnapshotSaver(ResultStore store, SumsTopic topic) {
+  SnapshotSaver(ResultStore store, SnapshotTopic topic) {
     this.store = store;
     this.topic = topic;
     Job job = store.job();

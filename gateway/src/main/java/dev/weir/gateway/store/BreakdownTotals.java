@@ -62,8 +62,12 @@ public final class BreakdownTotals {
     }
   }
 
-  /** As {@link RangeAddends#totals}, with the filter and positions those of the breakdown query. */
-  public List<Total> totals(List<Pair> windows, int missingWindows, GroupFilter filter, int... by) {
+  /**
+   * As {@link RangeContributions#totals}, with the filter and positions those of the breakdown
+   * query.
+   */
+  public List<GroupTotal> totals(
+      List<Pair> windows, int missingWindows, GroupFilter filter, int... by) {
     Adding adding = new Adding(filter, by);
     Set<String> reasons = new HashSet<>();
     boolean hasUnseen =

@@ -71,36 +71,37 @@ public record CoverageAudit(
   }
 
   /** Takes the windows in order of time. */
-  static CoverageAudit of(List<BoundChecks> windows, Query query) {
+  static CoverageAudit of(List<BoundMissCounts> windows, Query query) {
     double allowed = 1 - query.confidence();
     Map<Basis, Score> byBasis = new EnumMap<>(Basis.class);
     for (Basis basis : Basis.values()) {
       byBasis.put(
-          basis, score(windows, BoundChecks.cell(basis), basis == Basis.EXACT ? 0 : allowed));
+          basis, score(windows, BoundMissCounts.cell(basis), basis == Basis.EXACT ? 0 : allowed));
     }
-    List<BoundChecks> last =
+    List<BoundMissCounts> last =
         windows.subList(Math.max(0, windows.size() - RECENT_WINDOWS), windows.size());
     return new CoverageAudit(
         windows.size(), byBasis, byMeasure(windows, query), byMeasure(last, query));
   }
 
-  private static Map<String, Map<Slice, Score>> byMeasure(List<BoundChecks> windows, Query query) {
+  private static Map<String, Map<Slice, Score>> byMeasure(
+      List<BoundMissCounts> windows, Query query) {
     Map<String, Map<Slice, Score>> byMeasure = new LinkedHashMap<>();
     for (int measure = 0; measure < query.measures().size(); measure++) {
       Map<Slice, Score> scores = new EnumMap<>(Slice.class);
       for (Slice slice : Slice.values()) {
         double allowed = (1 - query.confidence()) * (slice == Slice.AMOUNT ? AMOUNT_LEEWAY : 1);
-        scores.put(slice, score(windows, BoundChecks.cell(measure, slice), allowed));
+        scores.put(slice, score(windows, BoundMissCounts.cell(measure, slice), allowed));
       }
       byMeasure.put(query.measures().get(measure).name(), scores);
     }
     return byMeasure;
   }
 
-  private static Score score(List<BoundChecks> windows, int cell, double allowedShare) {
+  private static Score score(List<BoundMissCounts> windows, int cell, double allowedShare) {
     double checked = 0;
     double missed = 0;
-    for (BoundChecks window : windows) {
+    for (BoundMissCounts window : windows) {
       checked += window.checked(cell);
       missed += window.missed(cell);
     }
@@ -111,9 +112,9 @@ public record CoverageAudit(
   }
 
   /** What a stake of 1, split evenly between the fractions, has become. */
-  private static double wealth(List<BoundChecks> windows, int cell, double allowedShare) {
+  private static double wealth(List<BoundMissCounts> windows, int cell, double allowedShare) {
     double[] logWealth = new double[FRACTIONS.length];
-    for (BoundChecks window : windows) {
+    for (BoundMissCounts window : windows) {
       if (window.checked(cell) > 0) {
         double gain = window.missed(cell) / window.checked(cell) / allowedShare - 1;
         Arrays.setAll(logWealth, bet -> logWealth[bet] + Math.log1p(FRACTIONS[bet] * gain));

@@ -7,13 +7,13 @@ import java.util.List;
 public final class CumulativeSeries {
 
   /** The total from the start of the range up to a time, and the windows that are in it. */
-  public record Point(long toMs, Total total, WindowCounts counts) {}
+  public record Point(long toMs, GroupTotal total, WindowCountsByCertainty counts) {}
 
   private final TotalsRules totalling;
   private final List<Long> endsMs;
-  private final List<RangeAddends> steps;
+  private final List<RangeContributions> steps;
 
-  CumulativeSeries(TotalsRules totalling, List<Long> endsMs, List<RangeAddends> steps) {
+  CumulativeSeries(TotalsRules totalling, List<Long> endsMs, List<RangeContributions> steps) {
     this.totalling = totalling;
     this.endsMs = endsMs;
     this.steps = steps;
@@ -21,7 +21,7 @@ public final class CumulativeSeries {
 
   /** One point for each step, in one pass. There is at least one. */
   public List<Point> cumulative(GroupFilter filter) {
-    RunningTotals running = new RunningTotals(totalling, filter, new int[0]);
+    TotalsAccumulator running = new TotalsAccumulator(totalling, filter, new int[0]);
     List<Point> points = new ArrayList<>();
     for (int step = 0; step < steps.size(); step++) {
       running.add(steps.get(step));

@@ -38,14 +38,14 @@ final class DaySums {
 
   /** Adds a result, unless it is here already. */
   void add(ShardResult result) {
-    ShardSums sums = sums(result);
+    ShardQuarterHourSums sums = sums(result);
     if (sums.entry(result.startMs()).isEmpty()) {
       put(sums.plus(result));
     }
   }
 
   /** The sums to which a result or a recount belongs. */
-  ShardSums sums(ShardResult result) {
+  ShardQuarterHourSums sums(ShardResult result) {
     return period(QuarterHourSums.startOf(result.startMs())).shards().get(result.shard());
   }
 
@@ -54,7 +54,7 @@ final class DaySums {
         .flatMap(period -> period.shards().get(shard).entry(startMs));
   }
 
-  void put(ShardSums sums) {
+  void put(ShardQuarterHourSums sums) {
     long startMs = sums.key().periodMs();
     replace(startMs, period(startMs).with(sums));
     while (byStart.firstKey()
@@ -77,7 +77,9 @@ final class DaySums {
   boolean shrink() {
     var oldest =
         byStart.entrySet().stream()
-            .filter(period -> period.getValue().shards().stream().anyMatch(ShardSums::hasSums))
+            .filter(
+                period ->
+                    period.getValue().shards().stream().anyMatch(ShardQuarterHourSums::hasSums))
             .findFirst();
     oldest.ifPresent(period -> replace(period.getKey(), period.getValue().withoutSums()));
     return oldest.isPresent();
@@ -87,7 +89,7 @@ final class DaySums {
     return bytes;
   }
 
-  Stream<ShardSums> all() {
+  Stream<ShardQuarterHourSums> all() {
     return byStart.values().stream().flatMap(period -> period.shards().stream());
   }
 
@@ -100,7 +102,7 @@ final class DaySums {
     return byStart.subMap(QuarterHourSums.startOf(fromMs), toMs).values();
   }
 
-  WindowCounts counts(long fromMs, long toMs) {
+  WindowCountsByCertainty counts(long fromMs, long toMs) {
     return QuarterHourSums.counts(windows(fromMs, toMs), shards)
         .outOf((int) ((toMs - fromMs) / windowMs));
   }
@@ -109,16 +111,16 @@ final class DaySums {
    * Covers each range between some window boundaries: with rollups where they fit, and with single
    * windows at the edges.
    *
-   * @param rows gives the rows of single windows, or throws {@link Unanswerable}
+   * @param rows gives the rows of single windows, or throws {@link UnanswerableException}
    */
-  List<RangeAddends> spans(
+  List<RangeContributions> spans(
       List<Long> boundsMs, Function<List<ResultLocation>, List<ShardResult>> rows) {
-    List<RangeAddends> spans = new ArrayList<>();
+    List<RangeContributions> spans = new ArrayList<>();
     List<List<List<WindowIndexEntry>>> edges = new ArrayList<>();
     for (int index = 1; index < boundsMs.size(); index++) {
       long fromMs = boundsMs.get(index - 1);
       long toMs = boundsMs.get(index);
-      RangeAddends span = new RangeAddends(totalling);
+      RangeContributions span = new RangeContributions(totalling);
       List<List<WindowIndexEntry>> edge = new ArrayList<>();
       for (QuarterHourSums period : periods(fromMs, toMs)) {
         span.drawsOn(period);
@@ -144,9 +146,9 @@ final class DaySums {
             .iterator();
     for (int index = 0; index < spans.size(); index++) {
       for (List<WindowIndexEntry> window : edges.get(index)) {
-        List<ShardAddend> pieces = new ArrayList<>();
+        List<ShardContribution> pieces = new ArrayList<>();
         window.forEach(
-            e -> pieces.add(new ShardAddend.Single(found.next(), e.certainty(), totalling)));
+            e -> pieces.add(new ShardContribution.Single(found.next(), e.certainty(), totalling)));
         spans.get(index).add(pieces);
       }
     }
@@ -154,14 +156,14 @@ final class DaySums {
   }
 
   CoverageAudit audit(long fromMs, long toMs) {
-    List<BoundChecks> checks =
+    List<BoundMissCounts> checks =
         windows(fromMs, toMs).stream()
             .filter(window -> window.stream().anyMatch(WindowIndexEntry::isRecounted))
             .map(
                 window ->
                     window.stream()
                         .map(WindowIndexEntry::checks)
-                        .reduce(BoundChecks.NONE, BoundChecks::plus))
+                        .reduce(BoundMissCounts.NONE, BoundMissCounts::plus))
             .toList();
     return CoverageAudit.of(checks, totalling.query());
   }

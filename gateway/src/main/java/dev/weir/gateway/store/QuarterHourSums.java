@@ -18,20 +18,20 @@ final class QuarterHourSums {
   private static final AtomicLong EDITIONS = new AtomicLong();
 
   private final long edition = EDITIONS.incrementAndGet();
-  private final List<ShardSums> shards;
+  private final List<ShardQuarterHourSums> shards;
 
   // Worked out when first needed, under the store's lock.
   private NavigableMap<Long, List<WindowIndexEntry>> byWindow;
-  private RangeAddends whole;
+  private RangeContributions whole;
 
   QuarterHourSums(TotalsRules totalling, int shardCount, long startMs) {
     this(
         IntStream.range(0, shardCount)
-            .mapToObj(s -> new ShardSums(totalling, s, startMs))
+            .mapToObj(s -> new ShardQuarterHourSums(totalling, s, startMs))
             .toList());
   }
 
-  private QuarterHourSums(List<ShardSums> shards) {
+  private QuarterHourSums(List<ShardQuarterHourSums> shards) {
     this.shards = shards;
   }
 
@@ -44,22 +44,22 @@ final class QuarterHourSums {
     return edition;
   }
 
-  List<ShardSums> shards() {
+  List<ShardQuarterHourSums> shards() {
     return shards;
   }
 
-  QuarterHourSums with(ShardSums sums) {
-    List<ShardSums> changed = new ArrayList<>(shards);
+  QuarterHourSums with(ShardQuarterHourSums sums) {
+    List<ShardQuarterHourSums> changed = new ArrayList<>(shards);
     changed.set(sums.key().shard(), sums);
     return new QuarterHourSums(changed);
   }
 
   boolean hasSums() {
-    return shards.stream().allMatch(ShardSums::hasSums);
+    return shards.stream().allMatch(ShardQuarterHourSums::hasSums);
   }
 
   QuarterHourSums withoutSums() {
-    return new QuarterHourSums(shards.stream().map(ShardSums::withoutSums).toList());
+    return new QuarterHourSums(shards.stream().map(ShardQuarterHourSums::withoutSums).toList());
   }
 
   /** For each window that starts in a range, the entries of the shards that have published it. */
@@ -70,7 +70,7 @@ final class QuarterHourSums {
   private NavigableMap<Long, List<WindowIndexEntry>> byWindow() {
     if (byWindow == null) {
       byWindow = new TreeMap<>();
-      for (ShardSums shard : shards) {
+      for (ShardQuarterHourSums shard : shards) {
         for (WindowIndexEntry entry : shard.entries()) {
           byWindow.computeIfAbsent(entry.startMs(), start -> new ArrayList<>()).add(entry);
         }
@@ -85,9 +85,9 @@ final class QuarterHourSums {
   }
 
   /** Covers all of its windows with its rollups. */
-  RangeAddends whole(TotalsRules totalling) {
+  RangeContributions whole(TotalsRules totalling) {
     if (whole == null) {
-      whole = new RangeAddends(totalling);
+      whole = new RangeContributions(totalling);
       for (Certainty certainty : Certainty.values()) {
         whole.add(
             shards.stream()
@@ -101,13 +101,14 @@ final class QuarterHourSums {
   }
 
   /** Counts the windows that every shard has published. */
-  static WindowCounts counts(Collection<List<WindowIndexEntry>> windows, int shardCount) {
-    WindowCounts counts = WindowCounts.NONE;
+  static WindowCountsByCertainty counts(
+      Collection<List<WindowIndexEntry>> windows, int shardCount) {
+    WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
     for (List<WindowIndexEntry> window : windows) {
       if (window.size() == shardCount) {
         counts =
             counts.plus(
-                WindowCounts.of(
+                WindowCountsByCertainty.of(
                     window.stream()
                         .map(WindowIndexEntry::certainty)
                         .max(Comparator.naturalOrder())
@@ -120,6 +121,6 @@ final class QuarterHourSums {
   }
 
   long bytes() {
-    return shards.stream().mapToLong(ShardSums::bytes).sum();
+    return shards.stream().mapToLong(ShardQuarterHourSums::bytes).sum();
   }
 }

@@ -169,8 +169,8 @@ final class QueryHistory {
 
   private void requireResultsFrom(long fromMs) {
     if (fromMs < resultsFromMs) {
-      throw new Unanswerable(
-          Unanswerable.Why.FORGOTTEN,
+      throw new UnanswerableException(
+          UnanswerableException.Why.FORGOTTEN,
           "This gateway holds single windows from %s. Start there or later, or ask for totals."
               .formatted(Instant.ofEpochMilli(resultsFromMs)));
     }
@@ -217,9 +217,9 @@ final class QueryHistory {
     }
   }
 
-  static Unanswerable cannotResume() {
-    return new Unanswerable(
-        Unanswerable.Why.FORGOTTEN,
+  static UnanswerableException cannotResume() {
+    return new UnanswerableException(
+        UnanswerableException.Why.FORGOTTEN,
         "The windows after this event id are no longer held. Subscribe again without"
             + " Last-Event-ID, and use totals for the gap.");
   }

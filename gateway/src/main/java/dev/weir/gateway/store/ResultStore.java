@@ -35,7 +35,7 @@ public final class ResultStore {
   private final int shards;
   private final long firstWindowMs;
   private final long budgetBytes;
-  private final PrefixTotalsCache early = new PrefixTotalsCache();
+  private final RepeatedTotalsCache early = new RepeatedTotalsCache();
   private final RecountRate recountPace = new RecountRate();
   private final Map<String, QueryHistory> histories = new HashMap<>();
   private RowCache cache;
@@ -124,14 +124,14 @@ public final class ResultStore {
    * shards at once, so that no total has half of a recount. One is passed over if it is the
    * window's second, has no result, or itself lacks input.
    *
-   * @throws Unanswerable if old rows must be read first
+   * @throws UnanswerableException if old rows must be read first
    */
   public void addRecount(ShardResult... shardsOfWindow) {
     String query = shardsOfWindow[0].summary().query();
-    Map<ShardResult, ShardSums> changes = new HashMap<>();
+    Map<ShardResult, ShardQuarterHourSums> changes = new HashMap<>();
     do {
       changes.clear();
-      Map<ShardResult, ShardSums> before = new HashMap<>();
+      Map<ShardResult, ShardQuarterHourSums> before = new HashMap<>();
       Stream.of(shardsOfWindow).forEach(recount -> before.put(recount, sumsOf(recount)));
       before.entrySet().removeIf(each -> !each.getValue().canUse(each.getKey()));
       List<ResultLocation> needed = new ArrayList<>();
@@ -142,13 +142,13 @@ public final class ResultStore {
     } while (!finishRecount(shardsOfWindow, changes));
   }
 
-  private synchronized ShardSums sumsOf(ShardResult recount) {
+  private synchronized ShardQuarterHourSums sumsOf(ShardResult recount) {
     return periods(recount.summary().query()).sums(recount);
   }
 
   /** False if results were added to the sums while the new ones were being worked out. */
   private synchronized boolean finishRecount(
-      ShardResult[] all, Map<ShardResult, ShardSums> changes) {
+      ShardResult[] all, Map<ShardResult, ShardQuarterHourSums> changes) {
     if (!changes.keySet().stream().allMatch(each -> changes.get(each).follows(sumsOf(each)))) {
       return false;
     }
@@ -176,7 +176,7 @@ public final class ResultStore {
   }
 
   /** When recounts will have made some windows exact, if they keep their present pace. */
-  public synchronized Optional<Long> exactByMs(WindowCounts counts, long nowMs) {
+  public synchronized Optional<Long> exactByMs(WindowCountsByCertainty counts, long nowMs) {
     return recountPace.doneByMs(counts.estimated() + counts.open(), nowMs);
   }
 
@@ -196,13 +196,14 @@ public final class ResultStore {
    * The day's sums with their cursors. They are complete up to those cursors once the store is
    * {@link #summed}.
    */
-  public synchronized Snapshot snapshot() {
-    List<ShardSums> all = job.queries().stream().flatMap(q -> periods(q.name()).all()).toList();
-    return new Snapshot(head, recounted, all);
+  public synchronized DaySumsSnapshot snapshot() {
+    List<ShardQuarterHourSums> all =
+        job.queries().stream().flatMap(q -> periods(q.name()).all()).toList();
+    return new DaySumsSnapshot(head, recounted, all);
   }
 
   /** Begins from a snapshot, before anything else is added. */
-  public synchronized void restore(Snapshot snapshot) {
+  public synchronized void restore(DaySumsSnapshot snapshot) {
     snapshot.sums().forEach(sums -> periods(sums.key().query()).put(sums));
     restored = snapshot.results();
     recounted = snapshot.recounts();
@@ -337,24 +338,25 @@ public final class ResultStore {
         .toList();
   }
 
-  public synchronized WindowCounts counts(Query query, long fromMs, long toMs) {
+  public synchronized WindowCountsByCertainty counts(Query query, long fromMs, long toMs) {
     return totalled(query, fromMs).counts(fromMs, toMs);
   }
 
   /** What covers a range whose ends are window boundaries. */
-  public RangeAddends span(Query query, long fromMs, long toMs) {
+  public RangeContributions span(Query query, long fromMs, long toMs) {
     return spans(query, List.of(fromMs, toMs)).get(0);
   }
 
   /** The totals of that span. It is quicker for a long range that is asked about again. */
-  public RunningTotals totals(Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
+  public TotalsAccumulator totals(
+      Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
     long cutMs =
-        job.windowOf(PrefixTotalsCache.cutMs(fromMs, toMs, filter) + job.windowLengthMs() - 1);
+        job.windowOf(RepeatedTotalsCache.cutMs(fromMs, toMs, filter) + job.windowLengthMs() - 1);
     if (cutMs == fromMs || cutMs >= toMs) {
       return span(query, fromMs, toMs).running(filter, by);
     }
-    List<RangeAddends> parts = spans(query, List.of(fromMs, cutMs, toMs));
-    RunningTotals totals = early.running(query.name(), fromMs, cutMs, parts.get(0), filter, by);
+    List<RangeContributions> parts = spans(query, List.of(fromMs, cutMs, toMs));
+    TotalsAccumulator totals = early.running(query.name(), fromMs, cutMs, parts.get(0), filter, by);
     totals.add(parts.get(1));
     return totals;
   }
@@ -372,7 +374,7 @@ public final class ResultStore {
         new TotalsRules(job, query), boundsMs.subList(1, boundsMs.size()), spans(query, boundsMs));
   }
 
-  private synchronized List<RangeAddends> spans(Query query, List<Long> boundsMs) {
+  private synchronized List<RangeContributions> spans(Query query, List<Long> boundsMs) {
     return totalled(query, boundsMs.get(0)).spans(boundsMs, wanted -> rows(query.name(), wanted));
   }
 
@@ -390,8 +392,8 @@ public final class ResultStore {
     }
     long oldestMs = history(query).latest().map(WindowResult::endMs).orElse(0L) - horizonMs();
     if (fromMs < oldestMs) {
-      throw new Unanswerable(
-          Unanswerable.Why.FORGOTTEN,
+      throw new UnanswerableException(
+          UnanswerableException.Why.FORGOTTEN,
           "Totals reach back %d hours. Start after %s."
               .formatted(horizonMs() / 3_600_000, Instant.ofEpochMilli(oldestMs)));
     }
@@ -426,9 +428,9 @@ public final class ResultStore {
     }
   }
 
-  private static Unanswerable stillRebuilding() {
-    return new Unanswerable(
-        Unanswerable.Why.CATCHING_UP,
+  private static UnanswerableException stillRebuilding() {
+    return new UnanswerableException(
+        UnanswerableException.Why.CATCHING_UP,
         "This gateway is still reading that far back. Try again soon, or ask another gateway.");
   }
 

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** One shard's sums by group over some windows that are all of one certainty. Immutable. */
-final class Rollup implements ShardAddend {
+final class Rollup implements ShardContribution {
 
   private final TotalsRules totalling;
   private final Certainty certainty;
@@ -85,7 +85,7 @@ final class Rollup implements ShardAddend {
     boolean anyUnseen = hasUnseen;
     UnlistedAllowance allUnlisted = unlisted();
     for (ShardResult result : results) {
-      ShardAddend window = new Single(result, certainty, totalling);
+      ShardContribution window = new Single(result, certainty, totalling);
       lines = merge(lines, allUnlisted, window);
       allReasons.addAll(window.reasons());
       anyUnseen |= window.hasUnseen();
@@ -99,7 +99,8 @@ final class Rollup implements ShardAddend {
   }
 
   /** Both are sorted by group, so one pass pairs them. */
-  private List<Line> merge(List<Line> lines, UnlistedAllowance unlistedSoFar, ShardAddend window) {
+  private List<Line> merge(
+      List<Line> lines, UnlistedAllowance unlistedSoFar, ShardContribution window) {
     UnlistedAllowance windowUnlisted = window.unlisted();
     List<Line> merged = new ArrayList<>(lines.size());
     int old = 0;

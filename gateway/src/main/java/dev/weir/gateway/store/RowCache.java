@@ -50,7 +50,9 @@ final class RowCache {
     }
   }
 
-  /** All of them, in order, or an {@link Unanswerable} that can read those that are absent. */
+  /**
+   * All of them, in order, or an {@link UnanswerableException} that can read those that are absent.
+   */
   synchronized List<ShardResult> get(List<ResultLocation> wanted) {
     if (absent(wanted).isEmpty()) {
       return wanted.stream().map(leastRecentFirst::get).toList();
@@ -58,8 +60,8 @@ final class RowCache {
     if (archive == RowArchive.NONE || wanted.size() > mostAtOnce) {
       throw tooMuch();
     }
-    throw new Unanswerable(
-        Unanswerable.Why.CATCHING_UP,
+    throw new UnanswerableException(
+        UnanswerableException.Why.CATCHING_UP,
         "This gateway is reading old windows from Kafka. Try again soon. A range that begins and"
             + " ends on a quarter of an hour needs none.",
         () -> read(wanted));
@@ -75,17 +77,17 @@ final class RowCache {
       pin(wanted);
       archive.read(absent(wanted), this::putWithinReason);
       if (!absent(wanted).isEmpty()) {
-        throw new Unanswerable(
-            Unanswerable.Why.FORGOTTEN,
+        throw new UnanswerableException(
+            UnanswerableException.Why.FORGOTTEN,
             "Kafka no longer has the rows at the edge of that range. Begin and end it on a quarter"
                 + " of an hour.");
       }
-    } catch (Unanswerable refusal) {
+    } catch (UnanswerableException refusal) {
       throw refusal;
     } catch (RuntimeException e) {
       LOG.warn("Cannot read old windows from Kafka", e);
-      throw new Unanswerable(
-          Unanswerable.Why.CATCHING_UP,
+      throw new UnanswerableException(
+          UnanswerableException.Why.CATCHING_UP,
           "This gateway cannot read old windows from Kafka. Try again soon.");
     } finally {
       reading.unlock();
@@ -105,9 +107,9 @@ final class RowCache {
     }
   }
 
-  private static Unanswerable tooMuch() {
-    return new Unanswerable(
-        Unanswerable.Why.FORGOTTEN,
+  private static UnanswerableException tooMuch() {
+    return new UnanswerableException(
+        UnanswerableException.Why.FORGOTTEN,
         "That needs more single windows than this gateway can hold. Use quarters of an hour for"
             + " the range and any step, or start later, or raise --history-mb.");
   }

@@ -8,7 +8,7 @@ import dev.weir.core.merge.Result.Basis;
  * @param committedMs the log's time for the commit marker of its transaction
  */
 public record ShardResult(
-    WindowRecord summary, Rows rows, ResultLocation location, long committedMs) {
+    WindowRecord summary, ShardRows rows, ResultLocation location, long committedMs) {
 
   public int shard() {
     return summary.shard();

@@ -62,7 +62,7 @@ public final class TotalsRules {
     if (result.summary().reasons().contains(MISSING_INPUT)) {
       return Certainty.OPEN;
     }
-    Rows rows = result.rows();
+    ShardRows rows = result.rows();
     boolean exact = unlisted(result.summary()).isNone();
     for (int row = 0; row < rows.size(); row++) {
       for (int measure : measureOfSlot) {
@@ -94,7 +94,7 @@ public final class TotalsRules {
     }
   }
 
-  void raisePeaks(double[] peaks, Rows rows, int row) {
+  void raisePeaks(double[] peaks, ShardRows rows, int row) {
     for (int slot = 0; slot < peaks.length; slot++) {
       double estimate = unscaled(rows.bound(row, measureOfSlot[slot]).estimate(), slot);
       peaks[slot] = estimate > peaks[slot] ? estimate : peaks[slot];
@@ -152,11 +152,11 @@ public final class TotalsRules {
     return UnlistedAllowance.of(ceilings, allowances);
   }
 
-  double[] highs(Rows rows, int row) {
+  double[] highs(ShardRows rows, int row) {
     return bySlot(slot -> term(rows, row, slot).orZero().high());
   }
 
-  double[] widths(Rows rows, int row) {
+  double[] widths(ShardRows rows, int row) {
     return bySlot(slot -> term(rows, row, slot).orZero().width());
   }
 
@@ -176,7 +176,7 @@ public final class TotalsRules {
   }
 
   /** Totals inherit their windows' trouble with input, but accuracy is judged on their own. */
-  Total finish(
+  GroupTotal finish(
       GroupValues key,
       double[] sums,
       Set<String> windowReasons,
@@ -194,7 +194,7 @@ public final class TotalsRules {
     }
     Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
     Basis basis = bounds.stream().allMatch(Bound::isExact) ? Basis.EXACT : inexact;
-    return new Total(key, bounds, basis, List.copyOf(reasons), Map.of());
+    return new GroupTotal(key, bounds, basis, List.copyOf(reasons), Map.of());
   }
 
   /**
@@ -203,7 +203,8 @@ public final class TotalsRules {
    * one as much again as each group had in its busiest window. That is an assumption and not a
    * promise. It is never more than the upper bound, and equal to it where that has no worst case.
    */
-  Total withPace(Total total, double[] bounded, double[] open, double[] peaks, int openWindows) {
+  GroupTotal withPace(
+      GroupTotal total, double[] bounded, double[] open, double[] peaks, int openWindows) {
     Map<String, Double> pace = new LinkedHashMap<>();
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
       double known = sum(bounded, slot).orZero().high() + BoundAccumulator.estimate(open, slot);
@@ -212,7 +213,7 @@ public final class TotalsRules {
       double high = total.bounds().get(totalled.indexOf(measure(slot))).orZero().high();
       pace.put(measure(slot).name(), Math.min(high, assumed));
     }
-    return new Total(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
+    return new GroupTotal(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
   }
 
   private boolean offTarget(Bound bound) {
@@ -241,7 +242,7 @@ public final class TotalsRules {
     return BoundAccumulator.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50);
   }
 
-  private Bound term(Rows rows, int row, int slot) {
+  private Bound term(ShardRows rows, int row, int slot) {
     Bound bound = rows.bound(row, measureOfSlot[slot]);
     return new Bound(
         unscaled(bound.estimate(), slot),

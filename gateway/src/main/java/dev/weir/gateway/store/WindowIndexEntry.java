@@ -17,14 +17,14 @@ record WindowIndexEntry(
     ResultLocation result,
     Certainty certainty,
     ResultLocation best,
-    BoundChecks checks) {
+    BoundMissCounts checks) {
 
   static final int BYTES = 96;
 
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 
   WindowIndexEntry(long startMs, boolean late, ResultLocation result, Certainty certainty) {
-    this(startMs, late, result, certainty, result, BoundChecks.NONE);
+    this(startMs, late, result, certainty, result, BoundMissCounts.NONE);
   }
 
   boolean isRecounted() {
@@ -52,7 +52,12 @@ record WindowIndexEntry(
     ResultLocation result = read(in, false, shard, startMs);
     return recounted
         ? new WindowIndexEntry(
-            startMs, late, result, certainty, read(in, true, shard, startMs), BoundChecks.read(in))
+            startMs,
+            late,
+            result,
+            certainty,
+            read(in, true, shard, startMs),
+            BoundMissCounts.read(in))
         : new WindowIndexEntry(startMs, late, result, certainty);
   }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClaimGrantsTest {
 
-  private static Access access(String rolesClaim, String claims) throws ParseException {
+  private static AccessRights access(String rolesClaim, String claims) throws ParseException {
     String json = "{'exp':9," + claims + "}";
     return new ClaimGrants(Optional.ofNullable(rolesClaim))
         .in(JWTClaimsSet.parse(json.replace('\'', '"')));
@@ -34,7 +34,7 @@ class ClaimGrantsTest {
       })
   void readsTheListsThatProvidersIssue(String claim, String claims) throws ParseException {
     assertThat(access(claim, claims))
-        .isEqualTo(new Access(true, Map.of("campaign_id", Set.of("a:1")), false, 9000));
+        .isEqualTo(new AccessRights(true, Map.of("campaign_id", Set.of("a:1")), false, 9000));
   }
 
   @ParameterizedTest
@@ -47,7 +47,7 @@ class ClaimGrantsTest {
         "'scope':'weir:all weir:campaign_id:a weir:operates'"
       })
   void nothingElseGrantsAnything(String claims) throws ParseException {
-    assertThat(access("groups", claims)).isEqualTo(new Access(false, Map.of(), false, 9000));
+    assertThat(access("groups", claims)).isEqualTo(new AccessRights(false, Map.of(), false, 9000));
   }
 
   @Test
@@ -55,7 +55,7 @@ class ClaimGrantsTest {
     String claims = "'groups':['weir:all','weir:campaign_id:a']";
 
     assertThat(access(null, claims).reader()).isFalse();
-    assertThat(access("groups", claims)).isEqualTo(new Access(true, Map.of(), false, 9000));
+    assertThat(access("groups", claims)).isEqualTo(new AccessRights(true, Map.of(), false, 9000));
   }
 
   @ParameterizedTest
@@ -67,6 +67,6 @@ class ClaimGrantsTest {
         "'groups':['weir:operate']"
       })
   void anOperatorIsNamedByAScopeOrAGroupAndReadsNoResults(String claims) throws ParseException {
-    assertThat(access("groups", claims)).isEqualTo(new Access(false, Map.of(), true, 9000));
+    assertThat(access("groups", claims)).isEqualTo(new AccessRights(false, Map.of(), true, 9000));
   }
 }

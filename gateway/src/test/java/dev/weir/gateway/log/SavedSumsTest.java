@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ShardSums;
-import dev.weir.gateway.store.Snapshot;
-import dev.weir.gateway.store.Unanswerable;
+import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.gateway.store.UnanswerableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +32,8 @@ class SavedSumsTest {
 
   private final Random random = new Random(1);
   private final Log log = new Log(1);
-  private Snapshot snapshot;
-  private ShardSums sums;
+  private DaySumsSnapshot snapshot;
+  private ShardQuarterHourSums sums;
   private SnapshotIndex snapshotIndex;
 
   @BeforeEach
@@ -79,7 +79,8 @@ class SavedSumsTest {
     for (int round = 0; round < ROUNDS; round++) {
       SnapshotIndex.parse(reseal(snapshotIndex.toBytes(1)), "here", 1)
           .ifPresent(m -> m.lacks(snapshot));
-      Optional<ShardSums> odd = parse(reseal(sums.toBytes())).filter(s -> s.key().shard() == 0);
+      Optional<ShardQuarterHourSums> odd =
+          parse(reseal(sums.toBytes())).filter(s -> s.key().shard() == 0);
       if (odd.isPresent()) {
         restored++;
         use(odd.get());
@@ -88,22 +89,22 @@ class SavedSumsTest {
     assertThat(restored).isBetween(1, ROUNDS - 1);
   }
 
-  private void use(ShardSums odd) {
+  private void use(ShardQuarterHourSums odd) {
     ResultStore store = log.store(Long.MAX_VALUE);
-    store.restore(new Snapshot(snapshot.results(), snapshot.recounts(), List.of(odd)));
+    store.restore(new DaySumsSnapshot(snapshot.results(), snapshot.recounts(), List.of(odd)));
     store.firstOffsets(store.newestSummedMs());
     store.add(log.window(3, 0).row("c1", "east", 1).commit());
     store.audit(PACING, START, START + 4 * WINDOW);
     try {
       store.span(PACING, START, START + 4 * WINDOW).totals(GroupFilter.ALL, 0);
-    } catch (Unanswerable refusal) {
+    } catch (UnanswerableException refusal) {
       // Any other exception would be a 500.
     }
-    store.snapshot().sums().forEach(ShardSums::toBytes);
+    store.snapshot().sums().forEach(ShardQuarterHourSums::toBytes);
   }
 
-  private static Optional<ShardSums> parse(byte[] bytes) {
-    return ShardSums.parse(bytes, Log.JOB, UnaryOperator.identity());
+  private static Optional<ShardQuarterHourSums> parse(byte[] bytes) {
+    return ShardQuarterHourSums.parse(bytes, Log.JOB, UnaryOperator.identity());
   }
 
   private byte[] damage(byte[] bytes) {

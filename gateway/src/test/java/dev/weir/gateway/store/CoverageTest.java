@@ -76,7 +76,7 @@ class CoverageTest {
 
   private void total(SampledHour hour, String name, int from, int to, int... by) {
     Query wholes = hour.job.queries().get(0);
-    RangeAddends span = hour.store.span(wholes, START + from * WINDOW, START + to * WINDOW);
+    RangeContributions span = hour.store.span(wholes, START + from * WINDOW, START + to * WINDOW);
     score(name, span.totals(GroupFilter.ALL, by), hour.truth.subList(from, to), by);
   }
 
@@ -89,7 +89,7 @@ class CoverageTest {
             hour.store.windows(parts, START + from * WINDOW, START + to * WINDOW));
     BreakdownTotals breakdown = BreakdownTotals.of(hour.job, wholes, parts).orElseThrow();
     // The first has half of each group. The last has 1/128, and mostly no row.
-    Map<Boolean, List<Total>> byWhetherFirst =
+    Map<Boolean, List<GroupTotal>> byWhetherFirst =
         breakdown.totals(windows, 0, GroupFilter.ALL, 0, 2).stream()
             .collect(Collectors.partitioningBy(total -> "p0".equals(total.group().value(1))));
     score("top " + name, byWhetherFirst.get(true), hour.truth.subList(from, to), 0, 2);
@@ -97,13 +97,13 @@ class CoverageTest {
   }
 
   private void score(
-      String name, List<Total> totals, List<Map<GroupValues, Long>> windows, int... by) {
+      String name, List<GroupTotal> totals, List<Map<GroupValues, Long>> windows, int... by) {
     Map<GroupValues, Long> truth = new HashMap<>();
     for (Map<GroupValues, Long> window : windows) {
       window.forEach((group, spend) -> truth.merge(group.project(by), spend, Long::sum));
     }
     Score score = scores.computeIfAbsent(name, n -> new Score());
-    for (Total total : totals) {
+    for (GroupTotal total : totals) {
       Bound bound = total.bounds().get(0);
       double actual = (double) truth.getOrDefault(total.group(), 0L);
       score.covered += bound.low() <= actual && actual <= bound.high() ? 1 : 0;

@@ -44,7 +44,7 @@ class RecountTest {
     for (int reads = 0; ; reads++) {
       try {
         return question.get();
-      } catch (Unanswerable notYet) {
+      } catch (UnanswerableException notYet) {
         assertThat(reads).isLessThan(3);
         if (!notYet.needsRead()) {
           throw notYet;
@@ -62,11 +62,11 @@ class RecountTest {
         });
   }
 
-  private static RangeAddends span(ResultStore store, int from, int to) {
+  private static RangeContributions span(ResultStore store, int from, int to) {
     return patiently(() -> store.span(PACING, START + from * WINDOW, START + to * WINDOW));
   }
 
-  private static Total total(ResultStore store, int from, int to) {
+  private static GroupTotal total(ResultStore store, int from, int to) {
     return span(store, from, to).totals(GroupFilter.ALL).get(0);
   }
 
@@ -123,9 +123,9 @@ class RecountTest {
       }
       long toMs = START + (nth + 1) * WINDOW;
       int[] by = nth % 3 == 0 ? new int[] {1} : new int[0];
-      RunningTotals repeated = patiently(() -> store.totals(PACING, START, toMs, one, by));
+      TotalsAccumulator repeated = patiently(() -> store.totals(PACING, START, toMs, one, by));
 
-      RangeAddends fresh = span(store, 0, nth + 1);
+      RangeContributions fresh = span(store, 0, nth + 1);
       assertThat(repeated.totals()).containsExactlyInAnyOrderElementsOf(fresh.totals(one, by));
       assertThat(repeated.counts()).isEqualTo(fresh.counts());
     }
@@ -149,12 +149,12 @@ class RecountTest {
 
     for (int from = 0; from < 2 * HOUR; from += 7) {
       double exact = truth(from, from + 301, 2);
-      Total total = total(store, from, from + 301);
+      GroupTotal total = total(store, from, from + 301);
       assertThat(total.bounds().get(0)).isEqualTo(new Bound(exact, exact, exact));
       assertThat(total.reasons()).isEmpty();
     }
     assertThat(span(store, 0, 3 * HOUR).counts())
-        .isEqualTo(new WindowCounts(HOUR, 2 * HOUR, 0, 0, 0, 0));
+        .isEqualTo(new WindowCountsByCertainty(HOUR, 2 * HOUR, 0, 0, 0, 0));
   }
 
   @Test
@@ -162,15 +162,18 @@ class RecountTest {
     ResultStore first = gateway(Long.MAX_VALUE);
     List<ShardResult> recounts = publish(first, 0, 2 * HOUR + 40);
     recounts.subList(0, 201).forEach(recount -> recount(first, recount));
-    Snapshot taken = first.snapshot();
-    List<ShardSums> reread =
+    DaySumsSnapshot taken = first.snapshot();
+    List<ShardQuarterHourSums> reread =
         taken.sums().stream()
-            .map(sums -> ShardSums.parse(sums.toBytes(), Log.JOB, UnaryOperator.identity()).get())
+            .map(
+                sums ->
+                    ShardQuarterHourSums.parse(sums.toBytes(), Log.JOB, UnaryOperator.identity())
+                        .get())
             .toList();
     publish(first, 2 * HOUR + 40, 2 * HOUR + 50);
 
     ResultStore second = gateway(Long.MAX_VALUE);
-    second.restore(new Snapshot(taken.results(), taken.recounts(), reread));
+    second.restore(new DaySumsSnapshot(taken.results(), taken.recounts(), reread));
     kafka.values().stream()
         .filter(result -> !result.location().recount())
         .filter(result -> result.startMs() >= START + (2 * HOUR + 30) * WINDOW)
@@ -190,7 +193,7 @@ class RecountTest {
   void aWindowThatCannotBeRecountedKeepsItsBound() {
     ResultStore store = gateway(Long.MAX_VALUE);
     publish(store, 2, 3);
-    Total before = total(store, 2, 3);
+    GroupTotal before = total(store, 2, 3);
 
     recount(store, log.window(2, 0).missingInput().recount());
 
@@ -231,8 +234,8 @@ class RecountTest {
     ResultStore store = gateway(Long.MAX_VALUE);
     publish(store, 0, 6);
 
-    Total sampled = total(store, 0, 4);
-    Total open = total(store, 0, 5);
+    GroupTotal sampled = total(store, 0, 4);
+    GroupTotal open = total(store, 0, 5);
 
     assertThat(sampled.pace().get("spend")).isEqualTo(sampled.bounds().get(0).high());
     assertThat(open.bounds().get(0).high()).isInfinite();

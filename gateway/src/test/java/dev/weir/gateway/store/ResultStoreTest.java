@@ -23,8 +23,8 @@ class ResultStoreTest {
 
   private static final int HOUR = 360;
 
-  private static Total total(ResultStore store, int from, int to) {
-    RangeAddends span = store.span(PACING, START + from * WINDOW, START + to * WINDOW);
+  private static GroupTotal total(ResultStore store, int from, int to) {
+    RangeContributions span = store.span(PACING, START + from * WINDOW, START + to * WINDOW);
     return span.totals(GroupFilter.ALL).get(0);
   }
 
@@ -32,9 +32,10 @@ class ResultStoreTest {
     return total(store, from, to).bounds().get(0);
   }
 
-  private static void assertRefused(Unanswerable.Why why, ThrowingCallable question) {
+  private static void assertRefused(UnanswerableException.Why why, ThrowingCallable question) {
     assertThatThrownBy(question)
-        .isInstanceOfSatisfying(Unanswerable.class, e -> assertThat(e.why()).isEqualTo(why));
+        .isInstanceOfSatisfying(
+            UnanswerableException.class, e -> assertThat(e.why()).isEqualTo(why));
   }
 
   @Test
@@ -120,8 +121,8 @@ class ResultStoreTest {
     assertThat(spend(store, 2 * HOUR, 2 * HOUR + day + 3)).isEqualTo(new Bound(all, all, all));
     assertThat(store.windows(PACING, START + (day + HOUR + 5) * WINDOW, Long.MAX_VALUE))
         .hasSize(HOUR);
-    assertRefused(Unanswerable.Why.FORGOTTEN, () -> spend(store, 2 * HOUR + 1, day));
-    assertRefused(Unanswerable.Why.FORGOTTEN, () -> spend(store, 0, day));
+    assertRefused(UnanswerableException.Why.FORGOTTEN, () -> spend(store, 2 * HOUR + 1, day));
+    assertRefused(UnanswerableException.Why.FORGOTTEN, () -> spend(store, 0, day));
   }
 
   @Test
@@ -138,7 +139,7 @@ class ResultStoreTest {
     }
 
     assertThat(spend(store, 98, 100).high()).isEqualTo(200);
-    assertRefused(Unanswerable.Why.FORGOTTEN, () -> spend(store, 1, 100));
+    assertRefused(UnanswerableException.Why.FORGOTTEN, () -> spend(store, 1, 100));
   }
 
   @Test
@@ -150,9 +151,10 @@ class ResultStoreTest {
     store.loaded(new ResultsCursor(unread.offset()), START + WINDOW);
 
     assertThat(spend(store, 1, 2).high()).isEqualTo(2);
-    assertRefused(Unanswerable.Why.CATCHING_UP, () -> spend(store, 0, 2));
+    assertRefused(UnanswerableException.Why.CATCHING_UP, () -> spend(store, 0, 2));
     assertRefused(
-        Unanswerable.Why.CATCHING_UP, () -> store.requireResumable(PACING, ResultsCursor.start(1)));
+        UnanswerableException.Why.CATCHING_UP,
+        () -> store.requireResumable(PACING, ResultsCursor.start(1)));
   }
 
   @Test

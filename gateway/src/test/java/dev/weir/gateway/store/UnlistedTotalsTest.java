@@ -20,7 +20,7 @@ class UnlistedTotalsTest {
   private final Log log = new Log(2);
   private final ResultStore store = log.store(Long.MAX_VALUE);
 
-  private Total total(int windows, GroupFilter filter, int... by) {
+  private GroupTotal total(int windows, GroupFilter filter, int... by) {
     return store.span(PACING, START, START + windows * WINDOW).totals(filter, by).get(0);
   }
 

@@ -34,7 +34,7 @@ public final class PeekBench implements Runnable {
   private static final int COST = 3;
 
   @Option(names = "--shape", description = "${COMPLETION-CANDIDATES}. Default: reference.")
-  PeekEvents.Shape shape = PeekEvents.Shape.REFERENCE;
+  PeekBenchEvents.Shape shape = PeekBenchEvents.Shape.REFERENCE;
 
   @Option(names = "--rounds", description = "Timed passes, after as many to warm up. Default: 100.")
   int rounds = 100;
@@ -46,7 +46,7 @@ public final class PeekBench implements Runnable {
 
   @Override
   public void run() {
-    PeekEvents events = PeekEvents.generate(shape, EVENTS, 1);
+    PeekBenchEvents events = PeekBenchEvents.generate(shape, EVENTS, 1);
     Map<String, Design> designs = new Designs().all();
     Map<String, double[]> timesNs = new LinkedHashMap<>();
     designs.keySet().forEach(name -> timesNs.put(name, new double[rounds]));
@@ -70,7 +70,7 @@ public final class PeekBench implements Runnable {
         });
   }
 
-  static double nsPerEvent(Design design, PeekEvents events) {
+  static double nsPerEvent(Design design, PeekBenchEvents events) {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     int[] starts = events.starts();
     byte[] batch = new byte[BATCH_EVENTS * 1000];

@@ -1,8 +1,8 @@
 package dev.weir.lab.bench;
 
-import dev.weir.lab.firehose.Summary;
 import dev.weir.lab.firehose.WindowReport;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.lab.firehose.WindowReportSummary;
+import dev.weir.tools.verify.audit.AuditReport;
 import java.util.List;
 import java.util.Objects;
 
@@ -29,9 +29,9 @@ record AuditedResults(List<Window> windows, List<String> violations) {
       double events,
       double eventsDecoded,
       double medianArm,
-      Measurement.Bounds bounds) {}
+      ContenderMeasurement.Bounds bounds) {}
 
-  static AuditedResults of(Report report) {
+  static AuditedResults of(AuditReport report) {
     return new AuditedResults(
         report.windows().stream().map(AuditedResults::window).toList(),
         report.violations().stream()
@@ -42,10 +42,10 @@ record AuditedResults(List<Window> windows, List<String> violations) {
   static AuditedResults of(List<WindowReport> reports, List<String> strays) {
     return new AuditedResults(
         reports.stream().map(AuditedResults::window).toList(),
-        Summary.of(reports, strays).breaches());
+        WindowReportSummary.of(reports, strays).breaches());
   }
 
-  private static Window window(Report.Window window) {
+  private static Window window(AuditReport.Window window) {
     return new Window(
         window.windowStart(),
         window.delayMs() != null,
@@ -56,7 +56,7 @@ record AuditedResults(List<Window> windows, List<String> violations) {
         window.events(),
         window.eventsDecoded(),
         orOpen(window.medianArm()),
-        new Measurement.Bounds(
+        new ContenderMeasurement.Bounds(
             orOpen(window.medianArms().get("spend")),
             orOpen(window.medianArms().get("ctr")),
             window.spendWithinTarget(),
@@ -77,7 +77,7 @@ record AuditedResults(List<Window> windows, List<String> violations) {
         events,
         events * report.decoded(),
         accuracy.widestMedian(),
-        new Measurement.Bounds(
+        new ContenderMeasurement.Bounds(
             accuracy.spendMedian(),
             accuracy.ctrMedian(),
             accuracy.spendWithinTarget(),

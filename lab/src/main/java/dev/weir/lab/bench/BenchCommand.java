@@ -3,11 +3,11 @@ package dev.weir.lab.bench;
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.alternatives.FetchBench;
 import dev.weir.lab.alternatives.PeekBench;
-import dev.weir.lab.alternatives.merger.MergersCommand;
+import dev.weir.lab.alternatives.merger.FailoverBenchCommand;
 import dev.weir.lab.alternatives.merger.StreamsMergerCommand;
-import dev.weir.lab.bench.uniform.UniformCommand;
-import dev.weir.lab.subscribers.GatewayStartCommand;
-import dev.weir.lab.subscribers.SubscribersCommand;
+import dev.weir.lab.bench.uniform.UniformShedderCommand;
+import dev.weir.lab.subscribers.GatewayStartupBenchCommand;
+import dev.weir.lab.subscribers.SubscribersBenchCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -31,13 +31,13 @@ import picocli.CommandLine.Spec;
     description = "Measure good answers for each CPU-second, on real processes and a fresh broker.",
     subcommands = {
       OverloadCommand.class,
-      ShareCommand.class,
-      UniformCommand.class,
-      SubscribersCommand.class,
-      GatewayStartCommand.class,
+      OneReaderCostCommand.class,
+      UniformShedderCommand.class,
+      SubscribersBenchCommand.class,
+      GatewayStartupBenchCommand.class,
       PeekBench.class,
       FetchBench.class,
-      MergersCommand.class,
+      FailoverBenchCommand.class,
       StreamsMergerCommand.class
     })
 public final class BenchCommand {
@@ -73,9 +73,9 @@ public final class BenchCommand {
       throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     options.defaultScale(0.05);
-    Bench bench = new Bench(options, out);
+    BenchRunner bench = new BenchRunner(options, out);
     List<Contender> order = new ArrayList<>(bench.prepare(systems, options.workload(-1, factor)));
-    List<Measurement> all = new ArrayList<>();
+    List<ContenderMeasurement> all = new ArrayList<>();
     for (int run = 0; run < runs; run++) {
       all.addAll(bench.measure("Run " + (run + 1), order, options.workload(run, factor)));
       Collections.reverse(order); // So that nobody keeps the same cores and neighbours.
@@ -138,7 +138,7 @@ public final class BenchCommand {
     }
     PrintWriter out = spec.commandLine().getOut();
     options.defaultScale(0.02);
-    Bench bench = new Bench(options, out);
+    BenchRunner bench = new BenchRunner(options, out);
     Workload normal = options.workload(0, 1);
     var systems =
         Stream.of("weir", "exact", "uniform", "flink").map(e -> Contender.parse(e + ":" + cpus));
@@ -151,12 +151,12 @@ public final class BenchCommand {
             normal.load().eventsPerSecond(),
             options.burstSeconds);
 
-    NavigableMap<Double, List<Measurement>> byFactor = new TreeMap<>();
+    NavigableMap<Double, List<ContenderMeasurement>> byFactor = new TreeMap<>();
     for (double factor : factors) {
       Workload workload = options.workload(byFactor.size(), factor);
       byFactor.put(factor, bench.measure(factor + "x", contenders, workload));
       if (byFactor.size() > 1) { // Drawn as it goes, in case the highest load is too much.
-        new LoadCurves(byFactor).figure(caption).write(svg);
+        new LoadCurvePlot(byFactor).figure(caption).write(svg);
       }
     }
     out.println("Drew " + svg);

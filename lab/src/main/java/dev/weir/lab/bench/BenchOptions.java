@@ -2,7 +2,7 @@ package dev.weir.lab.bench;
 
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
-import dev.weir.tools.generate.LoadOptions;
+import dev.weir.tools.generate.LoadOverrideOptions;
 import dev.weir.tools.traffic.Scenario;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +19,7 @@ final class BenchOptions {
       description = "The share of the reference load. Default: 0.05, or 0.02 in a sweep.")
   private Double scale;
 
-  @Mixin private LoadOptions load = new LoadOptions();
+  @Mixin private LoadOverrideOptions load = new LoadOverrideOptions();
 
   @Option(
       names = "--scenario",

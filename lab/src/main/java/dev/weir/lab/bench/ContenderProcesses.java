@@ -1,8 +1,8 @@
 package dev.weir.lab.bench;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.weir.lab.bench;
 
-import dev.weir.cli.local.OnExitCommand;
+import dev.weir.cli.local.CleanupOnExit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,11 +15,11 @@ public final class CpuQuota implements AutoCloseable {
   private static final long PERIOD_MICROS = 100_000;
 
   private final Path group;
-  private final OnExitCommand removal;
+  private final CleanupOnExit removal;
 
   private CpuQuota(Path group) {
     this.group = group;
-    this.removal = OnExitCommand.of("sleep 2; rmdir \"$1\"", group.toString());
+    this.removal = CleanupOnExit.of("sleep 2; rmdir \"$1\"", group.toString());
   }
 
   /** Empty where control groups cannot be written, which is usual without root. */

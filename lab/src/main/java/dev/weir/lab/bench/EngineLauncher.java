@@ -4,7 +4,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package dev.weir.lab.bench;
 
 import static dev.weir.lab.bench.TrialSchedule.WINDOW_MS;
 
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.lab.firehose.Judge;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.lab.firehose.ResultJudge;
 import dev.weir.lab.firehose.WindowReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,22 +13,22 @@ final class FirehoseAudit implements AutoCloseable {
 
   private static final long POLL_MS = 200;
 
-  private final Judge judge;
+  private final ResultJudge judge;
   private final List<WindowReport> reports = new ArrayList<>();
 
   /** Make it before the load starts. */
   FirehoseAudit(KafkaSettings kafka, List<ContenderProcesses> entrants) {
     List<String> jobs = entrants.stream().map(entrant -> entrant.topics().namespace()).toList();
-    judge = new Judge(kafka, Trial.INPUT, jobs, /* pumps= */ 1);
+    judge = new ResultJudge(kafka, BurstTrial.INPUT, jobs, /* pumps= */ 1);
   }
 
   /** Waits for the burst's last window to be judged, and checks that the pump did its part. */
-  void finish(TrialSchedule schedule) throws InterruptedException, Trial.Spoiled {
+  void finish(TrialSchedule schedule) throws InterruptedException, BurstTrial.Spoiled {
     long giveUpMs =
-        Math.max(System.currentTimeMillis(), schedule.burstEndMs()) + 2 * Judge.PATIENCE_MS;
+        Math.max(System.currentTimeMillis(), schedule.burstEndMs()) + 2 * ResultJudge.PATIENCE_MS;
     while (reports.stream().noneMatch(report -> report.endMs() >= schedule.burstEndMs())) {
       if (System.currentTimeMillis() > giveUpMs) {
-        throw new Trial.Spoiled("The pump did not say what it had sent.");
+        throw new BurstTrial.Spoiled("The pump did not say what it had sent.");
       }
       Thread.sleep(POLL_MS);
       reports.addAll(judge.poll());
@@ -40,7 +40,7 @@ final class FirehoseAudit implements AutoCloseable {
     for (WindowReport report : reports) {
       if (report.endMs() > schedule.burstStartMs()
           && (report.unsure() || report.behindMs() > Workload.LAG_MS)) {
-        throw new Trial.Spoiled(
+        throw new BurstTrial.Spoiled(
             report.unsure()
                 ? "A send failed."
                 : "The pump fell " + report.behindMs() + " ms behind.");

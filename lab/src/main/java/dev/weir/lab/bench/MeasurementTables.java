@@ -20,12 +20,12 @@ final class MeasurementTables {
   private MeasurementTables() {}
 
   /** A line for each contender in one trial, and one for each kind of broken promise. */
-  static void trial(List<Measurement> measurements, PrintWriter out) {
+  static void trial(List<ContenderMeasurement> measurements, PrintWriter out) {
     out.println(
         "                        --------- CPUs -----------    events/    ---- good -----                 -- delay, ms -");
     out.println(
         "                        given normal   burst   JIT      cpu-s    groups   spend decoded     arm    p50     max  verify");
-    for (Measurement m : measurements) {
+    for (ContenderMeasurement m : measurements) {
       out.printf(
           Locale.ROOT,
           "%-22s %5.2f%s %6.2f %7.2f %4.0f%% %10.0f %8.2f%% %6.2f%% %6.1f%% %6.2f%% %6.0f %7s  %s%n",
@@ -50,17 +50,17 @@ final class MeasurementTables {
             m.rerun().records(), m.rerun().identical() ? "is identical" : "DIFFERS");
       }
     }
-    if (!measurements.stream().allMatch(Measurement::heldToBudget)) {
+    if (!measurements.stream().allMatch(ContenderMeasurement::heldToBudget)) {
       out.println("* No CPU quota could be set here, so the kernel held it only to whole cores.");
     }
   }
 
   /** The bounds of each window of the burst, and what the broker served. */
-  static void bounds(List<Measurement> measurements, PrintWriter out) {
+  static void bounds(List<ContenderMeasurement> measurements, PrintWriter out) {
     out.println();
     out.println(
         "                        CPUs  bytes/event  max ms  missing | median spend bound, % | spend on target, % | median ctr bound, %");
-    for (Measurement m : measurements) {
+    for (ContenderMeasurement m : measurements) {
       out.printf(
           Locale.ROOT,
           "%-22s %5.2f %12.0f %7d %8d | %s | %s | %s%n",
@@ -68,29 +68,30 @@ final class MeasurementTables {
           m.cpus(),
           m.burstBytes() / (double) m.burstEvents(),
           m.longestDelayMs(),
-          m.windows().stream().filter(Measurement.Bounds::missesInput).count(),
-          byWindow(m, Measurement.Bounds::spend, "%6.2f"),
-          byWindow(m, Measurement.Bounds::spendWithinTarget, "%4.0f"),
-          byWindow(m, Measurement.Bounds::clickRate, "%5.1f"));
+          m.windows().stream().filter(ContenderMeasurement.Bounds::missesInput).count(),
+          byWindow(m, ContenderMeasurement.Bounds::spend, "%6.2f"),
+          byWindow(m, ContenderMeasurement.Bounds::spendWithinTarget, "%4.0f"),
+          byWindow(m, ContenderMeasurement.Bounds::clickRate, "%5.1f"));
     }
   }
 
   private static String byWindow(
-      Measurement m, ToDoubleFunction<Measurement.Bounds> share, String format) {
+      ContenderMeasurement m, ToDoubleFunction<ContenderMeasurement.Bounds> share, String format) {
     return m.windows().stream()
         .map(window -> String.format(Locale.ROOT, format, 100 * share.applyAsDouble(window)))
         .collect(joining(" "));
   }
 
   /** Each budget over all runs, and then each engine's good capacity. */
-  static void summary(List<Measurement> measurements, PrintWriter out) {
+  static void summary(List<ContenderMeasurement> measurements, PrintWriter out) {
     out.println();
     out.println("Over all runs           CPUs  good runs  least good  delay p50    p99");
-    by(measurements, Measurement::name).forEach((name, runs) -> budget(name, runs, out));
+    by(measurements, ContenderMeasurement::name).forEach((name, runs) -> budget(name, runs, out));
     out.println();
     out.println(
         "Good capacity, events/cpu-s    median      worst       best  x fastest  x Flink  fewest CPUs that held");
-    Map<EngineKind, List<Measurement>> engines = by(measurements, Measurement::engine);
+    Map<EngineKind, List<ContenderMeasurement>> engines =
+        by(measurements, ContenderMeasurement::engine);
     double fastest =
         goodCapacity(engines.getOrDefault(EngineKind.FLINK_FASTEST, List.of())).median();
     double flink = goodCapacity(engines.getOrDefault(EngineKind.FLINK, List.of())).median();
@@ -115,42 +116,42 @@ final class MeasurementTables {
   }
 
   /** One value for each run of an engine: its best budget that qualified, or 0 if none did. */
-  static Quantiles goodCapacity(List<Measurement> ofOneEngine) {
+  static Quantiles goodCapacity(List<ContenderMeasurement> ofOneEngine) {
     return Quantiles.of(
-        by(ofOneEngine, Measurement::seed).values(),
+        by(ofOneEngine, ContenderMeasurement::seed).values(),
         run ->
             run.stream()
-                .filter(Measurement::qualifies)
-                .mapToDouble(Measurement::eventsPerCpuSecond)
+                .filter(ContenderMeasurement::qualifies)
+                .mapToDouble(ContenderMeasurement::eventsPerCpuSecond)
                 .max()
                 .orElse(0));
   }
 
-  private static void budget(String name, List<Measurement> runs, PrintWriter out) {
+  private static void budget(String name, List<ContenderMeasurement> runs, PrintWriter out) {
     var delays = Quantiles.of(runs.stream().flatMap(m -> m.delaysMs().stream()).toList(), ms -> ms);
     out.printf(
         Locale.ROOT,
         "%-22s %5.2f %5d of %d %10.2f%% %7.0f ms %6.0f%n",
         name,
         runs.get(0).cpus(),
-        runs.stream().filter(Measurement::qualifies).count(),
+        runs.stream().filter(ContenderMeasurement::qualifies).count(),
         runs.size(),
         100 * Quantiles.of(runs, m -> Math.min(m.goodByGroup(), m.goodBySpend())).min(),
         delays.median(),
         delays.quantile(0.99));
   }
 
-  private static String fewestCpus(List<Measurement> ofOneEngine) {
-    return by(ofOneEngine, Measurement::cpus).entrySet().stream()
-        .filter(budget -> budget.getValue().stream().allMatch(Measurement::qualifies))
+  private static String fewestCpus(List<ContenderMeasurement> ofOneEngine) {
+    return by(ofOneEngine, ContenderMeasurement::cpus).entrySet().stream()
+        .filter(budget -> budget.getValue().stream().allMatch(ContenderMeasurement::qualifies))
         .map(Map.Entry::getKey)
         .min(Comparator.naturalOrder())
         .map(String::valueOf)
         .orElse("none");
   }
 
-  private static <K> Map<K, List<Measurement>> by(
-      List<Measurement> all, Function<Measurement, K> key) {
+  private static <K> Map<K, List<ContenderMeasurement>> by(
+      List<ContenderMeasurement> all, Function<ContenderMeasurement, K> key) {
     return all.stream().collect(groupingBy(key, LinkedHashMap::new, toList()));
   }
 }

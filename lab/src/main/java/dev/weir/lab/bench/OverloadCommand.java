@@ -59,24 +59,25 @@ final class OverloadCommand implements Callable<Integer> {
     if (svg != null && points == null) {
       throw new SetupException("--svg draws the file that --points names.");
     }
-    List<Measurement> all = runs == 0 ? List.of() : measure(spec.commandLine().getOut());
+    List<ContenderMeasurement> all = runs == 0 ? List.of() : measure(spec.commandLine().getOut());
     if (svg != null) {
-      new OverloadCurves(points).figure().write(svg);
+      new OverloadCurvePlot(points).figure().write(svg);
     }
     return all.stream().allMatch(measurement -> measurement.violations().isEmpty()) ? 0 : 1;
   }
 
-  private List<Measurement> measure(PrintWriter out) throws IOException, InterruptedException {
+  private List<ContenderMeasurement> measure(PrintWriter out)
+      throws IOException, InterruptedException {
     options.defaultScale(0.05);
-    Bench bench = new Bench(options, out);
+    BenchRunner bench = new BenchRunner(options, out);
     List<Contender> order = new ArrayList<>(bench.prepare(systems, options.workload(-1, factor)));
-    List<Measurement> all = new ArrayList<>();
+    List<ContenderMeasurement> all = new ArrayList<>();
     for (int run = 0; run < runs; run++) {
-      List<Measurement> found =
+      List<ContenderMeasurement> found =
           bench.measure("Run " + (run + 1), order, options.workload(run, factor));
       MeasurementTables.bounds(found, out);
       all.addAll(found);
-      for (Measurement measurement : found) {
+      for (ContenderMeasurement measurement : found) {
         record(measurement, options.workload(run, factor));
       }
       Collections.reverse(order);
@@ -84,11 +85,12 @@ final class OverloadCommand implements Callable<Integer> {
     return all;
   }
 
-  private void record(Measurement measurement, Workload workload) throws IOException {
+  private void record(ContenderMeasurement measurement, Workload workload) throws IOException {
     Contender asked = Contender.parse(measurement.name());
     if (points != null && asked.unit() == Contender.Unit.EXACT_IN_BURST) {
       String series = asked.engine() + " " + workload.scenarioNames().replace(',', ' ');
-      new OverloadCurves(points).add(OverloadCurves.Run.of(series, asked.amount(), measurement));
+      new OverloadCurvePlot(points)
+          .add(OverloadCurvePlot.Run.of(series, asked.amount(), measurement));
     }
   }
 }

@@ -2,11 +2,11 @@ package dev.weir.lab.bench;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.Result;
-import dev.weir.cli.watch.TopicFeed;
-import dev.weir.engine.kafka.KafkaFutures;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.ResultRecord;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,12 +47,13 @@ record ReplayOutcome(int records, boolean identical) {
   }
 
   private static List<String> records(KafkaSettings kafka, String topic) {
-    List<Result> results = new ArrayList<>();
-    try (TopicFeed<Result> feed = new TopicFeed<>(kafka, topic, 0, Result::parse)) {
+    List<ResultRecord> results = new ArrayList<>();
+    try (CommittedRecordReader<ResultRecord> feed =
+        new CommittedRecordReader<>(kafka, topic, 0, ResultRecord::parse)) {
       while (!feed.isCaughtUp()) {
         results.addAll(feed.poll());
       }
     }
-    return results.stream().map(Result::text).sorted().toList();
+    return results.stream().map(ResultRecord::text).sorted().toList();
   }
 }

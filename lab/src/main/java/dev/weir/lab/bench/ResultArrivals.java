@@ -1,7 +1,7 @@
 package dev.weir.lab.bench;
 
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -3,15 +3,15 @@ package dev.weir.lab.bench;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.lab.firehose.KeyDistribution;
-import dev.weir.tools.generate.InputTopic;
-import dev.weir.tools.traffic.Load;
+import dev.weir.lab.firehose.KeyPartitioning;
+import dev.weir.tools.generate.InputTopicSpec;
+import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The traffic of one trial, as commands for the generator. */
-record Workload(Load load, List<Scenario> scenarios, double burstFactor, long seed) {
+record Workload(BaseLoad load, List<Scenario> scenarios, double burstFactor, long seed) {
 
   /** What the generator and the broker together get through on one core. */
   private static final int EVENTS_PER_LOAD_CORE = 200_000;
@@ -34,8 +34,8 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
   }
 
   /** A topic for it that deletes nothing. */
-  InputTopic topic(String name) {
-    return new InputTopic(name, load.partitions(), 0, 0);
+  InputTopicSpec topic(String name) {
+    return new InputTopicSpec(name, load.partitions(), 0, 0);
   }
 
   double peakRate() {
@@ -89,7 +89,7 @@ record Workload(Load load, List<Scenario> scenarios, double burstFactor, long se
 
   /** Warm-up and burst from one of the firehose's pumps. */
   List<String> pump(String bootstrap, TrialSchedule schedule, int rehearsalSeconds) {
-    KeyDistribution keys = KeyDistribution.of(scenarios);
+    KeyPartitioning keys = KeyPartitioning.of(scenarios);
     List<Scenario> others = new ArrayList<>(List.of(Scenario.REFERENCE));
     scenarios.stream().filter(scenario -> scenario != keys.scenario()).forEach(others::add);
     long startSeconds = schedule.startMs() / 1000;

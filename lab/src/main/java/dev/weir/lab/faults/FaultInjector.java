@@ -3,7 +3,7 @@ package dev.weir.lab.faults;
 import dev.weir.lab.faults.FaultSequence.Step;
 import dev.weir.lab.faults.model.Fault;
 import dev.weir.lab.faults.rig.CurrentRoles;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.NetworkLink;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.Wait;
@@ -43,7 +43,7 @@ final class FaultInjector {
     this.bookkeeper = bookkeeper;
   }
 
-  String onHost(Step step, Host victim) {
+  String onHost(Step step, FaultableHost victim) {
     long holdMs = step.holdMs();
     Random dice = new Random(step.dice());
     return switch (step.fault()) {
@@ -82,35 +82,35 @@ final class FaultInjector {
   }
 
   /** Whether they all came back in time. */
-  boolean awaitBack(List<Host> hosts) {
+  boolean awaitBack(List<FaultableHost> hosts) {
     return awaitBack(System.currentTimeMillis(), hosts);
   }
 
-  boolean awaitBack(long sinceMs, List<Host> hosts) {
+  boolean awaitBack(long sinceMs, List<FaultableHost> hosts) {
     Duration left = RECOVERY_PATIENCE.minusMillis(System.currentTimeMillis() - sinceMs);
     return Wait.until(left, () -> hosts.stream().allMatch(host -> roles.isBack(host, sinceMs)));
   }
 
-  private static String kill(Host victim) {
+  private static String kill(FaultableHost victim) {
     return expect(KILLED, victim.kill(), "exit code");
   }
 
-  private static String stop(Host victim) {
+  private static String stop(FaultableHost victim) {
     return "exit code " + victim.stop();
   }
 
-  private static String restart(Host victim, String evidence, long holdMs) {
+  private static String restart(FaultableHost victim, String evidence, long holdMs) {
     Wait.millis(holdMs);
     victim.start();
     return evidence;
   }
 
-  private static String freeze(Host victim, long holdMs) {
+  private static String freeze(FaultableHost victim, long holdMs) {
     return expect("T", victim.freeze(holdMs), "process state");
   }
 
   /** The copy is made of a stopped host, so that it is a disk that really was. */
-  private String oldDisk(Host victim, long holdMs) {
+  private String oldDisk(FaultableHost victim, long holdMs) {
     kill(victim);
     victim.copyDisk();
     victim.start();
@@ -119,13 +119,14 @@ final class FaultInjector {
     return restart(victim, kill(victim) + ", " + some(victim.restoreDisk(), "newer files lost"), 0);
   }
 
-  private List<String> matches(Fault fault, Host victim, Random dice) {
+  private List<String> matches(Fault fault, FaultableHost victim, Random dice) {
     NetworkLink link = victim.link();
     return switch (fault) {
       case DEAF -> List.of(link.inward());
       case MUTE -> List.of(link.outward());
       case SPLIT -> {
-        List<Host> others = rig.brokers().stream().filter(broker -> broker != victim).toList();
+        List<FaultableHost> others =
+            rig.brokers().stream().filter(broker -> broker != victim).toList();
         NetworkLink other = others.get(dice.nextInt(others.size())).link();
         yield List.of(link.outward() + " " + other.inward(), other.outward() + " " + link.inward());
       }
@@ -137,7 +138,7 @@ final class FaultInjector {
     };
   }
 
-  private static String shiftClock(Host victim, int seconds, long holdMs) {
+  private static String shiftClock(FaultableHost victim, int seconds, long holdMs) {
     victim.clock().shift(seconds);
     try {
       Wait.millis(holdMs);
@@ -150,11 +151,11 @@ final class FaultInjector {
     }
   }
 
-  private String frozenHeir(Host victim, long holdMs) {
-    Map<Host, Long> before =
+  private String frozenHeir(FaultableHost victim, long holdMs) {
+    Map<FaultableHost, Long> before =
         rig.nodes().stream()
             .collect(Collectors.toMap(Function.identity(), n -> n.logged(ASSIGNED)));
-    List<Host> heirs = new ArrayList<>();
+    List<FaultableHost> heirs = new ArrayList<>();
     kill(victim);
     try {
       Wait.until(
@@ -176,8 +177,8 @@ final class FaultInjector {
     return stop(rig.spare()) + ", " + expect(true, joined, "it was given partitions:");
   }
 
-  private String roll(List<Host> hosts) {
-    for (Host host : hosts) {
+  private String roll(List<FaultableHost> hosts) {
+    for (FaultableHost host : hosts) {
       restart(host, stop(host), 0);
       expect(true, awaitBack(List.of(host)), host + " came back:");
     }
@@ -193,26 +194,26 @@ final class FaultInjector {
       long deleted = bookkeeper.deleteInputBefore(downMs + dice.nextLong(2000, 12_000));
       return some(deleted, "events deleted");
     } finally {
-      rig.nodes().forEach(Host::start);
+      rig.nodes().forEach(FaultableHost::start);
     }
   }
 
   private String killTenth(long holdMs, Random dice) {
-    List<Host> nodes = new ArrayList<>(rig.nodes());
+    List<FaultableHost> nodes = new ArrayList<>(rig.nodes());
     Collections.shuffle(nodes, dice);
-    List<Host> victims = nodes.subList(0, Math.max(2, (nodes.size() + 9) / 10));
+    List<FaultableHost> victims = nodes.subList(0, Math.max(2, (nodes.size() + 9) / 10));
     victims.parallelStream().forEach(FaultInjector::kill);
     Wait.millis(holdMs);
-    victims.forEach(Host::start);
+    victims.forEach(FaultableHost::start);
     return victims + " killed";
   }
 
-  private String outage(List<Host> brokers, long holdMs) {
-    List<Host> all = new ArrayList<>(brokers);
+  private String outage(List<FaultableHost> brokers, long holdMs) {
+    List<FaultableHost> all = new ArrayList<>(brokers);
     all.addAll(rig.nodes());
     all.forEach(FaultInjector::kill);
     Wait.millis(holdMs);
-    all.forEach(Host::start);
+    all.forEach(FaultableHost::start);
     return all.size() + " killed";
   }
 

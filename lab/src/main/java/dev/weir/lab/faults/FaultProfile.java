@@ -27,7 +27,7 @@ import static dev.weir.lab.faults.model.Fault.STOP;
 import static dev.weir.lab.faults.model.Fault.TENTH_OF_NODES_DOWN;
 
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.lab.faults.judge.Goal;
+import dev.weir.lab.faults.judge.PerformanceGoal;
 import dev.weir.lab.faults.model.Fault;
 import dev.weir.lab.faults.model.FaultTarget;
 import dev.weir.query.JobFile;
@@ -49,38 +49,38 @@ enum FaultProfile {
   /** One node at a time dies or freezes, at peak. */
   NODES(
       Traffic.PEAK,
-      List.of(Goal.SHEDS_HALF, Goal.NODE_FAULTS_ON_TIME),
+      List.of(PerformanceGoal.SHEDS_HALF, PerformanceGoal.NODE_FAULTS_ON_TIME),
       FaultSequence.of(Targets.NODES, KILL, FREEZE)),
 
   /** One node at a time dies, freezes or is cut off, at peak and near a close. */
   CLOSES(
       Traffic.PEAK,
-      List.of(Goal.NODE_FAULTS_COST_NO_ANSWER),
+      List.of(PerformanceGoal.NODE_FAULTS_COST_NO_ANSWER),
       FaultSequence.of(Targets.NODES, KILL, FREEZE, CUT_OFF).aimedAtCloses()),
 
   /** A tenth of the nodes die together, at peak and near a close. */
   TENTH(
       Traffic.PEAK,
-      List.of(Goal.ON_TIME_AND_FINITE),
+      List.of(PerformanceGoal.ON_TIME_AND_FINITE),
       FaultSequence.of(Targets.CLUSTER, TENTH_OF_NODES_DOWN).aimedAtCloses()),
 
   /** Each node in turn is stopped and started, at peak. */
   ROLLING(
       Traffic.PEAK,
-      List.of(Goal.NO_WINDOW_SPOILED),
+      List.of(PerformanceGoal.NO_WINDOW_SPOILED),
       FaultSequence.of(Targets.CLUSTER, ROLLING_NODES)),
 
   /** One broker at a time dies, freezes, or is cut off from all or from one other, at peak. */
   BROKERS(
       Traffic.PEAK,
-      List.of(Goal.BROKER_FAULTS_COST_ONE_WINDOW),
+      List.of(PerformanceGoal.BROKER_FAULTS_COST_ONE_WINDOW),
       FaultSequence.of(Targets.BROKERS, KILL, FREEZE, CUT_OFF, SPLIT)),
 
   /** Two nodes and a broker are in trouble at once, in every way that one host can be. */
-  MIXED(Traffic.BURSTS, List.of(Goal.SHEDS_HALF), Targets.overlapping()),
+  MIXED(Traffic.BURSTS, List.of(PerformanceGoal.SHEDS_HALF), Targets.overlapping()),
 
   /** The same on a Kafka with its own default settings. */
-  STOCK(Traffic.BURSTS, List.of(Goal.SHEDS_HALF), Targets.overlapping()),
+  STOCK(Traffic.BURSTS, List.of(PerformanceGoal.SHEDS_HALF), Targets.overlapping()),
 
   /** The same while partitions are idle, so that windows must close on proof. */
   IDLE(
@@ -123,7 +123,7 @@ enum FaultProfile {
   RECOUNTS(Traffic.BRIEF_BURSTS, List.of(), Targets.overlapping()),
 
   /** Flapping load, and no fault. */
-  SOAK(Traffic.FLAPPING, List.of(Goal.STEADY));
+  SOAK(Traffic.FLAPPING, List.of(PerformanceGoal.STEADY));
 
   /** Options for {@code generate}. Bursts begin once the nodes have had time to warm up. */
   enum Traffic {
@@ -180,12 +180,12 @@ enum FaultProfile {
   private final Traffic traffic;
 
   @SuppressWarnings("ImmutableEnumChecker") // Made by List.of.
-  private final List<Goal> goals;
+  private final List<PerformanceGoal> goals;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final List<FaultSequence> tracks;
 
-  FaultProfile(Traffic traffic, List<Goal> goals, FaultSequence... tracks) {
+  FaultProfile(Traffic traffic, List<PerformanceGoal> goals, FaultSequence... tracks) {
     this.traffic = traffic;
     this.goals = goals;
     this.tracks = List.of(tracks);
@@ -217,7 +217,7 @@ enum FaultProfile {
     return this == OPERATORS ? 0.0005 : this == RECOUNTS ? 0.002 : 0.005;
   }
 
-  List<Goal> goals() {
+  List<PerformanceGoal> goals() {
     return goals;
   }
 

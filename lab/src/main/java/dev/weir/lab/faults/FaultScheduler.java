@@ -7,7 +7,7 @@ import dev.weir.lab.faults.judge.InjectedFault;
 import dev.weir.lab.faults.model.Fault;
 import dev.weir.lab.faults.model.FaultTarget;
 import dev.weir.lab.faults.rig.CurrentRoles;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.Wait;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ final class FaultScheduler {
   private final FaultInjector effects;
   private final Optional<OperatorActions> operator;
   private final StartupAnswerProbe firstAnswers;
-  private final Set<Host> inTrouble = ConcurrentHashMap.newKeySet();
+  private final Set<FaultableHost> inTrouble = ConcurrentHashMap.newKeySet();
 
   FaultScheduler(
       TestCluster rig,
@@ -57,7 +57,7 @@ final class FaultScheduler {
       long earliestMs = System.currentTimeMillis() + AIM_MS;
       long atMs = earliestMs + Math.floorMod(step.phaseMs() - earliestMs, WINDOW_MS);
       Wait.untilTime(atMs - AIM_MS);
-      Optional<Host> victim = candidates(step).filter(inTrouble::add).findFirst();
+      Optional<FaultableHost> victim = candidates(step).filter(inTrouble::add).findFirst();
       Wait.untilTime(atMs);
       if (victim.isPresent() || step.target() == FaultTarget.CLUSTER) {
         try {
@@ -72,7 +72,7 @@ final class FaultScheduler {
         step.fault(), step.target(), "", nowMs, nowMs, nowMs, false, "no such host");
   }
 
-  private InjectedFault carryOut(Step step, Optional<Host> victim) {
+  private InjectedFault carryOut(Step step, Optional<FaultableHost> victim) {
     long startMs = System.currentTimeMillis();
     boolean fired = true;
     String evidence;
@@ -95,7 +95,7 @@ final class FaultScheduler {
     return new InjectedFault(
         step.fault(),
         step.target(),
-        victim.map(Host::name).orElse(""),
+        victim.map(FaultableHost::name).orElse(""),
         startMs,
         undoneMs,
         back ? System.currentTimeMillis() : InjectedFault.NEVER,
@@ -107,7 +107,7 @@ final class FaultScheduler {
     return step.fault().isOperators() ? operator.orElseThrow().act(step) : effects.onCluster(step);
   }
 
-  private List<Host> victimsOf(Fault fault) {
+  private List<FaultableHost> victimsOf(Fault fault) {
     return switch (fault) {
       case RETENTION, TENTH_OF_NODES_DOWN, ALL_NODES_DOWN -> rig.nodes();
       case BLACKOUT -> Stream.concat(rig.nodes().stream(), rig.brokers().stream()).toList();
@@ -116,9 +116,9 @@ final class FaultScheduler {
   }
 
   /** The best fit first. */
-  private Stream<Host> candidates(Step step) {
+  private Stream<FaultableHost> candidates(Step step) {
     Random dice = new Random(step.dice());
-    Predicate<Host> standsBy = node -> roles.isSeated(node) && !roles.publishes(node);
+    Predicate<FaultableHost> standsBy = node -> roles.isSeated(node) && !roles.publishes(node);
     return switch (step.target()) {
       case READER ->
           Stream.concat(
@@ -138,9 +138,10 @@ final class FaultScheduler {
     };
   }
 
-  private static Stream<Host> among(List<Host> hosts, Predicate<Host> fits, Random dice) {
-    List<Host> shuffled = new ArrayList<>(hosts);
+  private static Stream<FaultableHost> among(
+      List<FaultableHost> hosts, Predicate<FaultableHost> fits, Random dice) {
+    List<FaultableHost> shuffled = new ArrayList<>(hosts);
     Collections.shuffle(shuffled, dice);
-    return shuffled.stream().filter(Host::isAlive).filter(fits);
+    return shuffled.stream().filter(FaultableHost::isAlive).filter(fits);
   }
 }

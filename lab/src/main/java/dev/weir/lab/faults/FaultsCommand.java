@@ -2,7 +2,7 @@ package dev.weir.lab.faults;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.judge.RunLog;
 import dev.weir.lab.faults.judge.Verdict;
 import dev.weir.lab.faults.model.Fault;
@@ -12,7 +12,7 @@ import dev.weir.lab.faults.rig.NetworkNamespace;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.slowness.SlownessCommand;
 import dev.weir.query.JobFile;
-import dev.weir.tools.generate.InputTopic;
+import dev.weir.tools.generate.InputTopicSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,7 +101,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "With 1, a machine can carry twice the load, but no broker may fail. Default: ${DEFAULT-VALUE}.")
-  private int inputReplicas = InputTopic.REPLICAS;
+  private int inputReplicas = InputTopicSpec.REPLICAS;
 
   @Option(
       names = "--wait-for-recounts",
@@ -164,14 +164,14 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     Files.createDirectories(folder);
     say("Logs and the logbook go to " + folder);
-    try (Trial trial = new Trial(plan(folder), this::say)) {
+    try (FaultTrial trial = new FaultTrial(plan(folder), this::say)) {
       RunLog logbook = trial.run();
       Files.write(folder.resolve("logbook.json"), JsonRecords.write(logbook));
       return logbook;
     }
   }
 
-  private Trial.Plan plan(Path folder) throws IOException {
+  private FaultTrial.Plan plan(Path folder) throws IOException {
     String jobText = jobFile == null ? profile.usualJob() : Files.readString(jobFile);
     jobText += "\nshards: " + shards + "\n";
     Job job = JobFile.parse(jobText);
@@ -190,7 +190,7 @@ public final class FaultsCommand implements Callable<Integer> {
     List<String> traffic = new ArrayList<>(profile.trafficOptions());
     traffic.addAll(List.of("--scenario", scenario));
     Path jobCopy = Files.writeString(folder.resolve("job.yaml"), jobText);
-    return new Trial.Plan(
+    return new FaultTrial.Plan(
         profile,
         seed,
         duration * 1000,

@@ -2,8 +2,8 @@ package dev.weir.lab.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.rig.TopicSubscription;
 import dev.weir.lab.faults.rig.Wait;
 import java.time.Duration;

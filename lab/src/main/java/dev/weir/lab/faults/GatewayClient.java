@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.judge.GatewayResponses;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.io.UncheckedIOException;
@@ -52,7 +52,7 @@ final class GatewayClient {
 
   /** Resumes the stream on the next node, until that fails or the request times out. */
   void stream() {
-    Host node = node(streamTurn++);
+    FaultableHost node = node(streamTurn++);
     String response = rig.httpGet(node, path("stream"), resumeHeader);
     if (OK.matcher(response).find()) {
       connections.incrementAndGet();
@@ -76,7 +76,7 @@ final class GatewayClient {
 
   /** Asks the next node for the latest window, and for the last minute's totals. */
   void ask() {
-    Host node = node(askTurn++);
+    FaultableHost node = node(askTurn++);
     long askedMs = System.currentTimeMillis();
     get(node, "latest")
         .map(
@@ -87,7 +87,7 @@ final class GatewayClient {
     get(node, "totals?last=1m&by=" + String.join(",", groupFields)).ifPresent(totals::add);
   }
 
-  private Optional<JsonNode> get(Host node, String resource) {
+  private Optional<JsonNode> get(FaultableHost node, String resource) {
     String response = rig.httpGet(node, path(resource), "");
     try {
       return OK.matcher(response).find()
@@ -98,7 +98,7 @@ final class GatewayClient {
     }
   }
 
-  private Host node(int turn) {
+  private FaultableHost node(int turn) {
     return rig.nodes().get(turn % rig.nodes().size());
   }
 
@@ -120,7 +120,7 @@ final class GatewayClient {
               event.startMs() + FaultSequence.WINDOW_MS, event.late(), sameRows));
     }
     GatewayResponses.Sums sums =
-        new TotalsCheck(query, groupFields, truth)
+        new GatewayTotalsCheck(query, groupFields, truth)
             .of(totals.stream().filter(answer -> answer.path("to").asLong() <= toMs).toList());
     return new GatewayResponses(events, connections.get(), List.copyOf(latest), sums);
   }

@@ -2,7 +2,7 @@ package dev.weir.lab.faults;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
@@ -23,12 +23,12 @@ final class GeneratorProcess implements LoadSource {
   private static final int THREADS = 3;
 
   private final KafkaSettings kafka;
-  private final Trial.Plan plan;
+  private final FaultTrial.Plan plan;
   private final Path ackFile;
   private final Set<AckedRange> checked = new HashSet<>();
   private ChildProcess generator;
 
-  GeneratorProcess(KafkaSettings kafka, Trial.Plan plan) {
+  GeneratorProcess(KafkaSettings kafka, FaultTrial.Plan plan) {
     this.kafka = kafka;
     this.plan = plan;
     ackFile = plan.rig().folder().resolve("acks.txt");
@@ -42,7 +42,7 @@ final class GeneratorProcess implements LoadSource {
     command.addAll(List.of("--topic", plan.job().topic(), "--max-lag", "600"));
     command.addAll(plan.trafficOptions());
     generator = ChildProcess.start(command, plan.rig().folder().resolve("generate.log"));
-    if (!Wait.until(Trial.START_PATIENCE, () -> generator.output().contains("\"start\""))) {
+    if (!Wait.until(FaultTrial.START_PATIENCE, () -> generator.output().contains("\"start\""))) {
       throw new IllegalStateException("The generator did not start:\n" + generator.lastLines(10));
     }
   }

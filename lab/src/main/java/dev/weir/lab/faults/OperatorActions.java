@@ -5,9 +5,9 @@ import static dev.weir.lab.faults.FaultInjector.some;
 import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.FaultSequence.Step;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.Wait;
@@ -131,19 +131,19 @@ final class OperatorActions implements AutoCloseable {
     return switch (dice.nextInt(3)) {
       case 0 -> running(action.get());
       case 1 -> {
-        rig.nodes().forEach(Host::pause);
+        rig.nodes().forEach(FaultableHost::pause);
         try {
           yield "nodes frozen, " + action.get();
         } finally {
-          rig.nodes().forEach(Host::resume);
+          rig.nodes().forEach(FaultableHost::resume);
         }
       }
       default -> {
-        rig.nodes().forEach(Host::kill);
+        rig.nodes().forEach(FaultableHost::kill);
         try {
           yield "nodes down, " + action.get();
         } finally {
-          rig.nodes().forEach(Host::start);
+          rig.nodes().forEach(FaultableHost::start);
         }
       }
     };
@@ -289,7 +289,7 @@ final class OperatorActions implements AutoCloseable {
 
   private String cut(Map<TopicPartition, Long> cuts) {
     long before = sum(admin.ends(input));
-    rig.brokers().forEach(Host::kill);
+    rig.brokers().forEach(FaultableHost::kill);
     try {
       rig.brokers().forEach(broker -> cuts.forEach(broker::cutLog));
     } finally {

@@ -1,21 +1,21 @@
 package dev.weir.lab.faults;
 
-import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.kafka.TopicSpec;
-import dev.weir.engine.recount.RangeRecount;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.engine.recount.TimeRangeRecount;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.PowerCutEmulator;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.TopicSubscription;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.query.JobFile;
-import dev.weir.tools.generate.InputTopic;
+import dev.weir.tools.generate.InputTopicSpec;
 import dev.weir.tools.verify.truth.WindowRange;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.io.IOException;
@@ -83,8 +83,8 @@ final class PowerCutsCommand implements Callable<Integer> {
         new TestCluster.Spec(folder, jobFile, 1, 1, false, 0, false, stock, false, false, Map.of());
     try (TestCluster rig = new TestCluster(hosts)) {
       rig.startBrokers();
-      new InputTopic(job.topic(), 3, 0, 0).ensure(rig.kafka());
-      rig.nodes().forEach(Host::start);
+      new InputTopicSpec(job.topic(), 3, 0, 0).ensure(rig.kafka());
+      rig.nodes().forEach(FaultableHost::start);
       List<String> load = List.of("--rate", "1000", "--scenario", "steady", "--duration", "0");
       RecordingProducer producer = new RecordingProducer(rig.kafka(), job, load);
       producer.start();
@@ -155,12 +155,12 @@ final class PowerCutsCommand implements Callable<Integer> {
               .sum();
       try {
         long billed =
-            new RangeRecount(kafka, manifest, job, job.queries().get(0), fromMs, span.toMs())
+            new TimeRangeRecount(kafka, manifest, job, job.queries().get(0), fromMs, span.toMs())
                 .run()
                 .events();
         say("  Billed %d events of %d".formatted(billed, truth));
         right &= billed == truth;
-      } catch (RangeRecount.Refusal refusal) {
+      } catch (TimeRangeRecount.Refusal refusal) {
         say("  Refused to bill %d events, for %s".formatted(truth, refusal.obstacle().code()));
         right &= fromMs == beforeMs;
       }
@@ -190,7 +190,7 @@ final class PowerCutsCommand implements Callable<Integer> {
   }
 
   private void hear(ConsumerRecord<byte[], byte[]> record) {
-    Result result = Result.parse(record.value(), record.timestamp()).orElseThrow();
+    ResultRecord result = ResultRecord.parse(record.value(), record.timestamp()).orElseThrow();
     if (!result.isRow()) {
       long events = result.json().path("events").asLong();
       boolean isExact =

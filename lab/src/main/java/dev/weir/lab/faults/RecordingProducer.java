@@ -1,14 +1,14 @@
 package dev.weir.lab.faults;
 
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.tools.generate.TrafficOptions;
 import dev.weir.tools.traffic.AdEvent;
 import dev.weir.tools.traffic.EventWriter;
 import dev.weir.tools.traffic.Traffic;
-import dev.weir.tools.verify.truth.AckTally;
-import dev.weir.tools.verify.truth.Acknowledgements;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
+import dev.weir.tools.verify.truth.AckedEventsByWindow;
 import dev.weir.tools.verify.truth.EventParser;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.ParsedEvent;
@@ -76,7 +76,7 @@ final class RecordingProducer implements LoadSource {
   // Guarded by this.
   private final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
   private final Map<Integer, Long> openWindows = new HashMap<>();
-  private final Acknowledgements unplaced;
+  private final AckedEventsByWindow unplaced;
   private int partitions;
   private long ownStamps;
   private Exception failure;
@@ -91,7 +91,7 @@ final class RecordingProducer implements LoadSource {
     traffic = options.traffic(options.load().withPartitions(SLOTS));
     writer = new EventWriter(traffic);
     parser = new EventParser(job);
-    unplaced = new Acknowledgements(job, new WindowRange(0, Long.MAX_VALUE), truth);
+    unplaced = new AckedEventsByWindow(job, new WindowRange(0, Long.MAX_VALUE), truth);
   }
 
   @Override
@@ -149,7 +149,7 @@ final class RecordingProducer implements LoadSource {
         span,
         span.fromMs(),
         new TreeMap<>(truth.subMap(span.fromMs(), span.toMs())),
-        AckTally.NONE);
+        AckOutcomeCounts.NONE);
   }
 
   private void send() {

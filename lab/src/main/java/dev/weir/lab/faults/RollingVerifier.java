@@ -4,14 +4,14 @@ import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.core.job.Job;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
 import dev.weir.engine.replay.Replay;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.faults.judge.ReplayOutcome;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.tools.verify.Verifier;
 import dev.weir.tools.verify.audit.Audit;
-import dev.weir.tools.verify.audit.Report;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.verify.audit.AuditReport;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
 import dev.weir.tools.verify.truth.WindowTruth;
@@ -53,7 +53,7 @@ final class RollingVerifier {
   private final ForkJoinPool replayers = new ForkJoinPool(3);
 
   private Set<Integer> partitions = Set.of();
-  private AckTally acks = AckTally.NONE;
+  private AckOutcomeCounts acks = AckOutcomeCounts.NONE;
   private long countedToMs;
   private long replayedToMs;
   private long freedBeforeMs;
@@ -116,7 +116,7 @@ final class RollingVerifier {
    * @param awaitRecounts whether to demand every recount that is due
    * @param operated whether an operator may have destroyed any window's input
    */
-  synchronized Report finish(long toMs, boolean awaitRecounts, boolean operated)
+  synchronized AuditReport finish(long toMs, boolean awaitRecounts, boolean operated)
       throws InterruptedException {
     count(toMs, true);
     WindowRange span = new WindowRange(manifest.firstWindowMs(), toMs);

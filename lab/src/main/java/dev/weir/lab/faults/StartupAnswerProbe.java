@@ -2,7 +2,7 @@ package dev.weir.lab.faults;
 
 import dev.weir.core.job.Job;
 import dev.weir.lab.faults.judge.RunLog.FirstAnswer;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.Wait;
 import java.util.List;
@@ -28,7 +28,7 @@ final class StartupAnswerProbe {
   }
 
   /** Call as soon as the process has been started. */
-  void await(Host node) {
+  void await(FaultableHost node) {
     long knownEndMs = client.latestEndMs();
     Matcher answer = ANSWER.matcher("");
     boolean answered =

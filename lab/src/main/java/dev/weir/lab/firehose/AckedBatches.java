@@ -32,15 +32,15 @@ final class AckedBatches {
 
   /** Notes a batch that the log may or may not have taken between two times. */
   synchronized void unanswered(long fromMs, long toMs) {
-    for (long timeMs = AckedTruth.windowOf(fromMs);
+    for (long timeMs = AckedWindowSums.windowOf(fromMs);
         timeMs <= toMs;
-        timeMs += AckedTruth.WINDOW_MS) {
+        timeMs += AckedWindowSums.WINDOW_MS) {
       windowAt(timeMs).unsure = true;
     }
   }
 
   /** Adds a window up and forgets it. Call it once no further batch can be stamped in it. */
-  AckedTruth take(long windowMs, boolean last) {
+  AckedWindowSums take(long windowMs, boolean last) {
     Window window = remove(windowMs);
     long[] sums = new long[groups * SumsArrayLayout.PER_GROUP];
     long events = 0;
@@ -48,17 +48,17 @@ final class AckedBatches {
       batch.getKey().addTo(sums, batch.getValue());
       events += (long) batch.getKey().events() * batch.getValue();
     }
-    return new AckedTruth(windowMs, 1, events, window.unsure, last, window.behindMs, sums);
+    return new AckedWindowSums(windowMs, 1, events, window.unsure, last, window.behindMs, sums);
   }
 
   private synchronized Window remove(long windowMs) {
     Window window = windowAt(windowMs);
     windows.remove(windowMs);
-    takenBeforeMs = windowMs + AckedTruth.WINDOW_MS;
+    takenBeforeMs = windowMs + AckedWindowSums.WINDOW_MS;
     return window;
   }
 
   private Window windowAt(long timeMs) {
-    return windows.computeIfAbsent(AckedTruth.windowOf(timeMs), start -> new Window());
+    return windows.computeIfAbsent(AckedWindowSums.windowOf(timeMs), start -> new Window());
   }
 }

@@ -3,8 +3,8 @@ package dev.weir.lab.firehose;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.KafkaOptions;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,7 +116,7 @@ public final class FirehoseCommand {
     public Integer call() throws InterruptedException {
       long stopMs = System.currentTimeMillis() + 1000 * seconds;
       List<WindowReport> reports = new ArrayList<>();
-      try (Judge judge = new Judge(kafka.connect(), load.topic, jobs, load.pumps)) {
+      try (ResultJudge judge = new ResultJudge(kafka.connect(), load.topic, jobs, load.pumps)) {
         if (!json) {
           out().println(WindowReport.HEADING);
         }
@@ -136,8 +136,9 @@ public final class FirehoseCommand {
     }
 
     private boolean summarise(String job, List<WindowReport> reports, List<String> strays) {
-      Summary summary =
-          Summary.of(reports.stream().filter(report -> report.job().equals(job)).toList(), strays);
+      WindowReportSummary summary =
+          WindowReportSummary.of(
+              reports.stream().filter(report -> report.job().equals(job)).toList(), strays);
       boolean passed =
           summary.breaches().isEmpty() && !(strict && summary.late() + summary.missing() > 0);
       StringBuilder text = new StringBuilder(passed ? "PASS " : "FAIL ");

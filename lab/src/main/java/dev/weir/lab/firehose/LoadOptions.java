@@ -1,9 +1,9 @@
 package dev.weir.lab.firehose;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.tools.generate.InputTopic;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.generate.InputTopicSpec;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.EnumSet;
@@ -86,7 +86,7 @@ final class LoadOptions {
   int campaigns = 820;
 
   @Option(names = "--keys", description = "One of: ${COMPLETION-CANDIDATES}. Default: spread.")
-  KeyDistribution keys = KeyDistribution.SPREAD;
+  KeyPartitioning keys = KeyPartitioning.SPREAD;
 
   @Option(
       names = "--run",
@@ -131,20 +131,20 @@ final class LoadOptions {
     }
   }
 
-  InputTopic input() {
-    return new InputTopic(
+  InputTopicSpec input() {
+    return new InputTopicSpec(
         topic, partitions, 1000 * keepSeconds, (keepMb << 20) * partitions, replicas);
   }
 
-  InputTopic truth() {
-    return new InputTopic(AckedTruth.topicFor(topic), 1, 0, 0, replicas);
+  InputTopicSpec truth() {
+    return new InputTopicSpec(AckedWindowSums.topicFor(topic), 1, 0, 0, replicas);
   }
 
   Traffic traffic() {
     Set<Scenario> all = EnumSet.of(keys.scenario());
     all.addAll(scenarios);
-    Load load = Load.reference(1).withCampaigns(campaigns).withPartitions(partitions);
-    return new Traffic(load, Bursts.NONE, all, seed);
+    BaseLoad load = BaseLoad.reference(1).withCampaigns(campaigns).withPartitions(partitions);
+    return new Traffic(load, BurstSchedule.NONE, all, seed);
   }
 
   long lengthMs() {

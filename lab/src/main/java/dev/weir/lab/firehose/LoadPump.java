@@ -1,9 +1,9 @@
 package dev.weir.lab.firehose;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,8 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 
 /**
- * Sends the load of some partitions, and writes each window's {@link AckedTruth} once it is known.
+ * Sends the load of some partitions, and writes each window's {@link AckedWindowSums} once it is
+ * known.
  */
 final class LoadPump implements AutoCloseable {
 
@@ -55,9 +56,11 @@ final class LoadPump implements AutoCloseable {
    */
   void run(OptionalInt broker, OptionalLong start, PrintWriter out)
       throws InterruptedException, ExecutionException {
-    Map<Integer, BatchPool> pools = BatchPool.forPartitions(partitionsOf(broker), load);
+    Map<Integer, PrebuiltBatchPool> pools =
+        PrebuiltBatchPool.forPartitions(partitionsOf(broker), load);
     long startMs =
-        start.orElse(AckedTruth.windowOf(System.currentTimeMillis()) + AckedTruth.WINDOW_MS);
+        start.orElse(
+            AckedWindowSums.windowOf(System.currentTimeMillis()) + AckedWindowSums.WINDOW_MS);
     long endMs = startMs + load.lengthMs();
     AckedBatches receipts = new AckedBatches(SumsArrayLayout.groups(load.campaigns));
     PartitionSender.Shared shared = new PartitionSender.Shared(load, startMs, receipts);
@@ -66,13 +69,15 @@ final class LoadPump implements AutoCloseable {
     senders.forEach(sender -> sending.add(threads.submit(sender)));
     out.printf("Feeding %d partitions from %tT to %tT%n", senders.size(), startMs, endMs);
     try (var producer = kafka.producer(Map.of("compression.type", "lz4"))) {
-      for (long fromMs = AckedTruth.windowOf(startMs);
+      for (long fromMs = AckedWindowSums.windowOf(startMs);
           fromMs < endMs;
-          fromMs += AckedTruth.WINDOW_MS) {
-        long toMs = fromMs + AckedTruth.WINDOW_MS;
+          fromMs += AckedWindowSums.WINDOW_MS) {
+        long toMs = fromMs + AckedWindowSums.WINDOW_MS;
         awaitAnswersBefore(toMs);
-        AckedTruth truth = receipts.take(fromMs, toMs >= endMs);
-        producer.send(new ProducerRecord<>(AckedTruth.topicFor(load.topic), truth.toBytes())).get();
+        AckedWindowSums truth = receipts.take(fromMs, toMs >= endMs);
+        producer
+            .send(new ProducerRecord<>(AckedWindowSums.topicFor(load.topic), truth.toBytes()))
+            .get();
         out.printf(
             "%tT %,d events, at most %d ms behind%s%n",
             toMs, truth.events(), truth.behindMs(), truth.unsure() ? "; a send failed" : "");

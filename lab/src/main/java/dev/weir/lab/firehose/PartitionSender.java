@@ -24,14 +24,15 @@ final class PartitionSender implements Callable<Void> {
 
   private final Shared shared;
   private final TopicPartition partition;
-  private final BatchPool pool;
+  private final PrebuiltBatchPool pool;
   private final Supplier<Optional<Node>> leader;
   private final SplittableRandom random;
 
   private ProduceConnection connection;
   private volatile long unansweredSinceMs = Long.MAX_VALUE;
 
-  PartitionSender(Shared shared, int partition, BatchPool pool, Supplier<Optional<Node>> leader) {
+  PartitionSender(
+      Shared shared, int partition, PrebuiltBatchPool pool, Supplier<Optional<Node>> leader) {
     this.shared = shared;
     this.partition = new TopicPartition(shared.load().topic, partition);
     this.pool = pool;

@@ -1,8 +1,8 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.tools.verify.audit.Result;
-import dev.weir.tools.verify.audit.Result.Closing;
-import dev.weir.tools.verify.audit.Result.Row;
+import dev.weir.tools.verify.audit.ResultRecord;
+import dev.weir.tools.verify.audit.ResultRecord.Closing;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +18,7 @@ final class PublishedWindow {
   private final LongSummaryStatistics arrivalsMs = new LongSummaryStatistics();
   private int repeats;
 
-  void add(Result.WellFormed record, long atMs) {
+  void add(ResultRecord.WellFormed record, long atMs) {
     if (record instanceof Row row) {
       repeats += rows.putIfAbsent(row.group(), row) == null ? 0 : 1;
     } else if (record instanceof Closing closing) {
@@ -36,8 +36,8 @@ final class PublishedWindow {
   }
 
   /** Compares it with the truth. */
-  WindowReport judge(String job, AckedTruth truth, boolean unsure) {
-    long endMs = truth.windowMs() + AckedTruth.WINDOW_MS;
+  WindowReport judge(String job, AckedWindowSums truth, boolean unsure) {
+    long endMs = truth.windowMs() + AckedWindowSums.WINDOW_MS;
     boolean whole = isWhole();
     WindowReport.Timing timing =
         closings.isEmpty()
@@ -71,7 +71,7 @@ final class PublishedWindow {
         breaches);
   }
 
-  private void checkCounts(AckedTruth truth, boolean unsure, List<String> breaches) {
+  private void checkCounts(AckedWindowSums truth, boolean unsure, List<String> breaches) {
     long promisedRows = closings.values().stream().mapToLong(Closing::rows).sum();
     if (promisedRows != rows.size()) {
       breaches.add("%d rows, not the %d announced".formatted(rows.size(), promisedRows));

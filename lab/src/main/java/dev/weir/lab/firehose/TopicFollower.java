@@ -2,7 +2,7 @@ package dev.weir.lab.firehose;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

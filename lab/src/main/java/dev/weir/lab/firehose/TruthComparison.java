@@ -3,8 +3,8 @@ package dev.weir.lab.firehose;
 import static dev.weir.lab.firehose.WindowReport.quantile;
 
 import dev.weir.tools.verify.audit.Bound;
-import dev.weir.tools.verify.audit.Result.Closing;
-import dev.weir.tools.verify.audit.Result.Row;
+import dev.weir.tools.verify.audit.ResultRecord.Closing;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -44,7 +44,7 @@ final class TruthComparison {
    * @param compares false if the truth is in doubt, and only widths are to be measured
    */
   TruthComparison(
-      AckedTruth truth,
+      AckedWindowSums truth,
       boolean compares,
       Map<List<String>, Row> rows,
       Collection<Closing> closings) {

@@ -31,7 +31,7 @@ public record WindowReport(
     List<String> breaches) {
 
   /** The length of a window. */
-  public static final long WINDOW_MS = AckedTruth.WINDOW_MS;
+  public static final long WINDOW_MS = AckedWindowSums.WINDOW_MS;
 
   /** The time after a window's end by which its result is due. */
   public static final long DEADLINE_MS = 2000;

@@ -1,23 +1,23 @@
 package dev.weir.lab.sim;
 
 import dev.weir.lab.sim.study.AllocationStudy;
-import dev.weir.lab.sim.study.ControllerStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
 import dev.weir.lab.sim.study.FailoverStudy;
 import dev.weir.lab.sim.study.FaultStudy;
-import dev.weir.lab.sim.study.FeedbackStudy;
+import dev.weir.lab.sim.study.FeedbackLoopsStudy;
+import dev.weir.lab.sim.study.FlatThresholdStudy;
+import dev.weir.lab.sim.study.FullScaleStudy;
+import dev.weir.lab.sim.study.HeavyTailsStudy;
+import dev.weir.lab.sim.study.LoadShedderStudy;
 import dev.weir.lab.sim.study.MutationStudy;
-import dev.weir.lab.sim.study.ProcessStudy;
+import dev.weir.lab.sim.study.RealNodeBurstStudy;
 import dev.weir.lab.sim.study.RescueStudy;
-import dev.weir.lab.sim.study.ScaleStudy;
 import dev.weir.lab.sim.study.SkippingStudy;
+import dev.weir.lab.sim.study.SmallGroupStarvationStudy;
 import dev.weir.lab.sim.study.SparseTotalsStudy;
-import dev.weir.lab.sim.study.StarvationStudy;
 import dev.weir.lab.sim.study.StragglerStudy;
-import dev.weir.lab.sim.study.TailsStudy;
-import dev.weir.lab.sim.study.ThresholdStudy;
 import dev.weir.lab.sim.study.TotalsStudy;
-import dev.weir.lab.sim.study.UnreadStudy;
+import dev.weir.lab.sim.study.UnreadInputStudy;
 import picocli.CommandLine.Command;
 
 /** The studies. But for {@code processes}, they need no Kafka and no real time. */
@@ -31,17 +31,17 @@ import picocli.CommandLine.Command;
       StragglerStudy.class,
       CoverageStudy.class,
       SkippingStudy.class,
-      TailsStudy.class,
-      UnreadStudy.class,
+      HeavyTailsStudy.class,
+      UnreadInputStudy.class,
       TotalsStudy.class,
       SparseTotalsStudy.class,
       MutationStudy.class,
-      ControllerStudy.class,
-      ProcessStudy.class,
-      StarvationStudy.class,
-      FeedbackStudy.class,
+      LoadShedderStudy.class,
+      RealNodeBurstStudy.class,
+      SmallGroupStarvationStudy.class,
+      FeedbackLoopsStudy.class,
       AllocationStudy.class,
-      ThresholdStudy.class,
-      ScaleStudy.class
+      FlatThresholdStudy.class,
+      FullScaleStudy.class
     })
 public final class SimulateCommand {}

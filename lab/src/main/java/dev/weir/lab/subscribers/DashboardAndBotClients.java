@@ -1,8 +1,8 @@
 package dev.weir.lab.subscribers;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.gateway.auth.Access;
+import dev.weir.gateway.auth.AccessRights;
+import dev.weir.kafka.JsonRecords;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -62,7 +62,7 @@ final class DashboardAndBotClients {
   // Owned by the benchmark's main thread.
   private final SplittableRandom random = new SplittableRandom(1);
   private final SortedMap<String, List<Long>> delaysMs = new TreeMap<>();
-  private final PublishedSpend published;
+  private final ExpectedSpendTotals published;
   private final long windowMs;
   private long stirredAtMs;
   private int failed;
@@ -73,8 +73,8 @@ final class DashboardAndBotClients {
       int bots,
       int campaigns,
       long windowMs,
-      PublishedSpend published,
-      Function<Access, String> sign) {
+      ExpectedSpendTotals published,
+      Function<AccessRights, String> sign) {
     this.dashboards = dashboards;
     this.campaigns = campaigns;
     this.windowMs = windowMs;
@@ -86,7 +86,7 @@ final class DashboardAndBotClients {
     long expiresMs = System.currentTimeMillis() + 86_400_000;
     for (int visitor = 0; visitor < dashboards + bots; visitor++) {
       var subject = Optional.of("visitor-" + visitor);
-      tokens.add(sign.apply(new Access(true, grant(visitor), false, expiresMs, subject)));
+      tokens.add(sign.apply(new AccessRights(true, grant(visitor), false, expiresMs, subject)));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.weir.lab.subscribers;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;

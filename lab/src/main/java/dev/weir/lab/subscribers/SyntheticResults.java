@@ -1,7 +1,7 @@
 package dev.weir.lab.subscribers;
 
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

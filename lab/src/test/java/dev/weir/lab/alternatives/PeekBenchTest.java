@@ -11,8 +11,8 @@ class PeekBenchTest {
 
   @ParameterizedTest
   @EnumSource
-  void everyDesignFindsTheTrueCost(PeekEvents.Shape shape) {
-    PeekEvents events = PeekEvents.generate(shape, 1200, 7);
+  void everyDesignFindsTheTrueCost(PeekBenchEvents.Shape shape) {
+    PeekBenchEvents events = PeekBenchEvents.generate(shape, 1200, 7);
 
     assertThat(new PeekBench.Designs().all().values())
         .isNotEmpty()
@@ -21,7 +21,7 @@ class PeekBenchTest {
 
   @Test
   void aDesignThatIsWrongGetsNoTime() {
-    PeekEvents events = PeekEvents.generate(PeekEvents.Shape.REFERENCE, 10, 7);
+    PeekBenchEvents events = PeekBenchEvents.generate(PeekBenchEvents.Shape.REFERENCE, 10, 7);
 
     assertThatThrownBy(() -> PeekBench.nsPerEvent((buffer, start, end) -> 1, events))
         .hasMessageContaining("found a cost of 10");

@@ -29,8 +29,8 @@ class BenchIT {
     options.defaultScale(0.0005);
     StringWriter output = new StringWriter();
 
-    Measurement weir =
-        new Bench(options, new PrintWriter(output))
+    ContenderMeasurement weir =
+        new BenchRunner(options, new PrintWriter(output))
             .measure("Test", List.of(Contender.parse("weir:1")), options.workload(0, 5))
             .get(0);
 

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaFutures;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -150,7 +150,7 @@ class BillsIT {
     return firstMs;
   }
 
-  private static List<Result> recounts(Site site, long fromMs, long toMs) {
+  private static List<ResultRecord> recounts(Site site, long fromMs, long toMs) {
     return site.results(site.topics().recounts()).stream()
         .filter(r -> r.windowStart() > fromMs - Site.WINDOW_MS && r.windowStart() <= toMs)
         .toList();

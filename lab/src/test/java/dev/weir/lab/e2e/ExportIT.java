@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.TopicFeed;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,8 +61,8 @@ class ExportIT {
   static List<JsonNode> rows(Site site) {
     List<JsonNode> rows = new ArrayList<>();
     String topic = site.topics().namespace() + ".rows.pacing";
-    try (TopicFeed<JsonNode> feed =
-        new TopicFeed<>(
+    try (CommittedRecordReader<JsonNode> feed =
+        new CommittedRecordReader<>(
             site.kafka(), topic, 0, (value, stamp) -> JsonRecords.parse(value, JsonNode.class))) {
       while (!feed.isCaughtUp()) {
         rows.addAll(feed.poll());

@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.engine.JobManifest;
-import dev.weir.lab.firehose.Judge;
-import dev.weir.lab.firehose.Summary;
+import dev.weir.lab.firehose.ResultJudge;
 import dev.weir.lab.firehose.WindowReport;
+import dev.weir.lab.firehose.WindowReportSummary;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ class FirehoseIT {
       await().atMost(Site.PATIENCE).until(() -> isStarted(site));
 
       List<WindowReport> reports = new ArrayList<>();
-      try (Judge judge = new Judge(site.kafka(), site.input(), List.of(namespace), 1)) {
+      try (ResultJudge judge = new ResultJudge(site.kafka(), site.input(), List.of(namespace), 1)) {
         String load =
             "pump --partitions=4 --campaigns=41 --keys=hashed --scenario=broken --rate=2000"
                 + " --calm=6 --burst=8 --tail=0 --batch=50 --pool=200 --topic=%s --bootstrap=%s";
@@ -44,7 +44,7 @@ class FirehoseIT {
             .pollInSameThread()
             .until(() -> reports.addAll(judge.poll()) && judge.isFinished());
         Site.succeed(pump);
-        assertThat(Summary.of(reports, judge.strays(namespace)).breaches()).isEmpty();
+        assertThat(WindowReportSummary.of(reports, judge.strays(namespace)).breaches()).isEmpty();
       }
       assertThat(reports)
           .hasSize(2)

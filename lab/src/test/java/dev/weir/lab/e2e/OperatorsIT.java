@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaFutures;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +146,7 @@ class OperatorsIT {
                     .isEqualTo(acknowledged.getOrDefault(window.windowStart(), 0L)));
     assertThat(site.results(topics.results()))
         .filteredOn(result -> !result.isRow())
-        .extracting(Result::windowStart)
+        .extracting(ResultRecord::windowStart)
         .doesNotHaveDuplicates();
     return windows;
   }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.Result;
-import dev.weir.cli.watch.TopicFeed;
+import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -72,13 +72,13 @@ class OtherTopicsIT {
 
       BigDecimal total =
           site.results(site.topics().results()).stream()
-              .filter(Result::isRow)
+              .filter(ResultRecord::isRow)
               .map(row -> row.json().at("/measures/total_price/estimate").decimalValue())
               .reduce(BigDecimal.ZERO, BigDecimal::add);
       assertThat(total).isEqualByComparingTo(BigDecimal.valueOf(cents, 2));
       long toMs =
           site.results(site.topics().results()).stream()
-              .mapToLong(Result::windowEnd)
+              .mapToLong(ResultRecord::windowEnd)
               .max()
               .orElseThrow();
       assertThat(site.run("recount", "--from", fromMs - 10_000, "--to", toMs).lines()).hasSize(4);
@@ -108,8 +108,8 @@ class OtherTopicsIT {
 
   private static List<String> deadLetters(Site site) {
     List<String> letters = new ArrayList<>();
-    try (TopicFeed<String> feed =
-        new TopicFeed<>(
+    try (CommittedRecordReader<String> feed =
+        new CommittedRecordReader<>(
             site.kafka(),
             site.topics().deadLetters(),
             0,
@@ -166,6 +166,6 @@ class OtherTopicsIT {
   }
 
   private static List<String> records(Site site, String topic) {
-    return site.results(topic).stream().map(Result::text).sorted().toList();
+    return site.results(topic).stream().map(ResultRecord::text).sorted().toList();
   }
 }

@@ -7,9 +7,9 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.core.merge.LargestEvents;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,7 +137,7 @@ class RecountsIT {
                   site.results(site.topics().recounts()).stream()
                       .anyMatch(r -> r.text().contains("\"unrecountable\":\"input_deleted\"")));
       assertThat(node.output()).contains("cannot be recounted");
-      List<Result> recounts = site.results(site.topics().recounts());
+      List<ResultRecord> recounts = site.results(site.topics().recounts());
       Set<JsonNode> givenUp =
           recounts.stream()
               .filter(record -> record.json().has("unrecountable"))

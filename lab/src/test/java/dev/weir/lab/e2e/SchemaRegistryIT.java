@@ -4,7 +4,7 @@ import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.Result;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.lab.formats.Events;
 import dev.weir.lab.formats.LocalRegistry;
@@ -98,6 +98,6 @@ class SchemaRegistryIT {
   }
 
   private static List<String> records(Site site, String topic) {
-    return site.results(topic).stream().map(Result::text).sorted().toList();
+    return site.results(topic).stream().map(ResultRecord::text).sorted().toList();
   }
 }

@@ -1,10 +1,10 @@
 package dev.weir.lab.e2e;
 
-import dev.weir.cli.local.Broker.Address;
+import dev.weir.cli.local.BrokerProcess.Address;
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.CleanupOnExit;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.cli.local.OnExitCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -86,7 +86,7 @@ final class SharedKafka {
   private static Path temporaryFolder() {
     try {
       Path folder = Files.createTempDirectory("weir-kafka");
-      OnExitCommand.toDelete(folder);
+      CleanupOnExit.toDelete(folder);
       return folder;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

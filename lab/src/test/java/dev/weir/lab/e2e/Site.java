@@ -6,13 +6,13 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.ClusterStatus;
-import dev.weir.cli.watch.Result;
-import dev.weir.cli.watch.TopicFeed;
+import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -167,9 +167,10 @@ final class Site implements AutoCloseable {
   }
 
   /** Every committed record of a topic of results. */
-  List<Result> results(String topic) {
-    List<Result> results = new ArrayList<>();
-    try (TopicFeed<Result> feed = new TopicFeed<>(kafka, topic, 0, Result::parse)) {
+  List<ResultRecord> results(String topic) {
+    List<ResultRecord> results = new ArrayList<>();
+    try (CommittedRecordReader<ResultRecord> feed =
+        new CommittedRecordReader<>(kafka, topic, 0, ResultRecord::parse)) {
       while (!feed.isCaughtUp()) {
         results.addAll(feed.poll());
       }

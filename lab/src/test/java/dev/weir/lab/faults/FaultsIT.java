@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.judge.InjectedFault;
 import dev.weir.lab.faults.judge.RunLog;
 import dev.weir.lab.faults.model.Fault;

@@ -8,12 +8,12 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.Result;
-import dev.weir.engine.kafka.KafkaFutures;
-import dev.weir.engine.kafka.TopicNames;
-import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.cli.watch.ResultRecord;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import dev.weir.lab.faults.rig.FakeClock;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.PowerCutEmulator;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
@@ -60,7 +60,7 @@ class LostInputIT {
 
   @TempDir private Path folder;
   private TestCluster rig;
-  private Host node;
+  private FaultableHost node;
   private long acknowledged;
   private int bills;
 
@@ -79,7 +79,7 @@ class LostInputIT {
       admin.set(INPUT, Map.of("min.insync.replicas", "1"));
       admin.reassign(Map.of(FIRST, List.of(2)));
     }
-    Host leader = rig.brokers().get(2);
+    FaultableHost leader = rig.brokers().get(2);
     awaitExactWindowAfter(System.currentTimeMillis());
     send(0, 400);
     awaitExactWindowAfter(System.currentTimeMillis());
@@ -113,7 +113,7 @@ class LostInputIT {
     node.stop();
     assertThat(billed()).isEqualTo(800);
 
-    rig.brokers().forEach(Host::kill);
+    rig.brokers().forEach(FaultableHost::kill);
     rig.brokers().forEach(broker -> broker.cutLog(FIRST, 400));
     rig.startBrokers();
     send(0, 600);
@@ -226,7 +226,7 @@ class LostInputIT {
             topic,
             1,
             record ->
-                Result.parse(record.value(), record.timestamp())
+                ResultRecord.parse(record.value(), record.timestamp())
                     .filter(each -> !each.isRow())
                     .ifPresent(window -> into.put(window.windowStart(), window.json()))));
   }

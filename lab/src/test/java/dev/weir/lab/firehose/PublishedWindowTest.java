@@ -3,7 +3,7 @@ package dev.weir.lab.firehose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.tools.verify.audit.Bound;
-import dev.weir.tools.verify.audit.Result;
+import dev.weir.tools.verify.audit.ResultRecord;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +18,11 @@ class PublishedWindowTest {
   private static final OptionalLong NONE_MISSING = OptionalLong.of(0);
 
   /** Two groups, each with a spend of 1,000 on 100 impressions and no clicks. */
-  private static final AckedTruth TRUTH =
-      new AckedTruth(10_000, 1, 200, false, false, 0, new long[] {1000, 100, 0, 1000, 100, 0});
+  private static final AckedWindowSums TRUTH =
+      new AckedWindowSums(10_000, 1, 200, false, false, 0, new long[] {1000, 100, 0, 1000, 100, 0});
 
-  private static final Result.Heading HEADING =
-      new Result.Heading(null, 10_000, END_MS, 0, 0.95, false, Set.of(), false);
+  private static final ResultRecord.Heading HEADING =
+      new ResultRecord.Heading(null, 10_000, END_MS, 0, 0.95, false, Set.of(), false);
 
   @Test
   void aRightAnswerOnTimeIsGood() {
@@ -49,7 +49,7 @@ class PublishedWindowTest {
 
   @Test
   void aRepeatedRowBreaksAPromise() {
-    Result.Row row = row(0, exact(1000));
+    ResultRecord.Row row = row(0, exact(1000));
     assertThat(judge(500, row, row, row(1, exact(1000)), closing(2)).breaches())
         .containsExactly("1 records repeated");
   }
@@ -64,8 +64,8 @@ class PublishedWindowTest {
 
   @Test
   void aWrongCountOfEventsBreaksAPromiseUnlessItIsSaidToBeUnknown() {
-    Result.Row first = row(0, exact(1000));
-    Result.Row second = row(1, exact(1000));
+    ResultRecord.Row first = row(0, exact(1000));
+    ResultRecord.Row second = row(1, exact(1000));
     assertThat(judge(500, first, second, closing(2, 150, NONE_MISSING)).breaches())
         .containsExactly("150 events, but the log took 200");
     assertThat(judge(500, first, second, closing(2, 150, OptionalLong.empty())).verdict())
@@ -75,7 +75,7 @@ class PublishedWindowTest {
   @Test
   void rowsWithoutAWindowRecordAreNoResult() {
     WindowReport report = judge(500, row(0, exact(1000)), row(1, exact(1000)));
-    assertThat(Summary.of(List.of(report), List.of()).breaches())
+    assertThat(WindowReportSummary.of(List.of(report), List.of()).breaches())
         .singleElement()
         .asString()
         .contains("no whole result");
@@ -84,29 +84,30 @@ class PublishedWindowTest {
   @Test
   void boundsThatKeepMissingBreakAPromise() {
     WindowReport half = judge(500, row(0, around(1005, 10)), row(1, around(1020, 10)), closing(2));
-    Summary summary = Summary.of(Collections.nCopies(10, half), List.of());
+    WindowReportSummary summary = WindowReportSummary.of(Collections.nCopies(10, half), List.of());
     assertThat(summary.coverage()).isEqualTo(0.5);
     assertThat(summary.breaches()).singleElement().asString().contains("50.0%");
   }
 
-  private static WindowReport judge(long delayMs, Result.WellFormed... records) {
+  private static WindowReport judge(long delayMs, ResultRecord.WellFormed... records) {
     PublishedWindow answer = new PublishedWindow();
     List.of(records).forEach(record -> answer.add(record, END_MS + delayMs));
-    return answer.judge("weir", AckedTruth.parse(TRUTH.toBytes()), false);
+    return answer.judge("weir", AckedWindowSums.parse(TRUTH.toBytes()), false);
   }
 
-  private static Result.Row row(int group, Bound spend) {
+  private static ResultRecord.Row row(int group, Bound spend) {
     List<Bound> measures = List.of(spend, exact(100), exact(0), exact(0));
-    return new Result.Row(HEADING, SumsArrayLayout.nameOf(group), measures, /* basis= */ null);
+    return new ResultRecord.Row(
+        HEADING, SumsArrayLayout.nameOf(group), measures, /* basis= */ null);
   }
 
-  private static Result.Closing closing(int rows) {
+  private static ResultRecord.Closing closing(int rows) {
     return closing(rows, TRUTH.events(), NONE_MISSING);
   }
 
-  private static Result.Closing closing(int rows, long events, OptionalLong missing) {
+  private static ResultRecord.Closing closing(int rows, long events, OptionalLong missing) {
     var unlisted = Map.of("spend", exact(0), "impressions", exact(0), "clicks", exact(0));
-    return new Result.Closing(
+    return new ResultRecord.Closing(
         HEADING, 1, rows, events, events, missing, 0, unlisted, Optional.empty());
   }
 

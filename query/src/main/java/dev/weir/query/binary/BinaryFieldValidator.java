@@ -6,7 +6,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.query.format.ValueReader;
+import dev.weir.query.format.FullEventReader;
 import dev.weir.query.json.TimestampParser;
 import dev.weir.query.message.InvalidReasons;
 import java.math.BigDecimal;
@@ -18,7 +18,7 @@ import java.util.List;
  * Decodes a binary event with a {@link RecordReader}, and checks its members against a job's
  * fields. One thread owns an instance.
  */
-public final class BinaryFieldValidator implements ValueReader {
+public final class BinaryFieldValidator implements FullEventReader {
 
   private final List<Field> fields;
   private final RecordReader records;

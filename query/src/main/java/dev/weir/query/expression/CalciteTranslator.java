@@ -144,7 +144,7 @@ final class CalciteTranslator {
     Project checked = (Project) plan.accept(new ConvertToChecked(builder, true));
     return RexUtil.expandSearch(builder, null, checked.getProjects().get(0))
         .accept(new Casts())
-        .accept(new CalciteFlagWorkaround(types));
+        .accept(new CalciteKeywordArgumentFix(types));
   }
 
   private CalciteCatalogReader catalog() {

@@ -76,10 +76,10 @@ final class CompiledExpression implements FieldFormula {
             Expressions.convert_(row, Object[].class), Expressions.constant(index));
     if (field.type() == Field.Type.DECIMAL) {
       return Expressions.call(
-          UnitConversions.class, "decimal", held, Expressions.constant(field.scale()));
+          FieldToCalciteValues.class, "decimal", held, Expressions.constant(field.scale()));
     }
     if (field.type() == Field.Type.BOOLEAN) {
-      return unboxed(Expressions.call(UnitConversions.class, "truth", held), field);
+      return unboxed(Expressions.call(FieldToCalciteValues.class, "truth", held), field);
     }
     Type type = field.isText() ? String.class : Long.class;
     return unboxed(Expressions.convert_(held, type), field);

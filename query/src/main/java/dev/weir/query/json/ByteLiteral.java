@@ -19,12 +19,12 @@ final class ByteLiteral {
   ByteLiteral(String text) {
     bytes = text.getBytes(UTF_8);
     byte[] head = Arrays.copyOf(bytes, HEAD);
-    firstWord = LongWords.load(head, 0);
-    secondWord = LongWords.load(head, Long.BYTES);
+    firstWord = SwarBytes.load(head, 0);
+    secondWord = SwarBytes.load(head, Long.BYTES);
     length = bytes.length;
     Arrays.fill(head, 0, Math.min(length, HEAD), (byte) 0xFF);
-    firstMask = LongWords.load(head, 0);
-    secondMask = LongWords.load(head, Long.BYTES);
+    firstMask = SwarBytes.load(head, 0);
+    secondMask = SwarBytes.load(head, Long.BYTES);
   }
 
   int length() {
@@ -47,8 +47,8 @@ final class ByteLiteral {
   /** Whether the text is at a position, and stops by {@code end}. */
   boolean isAt(byte[] buffer, int at, int end) {
     long differences =
-        ((LongWords.load(buffer, at) ^ firstWord) & firstMask)
-            | ((LongWords.load(buffer, at + Long.BYTES) ^ secondWord) & secondMask);
+        ((SwarBytes.load(buffer, at) ^ firstWord) & firstMask)
+            | ((SwarBytes.load(buffer, at + Long.BYTES) ^ secondWord) & secondMask);
     return differences == 0
         && at + length <= end
         && (length <= HEAD || Arrays.equals(bytes, HEAD, length, buffer, at + HEAD, at + length));

@@ -46,8 +46,8 @@ final class FieldNameMatcher {
         at++;
       } else if (at < end
           && buffer[at] == '\\'
-          && Escapes.unit(buffer, at, end) == name.byteAt(i)) {
-        at += Escapes.length(buffer, at);
+          && JsonEscapes.unit(buffer, at, end) == name.byteAt(i)) {
+        at += JsonEscapes.length(buffer, at);
       } else {
         return false;
       }

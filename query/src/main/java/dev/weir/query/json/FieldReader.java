@@ -117,12 +117,12 @@ public final class FieldReader {
     if (unescaped.length < room) {
       unescaped = new byte[Math.max(room, 2 * unescaped.length)];
     }
-    return Escapes.unescape(buffer, start, after - 1, unescaped);
+    return JsonEscapes.unescape(buffer, start, after - 1, unescaped);
   }
 
   private boolean readNumber(byte[] buffer, int start, int end, Event into) {
-    long word = LongWords.load(buffer, start);
-    int digits = LongWords.leadingDigits(word);
+    long word = SwarBytes.load(buffer, start);
+    int digits = SwarBytes.leadingDigits(word);
     // The usual case needs no loop, whose length the processor would often guess wrong.
     boolean usual = digits > 0 && digits < Long.BYTES;
     int after = usual ? start + digits : JsonTokens.integer(buffer, start, end);
@@ -133,7 +133,7 @@ public final class FieldReader {
       return false;
     }
     return usual
-        ? setNumber(LongWords.decimal(word, digits), into)
+        ? setNumber(SwarBytes.decimal(word, digits), into)
         : setInteger(buffer, start, after, into);
   }
 

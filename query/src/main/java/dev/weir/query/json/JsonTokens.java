@@ -48,18 +48,18 @@ final class JsonTokens {
   /** Passes ASCII that stands for itself inside a string. It may stop beyond the end. */
   static int plainText(byte[] buffer, int start, int end) {
     for (int at = start; ; at += Long.BYTES) {
-      long special = firstSpecial(LongWords.load(buffer, at));
+      long special = firstSpecial(SwarBytes.load(buffer, at));
       if (special != 0 || at >= end) {
-        return at + LongWords.first(special);
+        return at + SwarBytes.first(special);
       }
     }
   }
 
   private static long firstSpecial(long word) {
     // Flipping one bit puts the quote next to the control characters, so one test finds them all.
-    long quoteOrControl = (word ^ (LongWords.ONES * 2)) - LongWords.ONES * 0x21;
-    long backslash = (word ^ (LongWords.ONES * '\\')) - LongWords.ONES;
-    return (quoteOrControl | backslash | word) & LongWords.HIGHS;
+    long quoteOrControl = (word ^ (SwarBytes.ONES * 2)) - SwarBytes.ONES * 0x21;
+    long backslash = (word ^ (SwarBytes.ONES * '\\')) - SwarBytes.ONES;
+    return (quoteOrControl | backslash | word) & SwarBytes.HIGHS;
   }
 
   /** Passes a comma or a colon, and any space around it. */
@@ -70,7 +70,7 @@ final class JsonTokens {
 
   private static int specialLength(byte[] buffer, int at, int end) {
     if (buffer[at] == '\\') {
-      return Escapes.unit(buffer, at, end) < 0 ? BAD : Escapes.length(buffer, at);
+      return JsonEscapes.unit(buffer, at, end) < 0 ? BAD : JsonEscapes.length(buffer, at);
     }
     return Utf8.sequenceLength(buffer, at, end);
   }
@@ -96,7 +96,7 @@ final class JsonTokens {
   private static int digits(byte[] buffer, int start, int end) {
     int at = start;
     for (int run = Long.BYTES; run == Long.BYTES && at < end; at += run) {
-      run = LongWords.leadingDigits(LongWords.load(buffer, at));
+      run = SwarBytes.leadingDigits(SwarBytes.load(buffer, at));
     }
     return at > start ? Math.min(at, end) : BAD;
   }

@@ -32,9 +32,9 @@ public final class KeyReader {
 
   private int nextSeparator(byte[] buffer, int start, int end) {
     for (int at = start; ; at += Long.BYTES) {
-      long marks = LongWords.firstEqual(LongWords.load(buffer, at), separator);
+      long marks = SwarBytes.firstEqual(SwarBytes.load(buffer, at), separator);
       if (marks != 0 || at + Long.BYTES >= end) {
-        return Math.min(end, at + LongWords.first(marks));
+        return Math.min(end, at + SwarBytes.first(marks));
       }
     }
   }

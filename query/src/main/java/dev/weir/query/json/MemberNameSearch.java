@@ -58,13 +58,13 @@ public final class MemberNameSearch {
 
   public MemberNameSearch(List<String> wanted) {
     names = new FieldNameMatcher(wanted);
-    stride = wanted.stream().mapToInt(NameFourGrams::count).reduce(Character.SIZE, Math::min);
+    stride = wanted.stream().mapToInt(MemberNameFourGrams::count).reduce(Character.SIZE, Math::min);
     usualSpellings =
         wanted.stream()
             .map(name -> new ByteLiteral('"' + name + "\":"))
             .toArray(ByteLiteral[]::new);
     for (int name = 0; name < wanted.size(); name++) {
-      for (NameFourGrams.Gram gram : NameFourGrams.of(wanted.get(name), stride)) {
+      for (MemberNameFourGrams.Gram gram : MemberNameFourGrams.of(wanted.get(name), stride)) {
         int slot = slot(gram.bytes());
         occupied[slot] = 1;
         offsets[slot] |= (char) (1 << gram.offset());
@@ -105,7 +105,7 @@ public final class MemberNameSearch {
     for (int at = start; (at = vectors.next(buffer, at, end, length, lastLetter)) < end; at++) {
       int quote = at - length;
       if (buffer[at] == '\\') {
-        if (usual.contains(Escapes.unit(buffer, at, end))) {
+        if (usual.contains(JsonEscapes.unit(buffer, at, end))) {
           return false;
         }
       } else if (quote > start && usual.isAt(buffer, quote, end) && mayPrecede(buffer[quote - 1])) {
@@ -141,7 +141,7 @@ public final class MemberNameSearch {
     byte[] table = occupied;
     int step = stride;
     int stop = Math.min(end, first + Long.SIZE * step);
-    int stopEights = Math.min(stop, buffer.length - Byte.SIZE * step - NameFourGrams.LENGTH);
+    int stopEights = Math.min(stop, buffer.length - Byte.SIZE * step - MemberNameFourGrams.LENGTH);
     long hits = 0;
     int made = 0;
     int at = first;
@@ -163,7 +163,7 @@ public final class MemberNameSearch {
   }
 
   private static int hit(byte[] table, byte[] buffer, int at) {
-    return table[slot(LongWords.loadInt(buffer, at)) & (table.length - 1)]; // So it needs no check.
+    return table[slot(SwarBytes.loadInt(buffer, at)) & (table.length - 1)]; // So it needs no check.
   }
 
   private static int slot(int gram) {
@@ -171,7 +171,7 @@ public final class MemberNameSearch {
   }
 
   private void examine(byte[] buffer, int probe, int end) {
-    int slot = slot(LongWords.loadInt(buffer, probe));
+    int slot = slot(SwarBytes.loadInt(buffer, probe));
     for (int left = offsets[slot]; left != 0; left &= left - 1) {
       int quote = probe + 1 - Integer.numberOfTrailingZeros(left);
       // A closing quote is never followed by a name, so an unescaped quote here opens a string.
@@ -219,17 +219,17 @@ public final class MemberNameSearch {
     int depth = depthAtFrom;
     long quotes = 0; // Has an odd number of bits inside a string.
     for (int at = from; at < to && depth != CLOSED; ) {
-      long word = LongWords.load(buffer, at);
+      long word = SwarBytes.load(buffer, at);
       long marks =
-          LongWords.firstEqual(word, '{')
-              | LongWords.firstEqual(word, '}')
-              | LongWords.firstEqual(word, '\\');
-      quotes ^= LongWords.allEqual(word, '"') & (marks - 1) & ~marks;
+          SwarBytes.firstEqual(word, '{')
+              | SwarBytes.firstEqual(word, '}')
+              | SwarBytes.firstEqual(word, '\\');
+      quotes ^= SwarBytes.allEqual(word, '"') & (marks - 1) & ~marks;
       if (marks == 0) {
         at += Long.BYTES;
         continue;
       }
-      at += LongWords.first(marks);
+      at += SwarBytes.first(marks);
       if (at < to && Long.bitCount(quotes) % 2 == 0) {
         depth += buffer[at] == '{' ? 1 : -1;
       }

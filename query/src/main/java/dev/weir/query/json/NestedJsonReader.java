@@ -2,7 +2,7 @@ package dev.weir.query.json;
 
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
-import dev.weir.query.format.ValueReader;
+import dev.weir.query.format.FullEventReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * Reads JSON events whose fields lie at any depth. Each object on the way to a field has a {@link
  * JsonValidator} of its own, which passes over it once more. One thread owns an instance.
  */
-public final class NestedJsonReader implements ValueReader {
+public final class NestedJsonReader implements FullEventReader {
 
   /** An object that leads to some fields. */
   private final class Level {
@@ -55,7 +55,7 @@ public final class NestedJsonReader implements ValueReader {
 
   private final List<Field> fields;
   private final FieldReader[] readers;
-  private final IllegalValue illegal = new IllegalValue();
+  private final IllegalValueLocation illegal = new IllegalValueLocation();
   private final int[] valueStarts;
   private final Level top;
 

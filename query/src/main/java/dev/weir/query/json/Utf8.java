@@ -29,7 +29,7 @@ final class Utf8 {
 
   static boolean isValid(byte[] buffer, int start, int end) {
     for (int at = start; at < end; ) {
-      int ascii = LongWords.first(LongWords.load(buffer, at) & LongWords.HIGHS);
+      int ascii = SwarBytes.first(SwarBytes.load(buffer, at) & SwarBytes.HIGHS);
       int length = ascii > 0 ? ascii : sequenceLength(buffer, at, end);
       if (length < 0) {
         return false;

@@ -21,7 +21,7 @@ import net.sf.jsqlparser.schema.Column;
  *
  * @param table the name that may be put before a column: the topic's, or its alias
  */
-record FieldResolver(Schema schema, String table, List<LookupJoin> joins) {
+record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins) {
 
   private static final String NAME = "(?:\"[^\"]*+\"|`[^`]*+`|[A-Za-z_@$][\\w@$]*+)";
 
@@ -37,7 +37,7 @@ record FieldResolver(Schema schema, String table, List<LookupJoin> joins) {
           LISTAGG COLLECT ARRAY_AGG"""
               .split("\\s", -1));
 
-  FieldResolver(Schema schema, String table) {
+  FieldResolver(SqlTableSchema schema, String table) {
     this(schema, table, List.of());
   }
 
@@ -108,9 +108,10 @@ record FieldResolver(Schema schema, String table, List<LookupJoin> joins) {
   }
 
   private int require(String name) {
-    if (SqlParsing.unquote(name).equals(Schema.LOG_TIME)) {
+    if (SqlParsing.unquote(name).equals(SqlTableSchema.LOG_TIME)) {
       throw new SqlException(
-          Schema.LOG_TIME + " places an event in its window, but is not a value of the event",
+          SqlTableSchema.LOG_TIME
+              + " places an event in its window, but is not a value of the event",
           "Declare a timestamp field, or use a result's window_start.");
     }
     for (LookupJoin join : joins) {

@@ -76,7 +76,7 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     return new LookupJoin(table, alias, rowField, join.isLeft());
   }
 
-  private static LookupTable tableOf(Join join, Schema schema) {
+  private static LookupTable tableOf(Join join, SqlTableSchema schema) {
     String name =
         join.getFromItem() instanceof Table table
             ? SqlParsing.unquote(table.getFullyQualifiedName())

@@ -28,7 +28,7 @@ public record SqlQuery(
    *
    * @throws SqlException if it is wrong, or asks for something that Weir does not support
    */
-  public static SqlQuery parse(String sql, Schema schema) {
+  public static SqlQuery parse(String sql, SqlTableSchema schema) {
     PlainSelect select = SqlParsing.parse(sql);
     refuseOtherClauses(select);
 
@@ -41,7 +41,7 @@ public record SqlQuery(
                 schema, alias == null ? schema.topic() : SqlParsing.unquote(alias.getName())),
             select.getJoins());
     Condition where = new ConditionTranslator(scope).ofWhere(select.getWhere());
-    Grouping grouping = new Grouping(scope, where, select.getSelectItems());
+    GroupByFields grouping = new GroupByFields(scope, where, select.getSelectItems());
     for (Expression term : groupTerms(select).stream().map(grouping::resolve).toList()) {
       if (TumblingWindow.isWindow(term)) {
         windows.add((Function) term);
@@ -97,7 +97,7 @@ public record SqlQuery(
   }
 
   /** Checks that the query reads the job's topic, and returns the window if FROM holds it. */
-  private static List<Function> from(PlainSelect select, Schema schema) {
+  private static List<Function> from(PlainSelect select, SqlTableSchema schema) {
     if (select.getFromItem() instanceof Table table && isPlain(table, schema)) {
       return List.of();
     }
@@ -115,7 +115,7 @@ public record SqlQuery(
         "Write FROM \"" + schema.topic() + "\".");
   }
 
-  private static boolean isPlain(Table table, Schema schema) {
+  private static boolean isPlain(Table table, SqlTableSchema schema) {
     String name = table.getFullyQualifiedName();
     String alias = table.getAlias() == null ? "" : table.getAlias().toString();
     return isTopic(name, schema) && !alias.contains("(") && table.toString().equals(name + alias);
@@ -126,7 +126,7 @@ public record SqlQuery(
     return arguments == null || arguments.isEmpty() ? null : arguments.get(0);
   }
 
-  private static boolean isTopic(Object source, Schema schema) {
+  private static boolean isTopic(Object source, SqlTableSchema schema) {
     return source != null && SqlParsing.unquote(source.toString()).equals(schema.topic());
   }
 
@@ -139,12 +139,12 @@ public record SqlQuery(
   }
 
   private static List<Measure> measures(
-      PlainSelect select, Grouping grouping, MeasureTranslator reducer) {
+      PlainSelect select, GroupByFields grouping, MeasureTranslator reducer) {
     List<Measure> measures = new ArrayList<>();
     for (int position = 0; position < select.getSelectItems().size(); position++) {
       SelectItem<?> item = select.getSelectItem(position);
       Expression expression = SqlParsing.unwrap(item.getExpression());
-      String name = Grouping.nameOf(item, position);
+      String name = GroupByFields.nameOf(item, position);
       if (TumblingWindow.isEdge(expression)) {
         TumblingWindow.checkEdge(expression);
       } else if (expression instanceof AllColumns) {

@@ -12,7 +12,7 @@ import net.sf.jsqlparser.schema.Column;
 
 /**
  * The window of a query. Flink's spellings are accepted too, but windows follow the log's clock, so
- * the only time column is {@link Schema#LOG_TIME}.
+ * the only time column is {@link SqlTableSchema#LOG_TIME}.
  */
 final class TumblingWindow {
 
@@ -50,11 +50,11 @@ final class TumblingWindow {
 
   private static void checkTimeColumn(Expression argument) {
     String name = SqlParsing.unquote(TIME_COLUMN.matcher(argument.toString()).replaceFirst("$1"));
-    if (!name.equals(Schema.LOG_TIME)) {
+    if (!name.equals(SqlTableSchema.LOG_TIME)) {
       throw new SqlException(
           "events are put in windows by the log's clock, from the epoch, and not by `" + name + "`",
           "If the time at which a broker saved an event will do, name the column %s or write %s."
-              .formatted(Schema.LOG_TIME, EXAMPLE));
+              .formatted(SqlTableSchema.LOG_TIME, EXAMPLE));
     }
   }
 

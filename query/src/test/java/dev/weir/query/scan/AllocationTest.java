@@ -3,7 +3,7 @@ package dev.weir.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
@@ -47,7 +47,7 @@ class AllocationTest {
   @ParameterizedTest
   @EnumSource(names = {"KEYED", "UNKEYED"})
   void aFloodOfNewStrataAllocatesNothingOnceTheRoomIsFull(Form form) {
-    scanner.begin(0, 100, new SamplePlans(LAYOUT, 1));
+    scanner.begin(0, 100, new LatestSamplePlans(LAYOUT, 1));
     scanner.read(0, block(1_000_000, form), false);
 
     assertThat(bytesToScan(block(1_000_000, form), b -> scanner.read(0, b, false)))

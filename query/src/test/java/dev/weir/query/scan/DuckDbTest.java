@@ -10,7 +10,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.core.signed.SignedAnswer;
+import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
 import dev.weir.query.scan.RandomSql.Sql;
 import java.math.BigDecimal;
@@ -182,7 +182,7 @@ class DuckDbTest {
     Map<String, List<Bound>> rows = new HashMap<>();
     for (Result result : pipeline.window(orders.events(), () -> budget)) {
       assertThat(result.eventsInvalid()).isZero();
-      for (Result.Row row : SignedAnswer.of(job, result.answers().get(0)).answer().rows()) {
+      for (Result.Row row : SignedSumAnswer.of(job, result.answers().get(0)).answer().rows()) {
         assertThat(rows.put(spelt(group, row.group().get(0)), row.measures())).isNull();
       }
     }

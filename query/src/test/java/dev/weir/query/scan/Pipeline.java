@@ -1,7 +1,7 @@
 package dev.weir.query.scan;
 
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
-import dev.weir.core.control.SamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.merge.OutlierMemory;
@@ -47,7 +47,7 @@ final class Pipeline {
   private final List<SamplePlanner> planners;
   private final List<Scanned> scanned = new ArrayList<>();
   private final long[] positions = new long[PARTITIONS];
-  private SamplePlans plans;
+  private LatestSamplePlans plans;
   private Budget budget;
   private long windowMs;
   private int readerRoom = AMPLE;
@@ -59,7 +59,7 @@ final class Pipeline {
     seed = random.nextLong();
     scanner = newScanner();
     planners = IntStream.range(0, SHARDS).mapToObj(shard -> new SamplePlanner(layout)).toList();
-    plans = new SamplePlans(layout, SHARDS);
+    plans = new LatestSamplePlans(layout, SHARDS);
   }
 
   BatchScanner newScanner() {
@@ -144,7 +144,7 @@ final class Pipeline {
     if (budget.effort() >= 1) {
       plans.size(reservoir, stratum, shard, channel, keyed);
     } else {
-      double capacity = budget.effort() * SamplePlans.unplannedCapacity(layout);
+      double capacity = budget.effort() * LatestSamplePlans.unplannedCapacity(layout);
       reservoir.resize((float) capacity, Float.POSITIVE_INFINITY);
     }
   }

@@ -24,8 +24,8 @@ class SqlQueryTest {
   private static final int SITE = 0;
   private static final int N = 1;
   private static final String WINDOW = " GROUP BY TUMBLE(INTERVAL '10' SECOND)";
-  private final Schema schema =
-      new Schema(
+  private final SqlTableSchema schema =
+      new SqlTableSchema(
           "web.logs",
           List.of(
               Field.text("site").asOptional(),

@@ -5,10 +5,10 @@ import static dev.weir.tools.generate.TrafficOptions.positive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.KafkaOptions;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.common.WorkShare;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.Traffic;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -94,9 +94,9 @@ public final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     KafkaSettings kafka = kafkaOptions.connect();
-    Load load = trafficOptions.load();
+    BaseLoad load = trafficOptions.load();
     int partitions =
-        new InputTopic(topic, load.partitions(), millis(retention), retentionMb << 20)
+        new InputTopicSpec(topic, load.partitions(), millis(retention), retentionMb << 20)
             .ensure(kafka);
     Traffic traffic = trafficOptions.traffic(load.withPartitions(partitions));
     Generator.Options options =

@@ -1,9 +1,9 @@
 package dev.weir.tools.generate;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.common.WorkShare;
-import dev.weir.tools.traffic.Bursts;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.nio.file.Path;
@@ -62,7 +62,7 @@ public final class Generator implements AutoCloseable {
       String kind, long start, long end, long events, int threads, long maxLagMs) {}
 
   private final Options options;
-  private final List<Sink> sinks = new ArrayList<>();
+  private final List<EventSink> sinks = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<SenderThread> senderThreads = new ArrayList<>();
 
@@ -91,8 +91,9 @@ public final class Generator implements AutoCloseable {
    */
   public Summary run(LongUnaryOperator startFromReady, Consumer<Change> listener)
       throws InterruptedException {
-    sinks.forEach(Sink::connect);
-    Stopwatch clock = Stopwatch.startingAt(startFromReady.applyAsLong(System.currentTimeMillis()));
+    sinks.forEach(EventSink::connect);
+    TrafficClock clock =
+        TrafficClock.startingAt(startFromReady.applyAsLong(System.currentTimeMillis()));
     senderThreads.forEach(senderThread -> threads.add(start(senderThread, clock)));
     listener.accept(change("start", clock, 0, 1));
 
@@ -136,10 +137,10 @@ public final class Generator implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    sinks.forEach(Sink::close);
+    sinks.forEach(EventSink::close);
   }
 
-  private Sink sink(KafkaSettings kafka) {
+  private EventSink sink(KafkaSettings kafka) {
     Map<String, Object> settings = producerSettings(kafka);
     boolean transactional = options.traffic().has(Scenario.TRANSACTIONAL);
     boolean keepsReceipts = options.acks().isPresent();
@@ -151,7 +152,7 @@ public final class Generator implements AutoCloseable {
           kafka.producer(settings), options.topic(), transactional, keepsReceipts);
     }
     int partitions = options.traffic().load().partitions();
-    return new BatchSink(settings, options.topic(), partitions, keepsReceipts);
+    return new NetworkClientSink(settings, options.topic(), partitions, keepsReceipts);
   }
 
   private Map<String, Object> producerSettings(KafkaSettings kafka) {
@@ -169,15 +170,15 @@ public final class Generator implements AutoCloseable {
     return settings;
   }
 
-  private static Thread start(SenderThread senderThread, Stopwatch clock) {
+  private static Thread start(SenderThread senderThread, TrafficClock clock) {
     Thread thread = new Thread(() -> senderThread.run(clock), "generate");
     thread.setDaemon(true);
     thread.start();
     return thread;
   }
 
-  private Optional<Change> burstEdge(Stopwatch clock, long timeMs) {
-    Bursts bursts = options.traffic().bursts();
+  private Optional<Change> burstEdge(TrafficClock clock, long timeMs) {
+    BurstSchedule bursts = options.traffic().bursts();
     if (bursts.factor() == 1 || bursts.covers(timeMs) == bursts.covers(timeMs - 1)) {
       return Optional.empty();
     }
@@ -187,7 +188,7 @@ public final class Generator implements AutoCloseable {
             : change("burst_end", clock, timeMs, 1));
   }
 
-  private Change change(String kind, Stopwatch clock, long timeMs, double factor) {
+  private Change change(String kind, TrafficClock clock, long timeMs, double factor) {
     long rate = Math.round(factor * options.traffic().load().eventsPerSecond());
     return new Change(kind, clock.startEpochMs() + timeMs, rate);
   }

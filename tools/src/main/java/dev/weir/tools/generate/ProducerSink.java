@@ -9,7 +9,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 
 /** Sends through a stock producer, record by record. */
-final class ProducerSink implements Sink {
+final class ProducerSink implements EventSink {
 
   /**
    * A stock producer reports one stamp, and not whose it is. A record that is this old when it is

@@ -21,7 +21,7 @@ final class SenderThread {
   private final Generator.Options options;
   private final Traffic traffic;
   private final WorkShare share;
-  private final Sink sink;
+  private final EventSink sink;
   private final Optional<AckFile> ackFile;
   private final EventWriter writer;
   private final AdEvent event = new AdEvent();
@@ -32,7 +32,8 @@ final class SenderThread {
   private volatile boolean stopping;
   private volatile Exception failure;
 
-  SenderThread(Generator.Options options, WorkShare share, Sink sink, Optional<AckFile> ackFile) {
+  SenderThread(
+      Generator.Options options, WorkShare share, EventSink sink, Optional<AckFile> ackFile) {
     this.options = options;
     this.traffic = options.traffic();
     this.share = share;
@@ -42,7 +43,7 @@ final class SenderThread {
   }
 
   /** Returns once every event is acknowledged, or sending has failed. */
-  void run(Stopwatch clock) {
+  void run(TrafficClock clock) {
     try {
       long durationMs = options.durationMs();
       for (long fromMs = 0; fromMs < durationMs && !stopping; fromMs += TRANSACTION_MS) {
@@ -73,7 +74,7 @@ final class SenderThread {
     return Optional.ofNullable(failure);
   }
 
-  private void sendStretch(Stopwatch clock, long fromMs, long toMs) {
+  private void sendStretch(TrafficClock clock, long fromMs, long toMs) {
     long count = sent;
     for (long timeMs = fromMs; timeMs < toMs && !stopping; timeMs++) {
       do {

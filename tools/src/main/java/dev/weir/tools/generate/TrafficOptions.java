@@ -1,8 +1,8 @@
 package dev.weir.tools.generate;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.EnumSet;
@@ -60,7 +60,7 @@ public final class TrafficOptions {
       description = "Keys hashed to partitions (the default), spread over them, or left out.")
   private Keying keying = Keying.HASHED;
 
-  @Mixin private LoadOptions load = new LoadOptions();
+  @Mixin private LoadOverrideOptions load = new LoadOverrideOptions();
 
   @Option(
       names = "--burst-start",
@@ -95,23 +95,23 @@ public final class TrafficOptions {
     return duration == 0 ? Long.MAX_VALUE : millis(positive("--duration", duration));
   }
 
-  public Load load() {
+  public BaseLoad load() {
     return load.at(scale);
   }
 
   /** The traffic for a load, which may differ from {@link #load()} if the topic already exists. */
-  public Traffic traffic(Load load) {
+  public Traffic traffic(BaseLoad load) {
     Set<Scenario> all = EnumSet.of(keying.scenario);
     all.addAll(scenarios);
     return new Traffic(load, bursts(all), all, seed);
   }
 
-  private Bursts bursts(Set<Scenario> all) {
-    Bursts usual = Bursts.of(all, duration == 0 ? ENDLESS_AS_MS : durationMs());
+  private BurstSchedule bursts(Set<Scenario> all) {
+    BurstSchedule usual = BurstSchedule.of(all, duration == 0 ? ENDLESS_AS_MS : durationMs());
     try {
       long startMs = burstStart == null ? usual.startMs() : millis(burstStart);
       long rehearsalMs = Math.min(millis(rehearsal), startMs / 2);
-      return new Bursts(
+      return new BurstSchedule(
           startMs,
           burstLength == null ? usual.lengthMs() : millis(burstLength),
           burstEvery == null ? usual.everyMs() : millis(burstEvery),
@@ -119,7 +119,7 @@ public final class TrafficOptions {
           usual.rampShare(),
           rehearsalMs == 0
               ? Optional.empty()
-              : Optional.of(Bursts.step(startMs / 2, rehearsalMs, 5)));
+              : Optional.of(BurstSchedule.step(startMs / 2, rehearsalMs, 5)));
     } catch (IllegalArgumentException e) {
       throw new SetupException(
           "No --burst option may be negative, and --burst-every must be at least --burst-length.",

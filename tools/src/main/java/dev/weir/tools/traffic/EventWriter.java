@@ -64,7 +64,7 @@ public final class EventWriter {
           .map(order -> Arrays.stream(order.split(" ")).map(Member::valueOf).toArray(Member[]::new))
           .toArray(Member[][]::new);
 
-  private final Keys keys;
+  private final StratumKeys keys;
   private final AsciiBuffer out = new AsciiBuffer(HUGE_BYTES + 1_000);
   private final PseudoRandomGenerator random =
       PseudoRandomGeneratorProvider.splitMix64_V1().create();

@@ -51,7 +51,7 @@ public enum Scenario {
   /** Half of the events have a key, and a few of those disagree with their value. */
   MIXED_KEYS,
 
-  /** One event in a hundred has a {@link EventDefect}, and one in five hundred a malformed key. */
+  /** One event in a hundred has an {@link EventDefect}, and one in five hundred a malformed key. */
   BROKEN,
   /** A fifth of the dearest events are invalid, so that sizes mislead where they weigh most. */
   BROKEN_DEAR,

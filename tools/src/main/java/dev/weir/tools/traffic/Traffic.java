@@ -82,26 +82,26 @@ public final class Traffic {
     private final long salt = name().hashCode();
   }
 
-  private final Load load;
-  private final Bursts bursts;
+  private final BaseLoad load;
+  private final BurstSchedule bursts;
   private final EnumSet<Scenario> scenarios = EnumSet.noneOf(Scenario.class);
   private final Hasher64 hasher;
-  private final Keys keys;
+  private final StratumKeys keys;
 
-  /** The scenarios that shape bursts have no effect here; {@link Bursts#of} reads those. */
-  public Traffic(Load load, Bursts bursts, Set<Scenario> scenarios, long seed) {
+  /** The scenarios that shape bursts have no effect here; {@link BurstSchedule#of} reads those. */
+  public Traffic(BaseLoad load, BurstSchedule bursts, Set<Scenario> scenarios, long seed) {
     this.load = load;
     this.bursts = bursts;
     this.scenarios.addAll(scenarios);
     this.hasher = Hashing.komihash5_0(seed);
-    this.keys = new Keys(load);
+    this.keys = new StratumKeys(load);
   }
 
-  public Load load() {
+  public BaseLoad load() {
     return load;
   }
 
-  public Bursts bursts() {
+  public BurstSchedule bursts() {
     return bursts;
   }
 
@@ -140,7 +140,7 @@ public final class Traffic {
     event.noise = bits(Draw.NOISE, number);
   }
 
-  Keys keys() {
+  StratumKeys keys() {
     return keys;
   }
 
@@ -150,7 +150,7 @@ public final class Traffic {
       event.campaign = FIRST_FLOOD_CAMPAIGN + number;
       return;
     }
-    double bigShare = load.smallCampaigns() == 0 ? 1 : Load.BIG_SHARE;
+    double bigShare = load.smallCampaigns() == 0 ? 1 : BaseLoad.BIG_SHARE;
     double draw = unit(Draw.CAMPAIGN, clump);
     if (draw < bigShare) {
       event.campaign = (long) (draw / bigShare * load.bigCampaigns());

@@ -6,12 +6,12 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
 import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
-import dev.weir.gateway.store.RunningTotals;
 import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.Total;
+import dev.weir.gateway.store.TotalsAccumulator;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.tools.verify.audit.Bound;
 import dev.weir.tools.verify.audit.TotalsSource;
@@ -95,10 +95,10 @@ public final class GatewayTotals {
     };
   }
 
-  private TotalsSource.Served served(Query query, RunningTotals running) {
+  private TotalsSource.Served served(Query query, TotalsAccumulator running) {
     List<Measure> measures = new TotalsRules(job, query).measures();
     Map<List<String>, Map<String, Bound>> listed = new HashMap<>();
-    for (Total total : running.totals()) {
+    for (GroupTotal total : running.totals()) {
       GroupValues key = total.group();
       listed.put(
           IntStream.range(0, key.size()).mapToObj(key::value).toList(), bounds(total, measures));
@@ -107,7 +107,7 @@ public final class GatewayTotals {
         listed, bounds(running.withoutRows(new GroupValues()), measures));
   }
 
-  private static Map<String, Bound> bounds(Total total, List<Measure> measures) {
+  private static Map<String, Bound> bounds(GroupTotal total, List<Measure> measures) {
     Map<String, Bound> bounds = new HashMap<>();
     for (int m = 0; m < measures.size(); m++) {
       var bound = total.bounds().get(m);

@@ -7,7 +7,7 @@ import dev.weir.cli.KafkaOptions;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.tools.verify.audit.BillAudit.Printed;
+import dev.weir.tools.verify.audit.RecountCommandAudit.Printed;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;

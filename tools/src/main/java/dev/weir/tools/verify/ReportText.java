@@ -1,7 +1,7 @@
 package dev.weir.tools.verify;
 
-import dev.weir.tools.verify.audit.Report;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.verify.audit.AuditReport;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -19,7 +19,7 @@ public final class ReportText {
   private ReportText() {}
 
   /** A line for each window of each query. */
-  public static void windows(Report report, PrintWriter out) {
+  public static void windows(AuditReport report, PrintWriter out) {
     row(
         out,
         WINDOW,
@@ -32,7 +32,7 @@ public final class ReportText {
         "widest",
         "delay",
         "");
-    for (Report.Window window : report.windows()) {
+    for (AuditReport.Window window : report.windows()) {
       row(
           out,
           WINDOW,
@@ -50,10 +50,10 @@ public final class ReportText {
   }
 
   /** Coverage, totals, violations and the verdict. */
-  public static void summary(Report report, PrintWriter out) {
+  public static void summary(AuditReport report, PrintWriter out) {
     if (!report.coverage().isEmpty()) {
       row(out, SLICE, "bounds that are not exact", "answers", "hold");
-      for (Report.Slice slice : report.coverage()) {
+      for (AuditReport.Slice slice : report.coverage()) {
         row(out, SLICE, slice.name(), grouped(slice.count()), percent(slice.covered()));
       }
       out.println();
@@ -70,18 +70,18 @@ public final class ReportText {
                   + " missing_input, or count none of them.")
               .formatted(report.windowsUnplaced()));
     }
-    if (!report.recounts().equals(Report.Recounts.NONE)) {
+    if (!report.recounts().equals(AuditReport.Recounts.NONE)) {
       out.println("Recounts: " + report.recounts().toText() + ".");
     }
     report.bills().forEach(bill -> out.println(bill.toText()));
     totals(report.totals(), out);
-    AckTally acks = report.acks();
-    if (!acks.equals(AckTally.NONE)) {
+    AckOutcomeCounts acks = report.acks();
+    if (!acks.equals(AckOutcomeCounts.NONE)) {
       out.println(
           "Acknowledged events: %s saved, %s lost, %s deleted by retention."
               .formatted(grouped(acks.saved()), grouped(acks.lost()), grouped(acks.expired())));
     }
-    for (Report.Violation violation : report.violations()) {
+    for (AuditReport.Violation violation : report.violations()) {
       out.println();
       out.println(violation.breach().meaning() + " (" + grouped(violation.count()) + ")");
       violation.examples().forEach(example -> out.println("  " + example));
@@ -89,8 +89,8 @@ public final class ReportText {
     out.println(report.passed() ? "PASS: every promise holds." : "FAIL: " + report.breaches());
   }
 
-  private static void totals(Report.Totals totals, PrintWriter out) {
-    long bounded = totals.coverage().stream().mapToLong(Report.Slice::count).sum();
+  private static void totals(AuditReport.Totals totals, PrintWriter out) {
+    long bounded = totals.coverage().stream().mapToLong(AuditReport.Slice::count).sum();
     double held = totals.coverage().stream().mapToDouble(s -> s.count() * s.covered()).sum();
     if (totals.exact() + bounded > 0) {
       out.println(
@@ -104,7 +104,7 @@ public final class ReportText {
     }
   }
 
-  private static String sentence(Report.Summary query) {
+  private static String sentence(AuditReport.Summary query) {
     return ("%s: %d windows, %s events; %s of answers good, %s by spend; %d degraded, %d marked"
             + " late, %d late without a mark; longest delay %d ms.")
         .formatted(
@@ -119,8 +119,8 @@ public final class ReportText {
             query.longestDelayMs());
   }
 
-  private static String remarks(Report.Window window) {
-    String timing = window.timing() == Report.Timing.ON_TIME ? "" : window.timing() + " ";
+  private static String remarks(AuditReport.Window window) {
+    String timing = window.timing() == AuditReport.Timing.ON_TIME ? "" : window.timing() + " ";
     return timing + String.join(", ", window.reasons());
   }
 

@@ -5,14 +5,14 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
 import dev.weir.tools.verify.audit.Audit;
-import dev.weir.tools.verify.audit.BillAudit;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.audit.AuditReport;
+import dev.weir.tools.verify.audit.RecountCommandAudit;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.time.Duration;
@@ -87,7 +87,7 @@ public final class Verifier {
   private final Options options;
   private final Optional<JobManifest> manifest;
   private final Job job;
-  private final InputLog input;
+  private final InputTopicReader input;
 
   /** The job is the one in the manifest of {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
@@ -95,11 +95,11 @@ public final class Verifier {
     this.options = options;
     manifest = JobManifest.read(kafka, new TopicNames(given.namespace()));
     job = manifest.map(found -> JobFile.parse(found.jobFile())).orElse(given);
-    input = new InputLog(kafka, job);
+    input = new InputTopicReader(kafka, job);
   }
 
   /** Both steps, on this machine. */
-  public Report verify(List<AckedRange> acked) throws InterruptedException {
+  public AuditReport verify(List<AckedRange> acked) throws InterruptedException {
     return audit(
         List.of(census(WorkShare.WHOLE, acked, Runtime.getRuntime().availableProcessors())));
   }
@@ -126,7 +126,7 @@ public final class Verifier {
   /**
    * Checks the results against censuses that together cover each window of every partition once.
    */
-  public Report audit(List<InputCensus> parts) throws InterruptedException {
+  public AuditReport audit(List<InputCensus> parts) throws InterruptedException {
     InputCensus census = merge(parts);
     OptionalInt shards =
         isChartered() ? OptionalInt.of(manifest.get().shards()) : OptionalInt.empty();
@@ -136,7 +136,7 @@ public final class Verifier {
     if (isChartered()) {
       audit.judgeTotals(totals::sources);
     }
-    try (ResultLog results = open(topic, totals, false)) {
+    try (ResultTopicReader results = open(topic, totals, false)) {
       Instant giveUp = Instant.now().plus(options.patience());
       while (true) {
         boolean lastTry = options.scope() == Audit.Scope.VALUES || Instant.now().isAfter(giveUp);
@@ -152,22 +152,22 @@ public final class Verifier {
     }
   }
 
-  private ResultLog open(String topic, GatewayTotals totals, boolean recounts) {
-    return new ResultLog(
+  private ResultTopicReader open(String topic, GatewayTotals totals, boolean recounts) {
+    return new ResultTopicReader(
         kafka,
         job,
         topic,
         each -> totals.add(recounts, each.partition(), each.offset(), each.value()));
   }
 
-  private Report withRecounts(
+  private AuditReport withRecounts(
       Audit audit, GatewayTotals totals, InputCensus census, WindowRange owed)
       throws InterruptedException {
     Optional<RecountsOwed> demand = options.recounts();
     Instant giveUp = Instant.now().plus(demand.map(RecountsOwed::patience).orElse(Duration.ZERO));
     String topic = new TopicNames(job.namespace()).recounts();
-    if (ResultLog.exists(kafka, topic)) {
-      try (ResultLog recounts = open(topic, totals, true)) {
+    if (ResultTopicReader.exists(kafka, topic)) {
+      try (ResultTopicReader recounts = open(topic, totals, true)) {
         recounts.catchUp(audit::addRecount);
         while (!audit.isRecounted(owed) && Instant.now().isBefore(giveUp)) {
           Thread.sleep(RETRY_MS);
@@ -180,9 +180,10 @@ public final class Verifier {
   }
 
   /** Also has each query billed, which reads the input again, and judges that against a census. */
-  Report withBills(Report report, InputCensus census, KafkaOptions connection) {
+  AuditReport withBills(AuditReport report, InputCensus census, KafkaOptions connection) {
     return isChartered()
-        ? new BillAudit(job, census, new RecountProcess(connection, job)::run).addTo(report)
+        ? new RecountCommandAudit(job, census, new RecountProcess(connection, job)::run)
+            .addTo(report)
         : report;
   }
 

@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
 import dev.weir.tools.verify.audit.Audit;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.audit.AuditReport;
 import dev.weir.tools.verify.truth.InputCensus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -151,7 +151,7 @@ public final class VerifyCommand implements Callable<Integer> {
       write(save, census(verifier));
       return 0;
     }
-    Report report;
+    AuditReport report;
     if (merge.isEmpty()) {
       InputCensus census = census(verifier);
       report = verifier.audit(List.of(census));
@@ -187,7 +187,7 @@ public final class VerifyCommand implements Callable<Integer> {
         share -> err.printf("Read %.0f%% of the input%n", 100 * share).flush());
   }
 
-  private void print(Report report) {
+  private void print(AuditReport report) {
     PrintWriter out = spec.commandLine().getOut();
     if (STANDARD_OUTPUT.equals(json)) {
       out.println(new String(JsonRecords.write(report), UTF_8));

@@ -115,6 +115,6 @@ class EventWriterTest {
   }
 
   private static Traffic traffic(Set<Scenario> scenarios, long seed) {
-    return new Traffic(Load.reference(0.05), Bursts.step(0, 1_000, 5), scenarios, seed);
+    return new Traffic(BaseLoad.reference(0.05), BurstSchedule.step(0, 1_000, 5), scenarios, seed);
   }
 }

@@ -13,17 +13,17 @@ import org.junit.jupiter.api.Test;
 
 class TrafficTest {
 
-  private static final Load LOAD = Load.reference(0.05);
+  private static final BaseLoad LOAD = BaseLoad.reference(0.05);
   private static final int EVENTS = 100_000;
   private static final long CALM_MS = 5_000;
   private static final long BURST_MS = 25_000;
 
   @Test
   void scalesRateCampaignsAndPartitionsTogether() {
-    assertThat(Load.reference(1)).isEqualTo(new Load(8_000_000, 20, 800, 400));
-    assertThat(Load.reference(0.05)).isEqualTo(new Load(400_000, 1, 40, 20));
-    assertThat(Load.reference(0.0001)).isEqualTo(new Load(800, 1, 1, 1));
-    assertThat(LOAD.withCampaigns(820)).isEqualTo(new Load(400_000, 20, 800, 20));
+    assertThat(BaseLoad.reference(1)).isEqualTo(new BaseLoad(8_000_000, 20, 800, 400));
+    assertThat(BaseLoad.reference(0.05)).isEqualTo(new BaseLoad(400_000, 1, 40, 20));
+    assertThat(BaseLoad.reference(0.0001)).isEqualTo(new BaseLoad(800, 1, 1, 1));
+    assertThat(LOAD.withCampaigns(820)).isEqualTo(new BaseLoad(400_000, 20, 800, 20));
   }
 
   @Test
@@ -40,9 +40,10 @@ class TrafficTest {
 
   @Test
   void everyRunGetsOneFivefoldBurstInWholeWindowsIfTheyFit() {
-    assertThat(Bursts.of(Set.of(), 120_000)).isEqualTo(Bursts.step(40_000, 40_000, 5));
-    assertThat(Bursts.of(Set.of(), 45_000)).isEqualTo(Bursts.step(10_000, 10_000, 5));
-    assertThat(Bursts.of(Set.of(), 6_000)).isEqualTo(Bursts.step(2_000, 2_000, 5));
+    assertThat(BurstSchedule.of(Set.of(), 120_000))
+        .isEqualTo(BurstSchedule.step(40_000, 40_000, 5));
+    assertThat(BurstSchedule.of(Set.of(), 45_000)).isEqualTo(BurstSchedule.step(10_000, 10_000, 5));
+    assertThat(BurstSchedule.of(Set.of(), 6_000)).isEqualTo(BurstSchedule.step(2_000, 2_000, 5));
     assertThat(traffic().eventsBefore(60_000)).isEqualTo(40 * 400_000 + 20 * 2_000_000);
   }
 
@@ -119,7 +120,7 @@ class TrafficTest {
   }
 
   private static Traffic traffic(Scenario... scenarios) {
-    return new Traffic(LOAD, Bursts.of(Set.of(scenarios), 60_000), Set.of(scenarios), 1);
+    return new Traffic(LOAD, BurstSchedule.of(Set.of(scenarios), 60_000), Set.of(scenarios), 1);
   }
 
   private static List<AdEvent> sample(long timeMs, Scenario... scenarios) {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.tools.verify.truth.Totals;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class ExactResults {
     return record;
   }
 
-  private ObjectNode row(long startMs, int shard, List<String> group, Totals totals) {
+  private ObjectNode row(long startMs, int shard, List<String> group, ExactGroupTotals totals) {
     ObjectNode row = heading("row", startMs, shard);
     for (int i = 0; i < group.size(); i++) {
       row.withObject("/group").put(job.fields().get(query.groupBy().get(i)).name(), group.get(i));

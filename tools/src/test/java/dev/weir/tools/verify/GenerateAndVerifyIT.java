@@ -7,18 +7,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import dev.weir.tools.Tools;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
-import dev.weir.tools.generate.InputTopic;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.generate.InputTopicSpec;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import dev.weir.tools.verify.audit.ResultDelivery;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
 import dev.weir.tools.verify.truth.WindowTruth;
@@ -97,8 +97,8 @@ class GenerateAndVerifyIT {
 
     Traffic traffic =
         new Traffic(
-            new Load(3_000, 1, 4, 3),
-            Bursts.of(Set.of(), 3_000),
+            new BaseLoad(3_000, 1, 4, 3),
+            BurstSchedule.of(Set.of(), 3_000),
             Set.of(Scenario.TRANSACTIONAL),
             5);
     long committed =
@@ -140,7 +140,7 @@ class GenerateAndVerifyIT {
   @Test
   void aProducersStampInTheFutureNeitherHidesLaterWindowsNorIsWaitedFor() throws Exception {
     Path job = jobFile("ahead");
-    new InputTopic("ahead", 1, 0, 0).ensure(kafka.settings());
+    new InputTopicSpec("ahead", 1, 0, 0).ensure(kafka.settings());
     String generate =
         "generate --topic ahead --rate 500 --scenario steady --duration 2 --max-lag 60";
     weir(generate);
@@ -214,7 +214,7 @@ class GenerateAndVerifyIT {
   @Test
   void timesAResultByItsCommitAndNotByItsRecords() throws Exception {
     Job job = JobFile.parse(Files.readString(jobFile("slow")));
-    new InputTopic("slow.results", 1, 0, 0).ensure(kafka.settings());
+    new InputTopicSpec("slow.results", 1, 0, 0).ensure(kafka.settings());
     long beforeCommitMs;
     try (var producer = transactionalProducer("slow")) {
       producer.beginTransaction();
@@ -225,7 +225,8 @@ class GenerateAndVerifyIT {
     }
 
     List<ResultDelivery> seen = new ArrayList<>();
-    try (ResultLog results = new ResultLog(kafka.settings(), job, "slow.results", record -> {})) {
+    try (ResultTopicReader results =
+        new ResultTopicReader(kafka.settings(), job, "slow.results", record -> {})) {
       await()
           .atMost(Duration.ofSeconds(60))
           .untilAsserted(
@@ -254,7 +255,7 @@ class GenerateAndVerifyIT {
     assertThat(sending.get().exitCode()).as(sending.get().err()).isZero();
 
     InputCensus census = census(job, AckedRange.read(acks));
-    assertThat(census.acks()).isEqualTo(new AckTally(50_000, 0, 0));
+    assertThat(census.acks()).isEqualTo(new AckOutcomeCounts(50_000, 0, 0));
     assertThat(census.windows().values().stream().mapToLong(WindowTruth::events).sum())
         .isEqualTo(50_000);
   }
@@ -294,7 +295,7 @@ class GenerateAndVerifyIT {
     Job job = JobFile.parse(Files.readString(jobFile));
     InputCensus census = census(jobFile, List.of());
     String topic = job.namespace() + ".results";
-    new InputTopic(topic, 1, 0, 0).ensure(kafka.settings());
+    new InputTopicSpec(topic, 1, 0, 0).ensure(kafka.settings());
     try (var producer = transactionalProducer(topic)) {
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(topic, new byte[0])).get();

@@ -15,7 +15,7 @@ public final class AdEvent {
   /** No event at all. One is sent for each window, so that an empty window gets its result. */
   static final byte TICK = 3;
 
-  public String groupKey = Group.NONE;
+  public String groupKey = GroupKey.NONE;
   public byte kind = TICK;
   public int costMicros;
   public boolean invalid;

@@ -42,7 +42,7 @@ public final class PacingJob implements Callable<Integer> {
   private int parallelism;
 
   @Option(names = "--variant", defaultValue = "standard", description = "standard, fastest or sql.")
-  private Variant variant;
+  private JobVariant variant;
 
   @Option(names = "--topic", defaultValue = "impressions", description = "The input topic.")
   private String topic;
@@ -106,11 +106,12 @@ public final class PacingJob implements Callable<Integer> {
     var events =
         environment
             .fromSource(source, watermarks, topic)
-            .transform("quiet time", Types.POJO(AdEvent.class), new QuietTime(firstWindowMs));
+            .transform(
+                "quiet time", Types.POJO(AdEvent.class), new IdleWatermarkOperator(firstWindowMs));
     variant
         .sum(events)
-        .windowAll(Variant.windows())
-        .process(new Publisher(bootstrap, results))
+        .windowAll(JobVariant.windows())
+        .process(new TransactionalResultSink(bootstrap, results))
         .name("publish");
     System.out.println("Flink publishes to " + results + " from window " + firstWindowMs);
     environment.execute("pacing");

@@ -13,14 +13,14 @@ import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
  * Sums events by window and group in the source's own thread, so that next to nothing is shuffled.
  * It sends its sums on ahead of each checkpoint barrier, and so needs no state of its own.
  */
-final class PreAggregation extends AbstractStreamOperator<Totals>
-    implements OneInputStreamOperator<AdEvent, Totals> {
+final class PreAggregation extends AbstractStreamOperator<GroupTotals>
+    implements OneInputStreamOperator<AdEvent, GroupTotals> {
   private static final long serialVersionUID = 1;
 
   /** By the window's last millisecond, which is when Flink fires it. */
-  private transient NavigableMap<Long, Map<String, Totals>> windows;
+  private transient NavigableMap<Long, Map<String, GroupTotals>> windows;
 
-  private transient Map<String, Totals> current;
+  private transient Map<String, GroupTotals> current;
   private long currentLastMs;
 
   @Override
@@ -37,7 +37,7 @@ final class PreAggregation extends AbstractStreamOperator<Totals>
       currentLastMs = lastMs;
     }
     AdEvent event = record.getValue();
-    current.computeIfAbsent(event.groupKey, unused -> new Totals()).add(event);
+    current.computeIfAbsent(event.groupKey, unused -> new GroupTotals()).add(event);
   }
 
   @Override

@@ -3,9 +3,9 @@ package dev.weir.lab.alternatives.merger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ final class ResultObserver implements WorkerThread.Task {
         if (result.kind().equals("window")) {
           delaysMs.putIfAbsent(result.windowEnd(), nowMs - result.windowEnd());
         }
-      } else if (new String(record.key(), UTF_8).equals(ShardProcessor.PUBLISHER_KEY)) {
+      } else if (new String(record.key(), UTF_8).equals(StreamsMergerProcessor.PUBLISHER_KEY)) {
         publisher = new String(record.value(), UTF_8);
       }
     }

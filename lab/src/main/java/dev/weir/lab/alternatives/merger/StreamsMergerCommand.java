@@ -4,9 +4,9 @@ import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
 import dev.weir.engine.node.Node;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -79,7 +79,7 @@ public final class StreamsMergerCommand implements Callable<Integer> {
     try (TickWriter ticker = new TickWriter(kafka, job);
         KafkaStreams streams =
             new KafkaStreams(
-                ShardProcessor.topology(name, new CompiledJob(job), manifest, ticker),
+                StreamsMergerProcessor.topology(name, new CompiledJob(job), manifest, ticker),
                 settings(kafka, job))) {
       CountDownLatch failed = new CountDownLatch(1);
       streams.setUncaughtExceptionHandler(e -> StreamThreadExceptionResponse.REPLACE_THREAD);

@@ -3,8 +3,8 @@ package dev.weir.lab.alternatives.merger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.KafkaSettings;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;

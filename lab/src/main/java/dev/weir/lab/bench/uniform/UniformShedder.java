@@ -1,16 +1,16 @@
 package dev.weir.lab.bench.uniform;
 
-import static dev.weir.lab.bench.uniform.UniformWindow.LENGTH_MS;
+import static dev.weir.lab.bench.uniform.UniformSampleWindow.LENGTH_MS;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.JsonRecords;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
-import dev.weir.tools.generate.InputTopic;
+import dev.weir.tools.generate.InputTopicSpec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -48,7 +48,7 @@ final class UniformShedder {
   private final Event event = new Event(names.size());
   private final Event fromKey = new Event(names.size());
   private final SplittableRandom random = new SplittableRandom();
-  private final Map<Long, UniformWindow> open = new HashMap<>();
+  private final Map<Long, UniformSampleWindow> open = new HashMap<>();
   private final KafkaSettings kafka;
   private final String results;
 
@@ -64,7 +64,7 @@ final class UniformShedder {
   /** Runs until the process ends. */
   void run() throws InterruptedException {
     long nextMs = job.windowOf(System.currentTimeMillis());
-    new InputTopic(results, 1, 0, 0).ensure(kafka); // Results need the log's clock too.
+    new InputTopicSpec(results, 1, 0, 0).ensure(kafka); // Results need the log's clock too.
     try (var consumer =
             kafka.consumer(Map.of("max.poll.records", 5000, "receive.buffer.bytes", -1));
         var producer =
@@ -76,14 +76,14 @@ final class UniformShedder {
               .mapToObj(i -> new TopicPartition(job.topic(), i))
               .toList());
       while (true) {
-        UniformWindow window = null;
+        UniformSampleWindow window = null;
         long windowMs = -1;
         for (var record : consumer.poll(Duration.ofMillis(STEER_EVERY_MS))) {
           if (window == null
               || record.timestamp() < windowMs
               || record.timestamp() >= windowMs + LENGTH_MS) {
             windowMs = job.windowOf(record.timestamp());
-            window = open.computeIfAbsent(windowMs, UniformWindow::new);
+            window = open.computeIfAbsent(windowMs, UniformSampleWindow::new);
           }
           reachedMs[record.partition()] = record.timestamp();
           offer(record, window);
@@ -97,7 +97,7 @@ final class UniformShedder {
     }
   }
 
-  private void offer(ConsumerRecord<byte[], byte[]> record, UniformWindow window) {
+  private void offer(ConsumerRecord<byte[], byte[]> record, UniformSampleWindow window) {
     boolean kept = random.nextDouble() < keepProbability;
     window.count(kept, keepProbability);
     if (!kept) {
@@ -134,7 +134,7 @@ final class UniformShedder {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed send fails the commit.
   private void publish(Producer<byte[], byte[]> producer, long startMs) {
-    UniformWindow window = open.computeIfAbsent(startMs, UniformWindow::new);
+    UniformSampleWindow window = open.computeIfAbsent(startMs, UniformSampleWindow::new);
     open.remove(startMs);
     boolean late = System.currentTimeMillis() > startMs + LENGTH_MS + LATE_AFTER_MS;
     producer.beginTransaction();

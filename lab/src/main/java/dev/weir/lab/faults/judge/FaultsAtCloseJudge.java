@@ -36,7 +36,7 @@ final class FaultsAtCloseJudge {
   }
 
   /** {@code touchedOnTime} is about every window until a victim was back. */
-  List<Finding> costNoAnswer(Finding touchedOnTime) {
+  List<CheckedClaim> costNoAnswer(CheckedClaim touchedOnTime) {
     return List.of(
         atMost(1, WindowOutcome::wasLate, "99% of the struck windows are on time"),
         touchedOnTime,
@@ -45,25 +45,25 @@ final class FaultsAtCloseJudge {
         staysNarrow());
   }
 
-  List<Finding> onTimeAndFinite() {
+  List<CheckedClaim> onTimeAndFinite() {
     return List.of(
         atMost(0, WindowOutcome::wasLate, "Every struck window is on time"), noneIsOpen());
   }
 
-  private Finding atMost(int percent, Predicate<WindowOutcome> bad, String claim) {
+  private CheckedClaim atMost(int percent, Predicate<WindowOutcome> bad, String claim) {
     List<String> breaches =
         struck.stream()
             .filter(each -> bad.test(each.window()))
-            .map(each -> Goal.blame(each.run(), each.strike(), List.of(each.window())))
+            .map(each -> PerformanceGoal.blame(each.run(), each.strike(), List.of(each.window())))
             .toList();
-    return new Finding(
+    return new CheckedClaim(
         claim,
         !struck.isEmpty() && 100 * breaches.size() <= percent * struck.size(),
         "%d of %d".formatted(struck.size() - breaches.size(), struck.size()),
         breaches);
   }
 
-  private Finding noneIsOpen() {
+  private CheckedClaim noneIsOpen() {
     List<String> breaches = new ArrayList<>();
     int windows = 0;
     int missing = 0;
@@ -76,14 +76,14 @@ final class FaultsAtCloseJudge {
         }
       }
     }
-    return Finding.unless(
+    return CheckedClaim.unless(
         breaches,
         "No window has an open bound",
         "%d of %d are finite; %d miss input"
             .formatted(windows - breaches.size(), windows, missing));
   }
 
-  private Finding staysNarrow() {
+  private CheckedClaim staysNarrow() {
     double own = medianArm(struck.stream().map(Struck::window));
     double before = medianArm(struck.stream().flatMap(each -> each.neighbours(-1)));
     double around =
@@ -100,7 +100,7 @@ final class FaultsAtCloseJudge {
             .distinct()
             .toList()
             .toString();
-    return new Finding(
+    return new CheckedClaim(
         "The struck windows' median spend bound is at most 1.5 times that of those around them",
         own <= MOST_WIDENING * around,
         "%.2f%% against %.2f%%, and %.2f%% in those just before; %s"

@@ -1,9 +1,9 @@
 package dev.weir.lab.faults.judge;
 
 import dev.weir.lab.faults.model.Fault;
-import dev.weir.tools.traffic.Load;
-import dev.weir.tools.verify.audit.Report;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.verify.audit.AuditReport;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,10 +21,10 @@ public record RunLog(
     long warmMs,
     List<InjectedFault> strikes,
     List<WindowOutcome> windows,
-    List<Report.Violation> violations,
-    List<Report.Slice> coverage,
-    AckTally acks,
-    Report.Recounts recounts,
+    List<AuditReport.Violation> violations,
+    List<AuditReport.Slice> coverage,
+    AckOutcomeCounts acks,
+    AuditReport.Recounts recounts,
     List<String> crashes,
     List<FirstAnswer> firstAnswers,
     GatewayResponses served,
@@ -45,7 +45,7 @@ public record RunLog(
       double cpus,
       boolean quota,
       List<String> traffic,
-      List<Goal> goals) {}
+      List<PerformanceGoal> goals) {}
 
   /**
    * What a restarted node first gave as the latest window.
@@ -73,7 +73,7 @@ public record RunLog(
 
   /** The windows that were, on average, at four times the normal rate or more. */
   List<WindowOutcome> burstWindows() {
-    double normal = Load.reference(setup.scale()).eventsPerSecond() * WINDOW_MS / 1000;
+    double normal = BaseLoad.reference(setup.scale()).eventsPerSecond() * WINDOW_MS / 1000;
     return windows.stream().filter(window -> window.events() >= 4 * normal).toList();
   }
 

@@ -1,8 +1,8 @@
 package dev.weir.lab.faults.judge;
 
+import dev.weir.tools.verify.audit.AuditReport;
 import dev.weir.tools.verify.audit.ContractBreach;
-import dev.weir.tools.verify.audit.Report;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class Verdict {
   private static final int RECOUNTS = 5;
 
   private final List<RunLog> runs;
-  private final List<Finding> findings = new ArrayList<>();
+  private final List<CheckedClaim> findings = new ArrayList<>();
 
   public Verdict(List<RunLog> runs) {
     this.runs = runs;
@@ -30,7 +30,7 @@ public final class Verdict {
     }
     findings.addAll(List.of(replayed(), once(), flagged(), recounted(), caughtUp(), survived()));
     findings.addAll(List.of(streamed(), fresh(), totalled()));
-    for (Goal goal : Goal.values()) {
+    for (PerformanceGoal goal : PerformanceGoal.values()) {
       List<RunLog> aiming =
           runs.stream().filter(run -> run.setup().goals().contains(goal)).toList();
       if (!aiming.isEmpty()) {
@@ -39,49 +39,50 @@ public final class Verdict {
     }
   }
 
-  public List<Finding> findings() {
+  public List<CheckedClaim> findings() {
     return List.copyOf(findings);
   }
 
   public boolean passed() {
-    return findings.stream().allMatch(Finding::holds);
+    return findings.stream().allMatch(CheckedClaim::holds);
   }
 
-  private Finding fired() {
+  private CheckedClaim fired() {
     long faults = all(RunLog::strikes).count();
-    return Finding.unless(
+    return CheckedClaim.unless(
         cases(run -> run.strikes().stream().filter(s -> !s.fired()).map(InjectedFault::toText)),
         "Every fault fired",
         "%d faults over %d windows in %d runs".formatted(faults, windows(w -> true), runs.size()));
   }
 
-  private Finding bounds() {
-    List<Report.Slice> slices =
+  private CheckedClaim bounds() {
+    List<AuditReport.Slice> slices =
         all(RunLog::coverage)
             .filter(s -> s.measure().equals("all") && s.answers().equals("all"))
             .toList();
-    long count = slices.stream().mapToLong(Report.Slice::count).sum();
+    long count = slices.stream().mapToLong(AuditReport.Slice::count).sum();
     double held = slices.stream().mapToDouble(s -> s.covered() * s.count()).sum();
-    return Finding.unless(
+    return CheckedClaim.unless(
         breaches(1),
         "1. The exact value is inside the bound at the stated rate",
         "%d of %d bounds that are neither exact nor open".formatted(Math.round(held), count));
   }
 
-  private Finding saved() {
-    AckTally acks = runs.stream().map(RunLog::acks).reduce(AckTally.NONE, AckTally::plus);
+  private CheckedClaim saved() {
+    AckOutcomeCounts acks =
+        runs.stream().map(RunLog::acks).reduce(AckOutcomeCounts.NONE, AckOutcomeCounts::plus);
     List<String> breaches = new ArrayList<>(breaches(2));
     if (acks.saved() == 0 || acks.expired() > 0) {
       breaches.add("Some acknowledgements went unchecked: " + acks);
     }
-    return Finding.unless(
+    return CheckedClaim.unless(
         breaches,
         "2. An acknowledged event is saved",
         "%,d found unchanged".formatted(acks.saved()));
   }
 
-  private Finding replayed() {
-    return Finding.unless(
+  private CheckedClaim replayed() {
+    return CheckedClaim.unless(
         windowCases(
             w -> w.replayed() == ReplayOutcome.DIFFERENT || w.replayed() == ReplayOutcome.ABSENT),
         "2. Replay gives the same bytes",
@@ -91,7 +92,7 @@ public final class Verdict {
                 windows(w -> w.replayed() == ReplayOutcome.INPUT_DELETED)));
   }
 
-  private Finding once() {
+  private CheckedClaim once() {
     List<String> breaches = new ArrayList<>(breaches(3));
     breaches.addAll(windowCases(window -> !window.cameExactlyOnce()));
     // With no sure stamp to show that a delay was inside the commit, none is excused.
@@ -101,7 +102,7 @@ public final class Verdict {
                 run.windows().stream()
                     .filter(w -> run.skewedABroker() && w.wasLateUnmarked())
                     .map(WindowOutcome::toText)));
-    return Finding.unless(
+    return CheckedClaim.unless(
         breaches,
         "3. One final result for each window, by the deadline or marked late",
         "%d late, of which %d were delayed unmarked inside the commit and %d on the way to the client"
@@ -119,24 +120,25 @@ public final class Verdict {
                             && w.committedMs() <= RunLog.DEADLINE_MS)));
   }
 
-  private Finding flagged() {
-    return Finding.unless(
+  private CheckedClaim flagged() {
+    return CheckedClaim.unless(
         breaches(4),
         "4. Lost input or a missed target widens the bound and flags it",
         "%d windows flagged, %d of them for missing input"
             .formatted(windows(WindowOutcome::wasDegraded), windows(WindowOutcome::missesInput)));
   }
 
-  private Finding recounted() {
-    return Finding.unless(
+  private CheckedClaim recounted() {
+    return CheckedClaim.unless(
         breaches(RECOUNTS),
         "Every recount is exact and comes once, and none that was waited for is lost",
         String.join(
-            "; ", cases(run -> Stream.ofNullable(run.recounts()).map(Report.Recounts::toText))));
+            "; ",
+            cases(run -> Stream.ofNullable(run.recounts()).map(AuditReport.Recounts::toText))));
   }
 
-  private Finding caughtUp() {
-    return Finding.unless(
+  private CheckedClaim caughtUp() {
+    return CheckedClaim.unless(
         cases(
             run ->
                 run.firstAnswers().stream()
@@ -146,23 +148,23 @@ public final class Verdict {
         all(RunLog::firstAnswers).count() + " first answers");
   }
 
-  private Finding streamed() {
-    return Finding.unless(
+  private CheckedClaim streamed() {
+    return CheckedClaim.unless(
         cases(run -> run.served().streamBreaches(run.windows())),
         "A stream gives each window once, as on the topic, and late if it was committed late",
         "%d windows over %d connections"
             .formatted(served(s -> s.stream().size()), served(GatewayResponses::connections)));
   }
 
-  private Finding fresh() {
-    return Finding.unless(
+  private CheckedClaim fresh() {
+    return CheckedClaim.unless(
         cases(run -> run.served().staleAnswers(run.windows()).map(Object::toString)),
         "A gateway that is five seconds behind refuses to answer",
         served(s -> s.latest().size()) + " answers");
   }
 
-  private Finding totalled() {
-    return Finding.unless(
+  private CheckedClaim totalled() {
+    return CheckedClaim.unless(
         cases(run -> run.served().totals().breaches()),
         "Totals hold the exact sum, and are the same on every gateway",
         "%d exact; %d of %d other bounds held"
@@ -176,7 +178,7 @@ public final class Verdict {
     return runs.stream().map(RunLog::served).mapToLong(count).sum();
   }
 
-  private Finding survived() {
+  private CheckedClaim survived() {
     List<String> breaches = new ArrayList<>(cases(run -> run.crashes().stream()));
     breaches.addAll(
         cases(
@@ -184,7 +186,7 @@ public final class Verdict {
                 run.strikes().stream()
                     .filter(s -> s.backMs() == InjectedFault.NEVER)
                     .map(InjectedFault::toText)));
-    return Finding.unless(
+    return CheckedClaim.unless(
         breaches,
         "No process ends by itself, and every victim comes back",
         breaches.size() + " exceptions");
@@ -251,7 +253,7 @@ public final class Verdict {
           "%s: a node used %.2f CPUs on average; %.0f%% of the machine's CPU time was stolen%n",
           run.name(), run.cpusUsedIn(run.warmWindows()), 100 * run.stolenShare());
     }
-    for (Finding finding : findings) {
+    for (CheckedClaim finding : findings) {
       out.printf(
           "%s  %s: %s%n",
           finding.holds() ? "holds " : "BROKEN", finding.claim(), finding.figures());

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.disjoint;
 
 import dev.weir.engine.NodeStatus;
-import dev.weir.engine.kafka.TopicNames;
+import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,54 +65,54 @@ public final class CurrentRoles implements AutoCloseable {
     return node.substring(0, node.lastIndexOf('-'));
   }
 
-  public boolean publishes(Host node) {
+  public boolean publishes(FaultableHost node) {
     return publishers.containsValue(node.name());
   }
 
-  public boolean isSeated(Host node) {
+  public boolean isSeated(FaultableHost node) {
     return status(node).map(status -> !status.shards().isEmpty()).orElse(false);
   }
 
   /** Whether a node has reported, since a time, that it merges some shard. */
-  public boolean isSeatedSince(Host node, long sinceMs) {
+  public boolean isSeatedSince(FaultableHost node, long sinceMs) {
     Heard own = statuses.get(node.name());
     return own != null && own.atMs() > sinceMs && !own.status().shards().isEmpty();
   }
 
   /** The assignments that a node had been given at its last report. */
-  public long assignments(Host node) {
+  public long assignments(FaultableHost node) {
     return status(node).map(NodeStatus::rebalances).orElse(0L);
   }
 
-  private Optional<NodeStatus> status(Host node) {
+  private Optional<NodeStatus> status(FaultableHost node) {
     return Optional.ofNullable(statuses.get(node.name())).map(Heard::status);
   }
 
-  public Optional<Host> controller() {
+  public Optional<FaultableHost> controller() {
     return answer(admin.describeMetadataQuorum().quorumInfo())
         .filter(quorum -> quorum.leaderId() >= 0)
         .map(quorum -> rig.brokers().get(quorum.leaderId()));
   }
 
-  public Optional<Host> groupCoordinator() {
+  public Optional<FaultableHost> groupCoordinator() {
     return answer(admin.describeConsumerGroups(List.of(topics.group())).all())
         .map(groups -> rig.brokers().get(groups.get(topics.group()).coordinator().id()));
   }
 
   /** That of shard 0. */
-  public Optional<Host> transactionCoordinator() {
+  public Optional<FaultableHost> transactionCoordinator() {
     String id = topics.transactionalId(0);
     return answer(admin.describeTransactions(List.of(id)).description(id))
         .map(transaction -> rig.brokers().get(transaction.coordinatorId()));
   }
 
   /** Whether a host has shown, since a time, that it does its full share. */
-  public boolean isBack(Host host, long sinceMs) {
+  public boolean isBack(FaultableHost host, long sinceMs) {
     return host.isBroker() ? answers(host) && staysFullyReplicated() : hasOwnWork(host, sinceMs);
   }
 
   /** A zombie reports the partitions that it used to have, and so does their new owner. */
-  private boolean hasOwnWork(Host node, long sinceMs) {
+  private boolean hasOwnWork(FaultableHost node, long sinceMs) {
     Heard own = statuses.get(node.name());
     if (own == null || own.atMs() <= sinceMs || own.status().partitions().isEmpty()) {
       return false;
@@ -123,7 +123,7 @@ public final class CurrentRoles implements AutoCloseable {
         .allMatch(other -> disjoint(other.status().partitions(), own.status().partitions()));
   }
 
-  private boolean answers(Host broker) {
+  private boolean answers(FaultableHost broker) {
     String id = Integer.toString(rig.brokers().indexOf(broker));
     return answer(
             admin

@@ -1,7 +1,7 @@
 package dev.weir.lab.faults.rig;
 
+import dev.weir.cli.local.CleanupOnExit;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.local.OnExitCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class NetworkNamespace {
     ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
     builder.environment().put("WEIR_NO_BUILD", "1");
     Process process = builder.start();
-    OnExitCommand will = OnExitCommand.of("kill -9 \"$1\"", Long.toString(process.pid()));
+    CleanupOnExit will = CleanupOnExit.of("kill -9 \"$1\"", Long.toString(process.pid()));
     int exitCode = process.waitFor();
     will.revoke();
     return exitCode;

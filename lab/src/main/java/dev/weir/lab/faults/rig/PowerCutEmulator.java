@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.rig;
 
-import dev.weir.engine.kafka.TopicSpec;
+import dev.weir.kafka.TopicSpec;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -29,7 +29,7 @@ public final class PowerCutEmulator {
   /** Returns once every broker serves again, with about how many offsets each topic has lost. */
   public Map<String, Long> cut(long outageMs) {
     Map<TopicPartition, Long> ends = unflushedEnds();
-    rig.brokers().parallelStream().forEach(Host::kill);
+    rig.brokers().parallelStream().forEach(FaultableHost::kill);
     Map<String, Long> lost = new HashMap<>();
     ends.forEach(
         (partition, end) -> {

@@ -1,11 +1,11 @@
 package dev.weir.lab.faults.rig;
 
-import dev.weir.cli.local.Broker;
+import dev.weir.cli.local.BrokerProcess;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,9 +63,9 @@ public final class TestCluster implements AutoCloseable {
   private final LocalKafka kafka;
   private final List<NetworkLink> links = new ArrayList<>();
   private final Map<String, Integer> httpPorts = new HashMap<>();
-  private final List<Host> brokers;
-  private final List<Host> nodes;
-  private final Host spare;
+  private final List<FaultableHost> brokers;
+  private final List<FaultableHost> nodes;
+  private final FaultableHost spare;
   private final List<String> crashes = new CopyOnWriteArrayList<>();
 
   /** Three small brokers, and nodes that are all alike. */
@@ -86,7 +86,7 @@ public final class TestCluster implements AutoCloseable {
     if (spec.linked()) {
       NetworkLink.becomeRouter();
     }
-    List<Host.Fittings> fittings =
+    List<FaultableHost.Fittings> fittings =
         IntStream.range(0, placement.brokers()).mapToObj(id -> fit("broker-" + id)).toList();
     LocalKafka.Builder builder = LocalKafka.in(placement.kafkaFolder());
     placement.brokerFlags().forEach(builder::jvmFlag);
@@ -108,19 +108,19 @@ public final class TestCluster implements AutoCloseable {
     spare = node(spec.nodes());
   }
 
-  private Host.Fittings fit(String name) {
+  private FaultableHost.Fittings fit(String name) {
     Optional<NetworkLink> link = Optional.empty();
     if (spec.linked()) {
       link = Optional.of(new NetworkLink(links.size() + 1, spec.folder().resolve("links.log")));
       links.add(link.get());
     }
     Path clockFile = spec.folder().resolve(name + ".clock");
-    return new Host.Fittings(
+    return new FaultableHost.Fittings(
         link, spec.fakeClocks() ? Optional.of(new FakeClock(clockFile)) : Optional.empty());
   }
 
-  private Host broker(Broker broker, Host.Fittings fittings) {
-    return new Host(
+  private FaultableHost broker(BrokerProcess broker, FaultableHost.Fittings fittings) {
+    return new FaultableHost(
         "broker-" + broker.id(),
         true,
         broker.dataDir(),
@@ -132,10 +132,10 @@ public final class TestCluster implements AutoCloseable {
         crashes::add);
   }
 
-  private Host node(int number) {
+  private FaultableHost node(int number) {
     String name = "node-" + number;
     Path dataDir = spec.folder().resolve(name);
-    Host.Fittings fittings = fit(name);
+    FaultableHost.Fittings fittings = fit(name);
     List<String> command = new ArrayList<>(fittings.prefix());
     command.addAll(
         InstallDirectory.weir("run", "--bootstrap", kafka.bootstrap(), "--data-dir", dataDir));
@@ -146,7 +146,7 @@ public final class TestCluster implements AutoCloseable {
     httpPorts.put(name, FreePorts.free());
     command.addAll(List.of("--http-port", httpPorts.get(name).toString()));
     Path logFile = spec.folder().resolve(name + ".log");
-    return new Host(
+    return new FaultableHost(
         name,
         false,
         dataDir,
@@ -156,7 +156,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void startBrokers() {
-    brokers.parallelStream().forEach(Host::start);
+    brokers.parallelStream().forEach(FaultableHost::start);
     kafka.awaitReady();
   }
 
@@ -177,16 +177,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** In order of id. */
-  public List<Host> brokers() {
+  public List<FaultableHost> brokers() {
     return brokers;
   }
 
-  public List<Host> nodes() {
+  public List<FaultableHost> nodes() {
     return nodes;
   }
 
   /** A node that runs only while the cluster is scaled out. */
-  public Host spare() {
+  public FaultableHost spare() {
     return spare;
   }
 
@@ -196,7 +196,7 @@ public final class TestCluster implements AutoCloseable {
    *
    * @param headers each with its line end
    */
-  public String httpGet(Host node, String path, String headers) {
+  public String httpGet(FaultableHost node, String path, String headers) {
     String get =
         "exec 3<>/dev/tcp/127.0.0.1/$0; printf 'GET %s HTTP/1.0\\r\\nHost: localhost\\r\\n%s\\r\\n' \"$1\" \"$2\" >&3; cat <&3";
     String enter = spec.linked() ? String.join(" ", node.link().prefix()) : "";
@@ -211,7 +211,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Does what a supervisor would. Call it every second or so. */
   public void reviveCrashed() {
-    hosts().forEach(Host::reviveIfCrashed);
+    hosts().forEach(FaultableHost::reviveIfCrashed);
   }
 
   /** The last words of each process that ended without being made to. */
@@ -219,14 +219,14 @@ public final class TestCluster implements AutoCloseable {
     return List.copyOf(crashes);
   }
 
-  private Stream<Host> hosts() {
+  private Stream<FaultableHost> hosts() {
     return Stream.of(nodes, List.of(spare), brokers).flatMap(List::stream);
   }
 
   /** Ends every process, and deletes Kafka's data. Logs stay. */
   @Override
   public void close() {
-    hosts().filter(Host::isAlive).forEach(Host::kill);
+    hosts().filter(FaultableHost::isAlive).forEach(FaultableHost::kill);
     links.forEach(NetworkLink::close);
     kafka.brokers().forEach(broker -> Shell.run("rm -rf \"$1\" \"$1.old\"", broker.dataDir()));
   }

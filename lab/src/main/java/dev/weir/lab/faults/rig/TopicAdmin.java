@@ -1,9 +1,9 @@
 package dev.weir.lab.faults.rig;
 
-import static dev.weir.engine.kafka.KafkaFutures.await;
+import static dev.weir.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.toMap;
 
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.rig;
 
-import dev.weir.engine.kafka.KafkaSettings;
+import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -2,7 +2,7 @@ package dev.weir.lab.faults.slowness;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.bench.CoreSet;
-import dev.weir.lab.firehose.KeyDistribution;
+import dev.weir.lab.firehose.KeyPartitioning;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -36,7 +36,7 @@ final class ClusterOptions {
   long seed = 1;
 
   @Option(names = "--keys", description = "One of: ${COMPLETION-CANDIDATES}. Default: spread.")
-  KeyDistribution keys = KeyDistribution.SPREAD;
+  KeyPartitioning keys = KeyPartitioning.SPREAD;
 
   @Option(
       names = "--peak",

@@ -15,20 +15,20 @@ record DisturbanceEpisode(
 
   /** What was done. */
   enum Kind {
-    PAUSE(Experiment.NODES),
-    BUSY_NEIGHBOUR(Experiment.NODES),
-    SLOW_LINK(Experiment.NODES),
-    KILL(Experiment.NODES),
-    CUT_OFF(Experiment.NODES),
-    SLOW_BROKER(Experiment.BROKER),
-    ROLLING_RESTART(Experiment.ROLLING),
-    TENTH_KILLED(Experiment.TENTH),
+    PAUSE(ExperimentKind.NODES),
+    BUSY_NEIGHBOUR(ExperimentKind.NODES),
+    SLOW_LINK(ExperimentKind.NODES),
+    KILL(ExperimentKind.NODES),
+    CUT_OFF(ExperimentKind.NODES),
+    SLOW_BROKER(ExperimentKind.BROKER),
+    ROLLING_RESTART(ExperimentKind.ROLLING),
+    TENTH_KILLED(ExperimentKind.TENTH),
     /** The cluster ran undisturbed, with so many readers. */
-    RUNG(Experiment.LADDER);
+    RUNG(ExperimentKind.LADDER);
 
-    final Experiment experiment;
+    final ExperimentKind experiment;
 
-    Kind(Experiment experiment) {
+    Kind(ExperimentKind experiment) {
       this.experiment = experiment;
     }
 

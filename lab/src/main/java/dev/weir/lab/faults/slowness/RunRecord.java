@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.slowness;
 
-import dev.weir.lab.firehose.KeyDistribution;
+import dev.weir.lab.firehose.KeyPartitioning;
 import dev.weir.lab.firehose.WindowReport;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,17 +16,17 @@ import java.util.stream.Stream;
  */
 record RunRecord(
     long seed,
-    KeyDistribution keys,
+    KeyPartitioning keys,
     double peakRate,
     double exactCores,
-    CoreTime.Use readerCores,
-    CoreTime.Use kafkaCores,
+    CpuCoreTicks.Use readerCores,
+    CpuCoreTicks.Use kafkaCores,
     List<DisturbanceEpisode> episodes,
     List<WindowReport> windows,
     List<String> problems) {
 
   /** The episodes of an experiment that fired. */
-  Stream<DisturbanceEpisode> fired(Experiment experiment) {
+  Stream<DisturbanceEpisode> fired(ExperimentKind experiment) {
     return episodes.stream().filter(e -> e.fired() && e.kind().experiment == experiment);
   }
 

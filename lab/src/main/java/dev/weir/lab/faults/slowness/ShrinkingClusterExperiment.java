@@ -4,7 +4,7 @@ import static dev.weir.lab.firehose.WindowReport.DEADLINE_MS;
 import static dev.weir.lab.firehose.WindowReport.WINDOW_MS;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.lab.faults.rig.Host;
+import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.lab.firehose.WindowReport;
 import java.time.Duration;
@@ -24,10 +24,10 @@ final class ShrinkingClusterExperiment {
   private static final int WINDOWS_PER_RUNG = 4;
   private static final long MEASURING_MS = 2 * WINDOW_MS;
 
-  private final Cluster cluster;
+  private final OverloadedCluster cluster;
   private final long warmUpMs;
 
-  ShrinkingClusterExperiment(Cluster cluster, long warmUpMs) {
+  ShrinkingClusterExperiment(OverloadedCluster cluster, long warmUpMs) {
     this.cluster = cluster;
     this.warmUpMs = warmUpMs;
   }
@@ -69,31 +69,33 @@ final class ShrinkingClusterExperiment {
   /** Half at a time, so that the others keep the job going. */
   private void restartReaders(boolean exact) {
     cluster.startReadersExact(exact);
-    List<Host> all = cluster.readers();
+    List<FaultableHost> all = cluster.readers();
     int half = all.size() / 2;
-    for (List<Host> some : List.of(all.subList(0, half), all.subList(half, all.size()))) {
-      some.parallelStream().forEach(Host::stop);
-      some.forEach(Host::start);
+    for (List<FaultableHost> some : List.of(all.subList(0, half), all.subList(half, all.size()))) {
+      some.parallelStream().forEach(FaultableHost::stop);
+      some.forEach(FaultableHost::start);
       cluster.awaitBack(some, System.currentTimeMillis());
     }
     Wait.millis(warmUpMs);
   }
 
   private Duration readersCpu() {
-    return cluster.readers().stream().map(Host::cpuTime).reduce(Duration.ZERO, Duration::plus);
+    return cluster.readers().stream()
+        .map(FaultableHost::cpuTime)
+        .reduce(Duration.ZERO, Duration::plus);
   }
 
   /** Stops readers rung by rung. Each rung is measured from the second window that starts on it. */
   void descend(double exactCores, Consumer<DisturbanceEpisode> log) {
-    List<Host> all = cluster.readers();
+    List<FaultableHost> all = cluster.readers();
     for (int readers : rungs(exactCores, all.size())) {
-      all.stream().skip(readers).filter(Host::isAlive).toList().parallelStream()
-          .forEach(Host::stop);
+      all.stream().skip(readers).filter(FaultableHost::isAlive).toList().parallelStream()
+          .forEach(FaultableHost::stop);
       cluster.awaitBack(all.subList(0, readers), System.currentTimeMillis());
-      long startMs = Disturbances.afterQuietWindow() - DEADLINE_MS;
+      long startMs = DisturbanceInjector.afterQuietWindow() - DEADLINE_MS;
       long endMs = startMs + WINDOWS_PER_RUNG * WINDOW_MS + DEADLINE_MS;
       Wait.untilTime(endMs);
-      long running = all.stream().filter(Host::isAlive).count();
+      long running = all.stream().filter(FaultableHost::isAlive).count();
       String evidence =
           String.format(
               Locale.ROOT, "%d readers, %.2f of exact's need", running, running / exactCores);

@@ -1,7 +1,7 @@
 package dev.weir.lab.faults.slowness;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.rig.NetworkLink;
 import dev.weir.lab.faults.rig.NetworkNamespace;
 import java.io.IOException;
@@ -38,7 +38,7 @@ public final class SlownessCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "NAME",
       description = "Any of: ${COMPLETION-CANDIDATES}. Default: nodes.")
-  private Set<Experiment> experiments = EnumSet.of(Experiment.NODES);
+  private Set<ExperimentKind> experiments = EnumSet.of(ExperimentKind.NODES);
 
   @Option(
       names = "--disturbances",
@@ -97,7 +97,7 @@ public final class SlownessCommand implements Callable<Integer> {
     } else if (runs.isEmpty()) {
       runs.add(run());
     }
-    Verdict verdict = new Verdict(runs, atLeast == null ? fewest : atLeast);
+    SlownessVerdict verdict = new SlownessVerdict(runs, atLeast == null ? fewest : atLeast);
     verdict.lines().forEach(this::say);
     return verdict.passed() ? 0 : 1;
   }
@@ -109,31 +109,31 @@ public final class SlownessCommand implements Callable<Integer> {
     }
     Files.createDirectories(folder);
     say("Logs and run.json go to " + folder);
-    try (Cluster cluster = new Cluster(options, folder, this::say)) {
+    try (OverloadedCluster cluster = new OverloadedCluster(options, folder, this::say)) {
       cluster.start();
-      CoreTime readersBefore = CoreTime.of(cluster.seating().readers());
-      CoreTime kafkaBefore = CoreTime.of(cluster.seating().kafka());
-      Disturbances disturb = new Disturbances(cluster, options.seed);
-      repeat(Experiment.NODES, disturbances, disturb::oneNode);
-      repeat(Experiment.BROKER, repeats, disturb::slowBroker);
-      repeat(Experiment.ROLLING, repeats, disturb::rollingRestart);
-      repeat(Experiment.TENTH, repeats, disturb::tenthOfNodes);
-      if (experiments.contains(Experiment.LADDER)) {
-        cluster.awaitReports(Disturbances.afterQuietWindow());
+      CpuCoreTicks readersBefore = CpuCoreTicks.of(cluster.seating().readers());
+      CpuCoreTicks kafkaBefore = CpuCoreTicks.of(cluster.seating().kafka());
+      DisturbanceInjector disturb = new DisturbanceInjector(cluster, options.seed);
+      repeat(ExperimentKind.NODES, disturbances, disturb::oneNode);
+      repeat(ExperimentKind.BROKER, repeats, disturb::slowBroker);
+      repeat(ExperimentKind.ROLLING, repeats, disturb::rollingRestart);
+      repeat(ExperimentKind.TENTH, repeats, disturb::tenthOfNodes);
+      if (experiments.contains(ExperimentKind.LADDER)) {
+        cluster.awaitReports(DisturbanceInjector.afterQuietWindow());
         ShrinkingClusterExperiment ladder =
             new ShrinkingClusterExperiment(cluster, 1000 * options.warmUpSeconds);
         exactCores = exactCores > 0 ? exactCores : ladder.measureExactCores();
         ladder.descend(exactCores, this::log);
       }
-      cluster.awaitReports(Disturbances.afterQuietWindow());
+      cluster.awaitReports(DisturbanceInjector.afterQuietWindow());
       RunRecord run =
           new RunRecord(
               options.seed,
               options.keys,
               options.peakRate,
               exactCores,
-              CoreTime.of(cluster.seating().readers()).since(readersBefore),
-              CoreTime.of(cluster.seating().kafka()).since(kafkaBefore),
+              CpuCoreTicks.of(cluster.seating().readers()).since(readersBefore),
+              CpuCoreTicks.of(cluster.seating().kafka()).since(kafkaBefore),
               episodes,
               cluster.reports(),
               cluster.problems());
@@ -142,7 +142,7 @@ public final class SlownessCommand implements Callable<Integer> {
     }
   }
 
-  private void repeat(Experiment experiment, int times, Supplier<DisturbanceEpisode> doing) {
+  private void repeat(ExperimentKind experiment, int times, Supplier<DisturbanceEpisode> doing) {
     for (int time = 0; time < times && experiments.contains(experiment); time++) {
       log(doing.get());
     }

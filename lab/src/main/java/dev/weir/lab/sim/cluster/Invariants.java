@@ -23,14 +23,14 @@ import java.util.stream.IntStream;
 /** The design's invariants, checked against the log at the moment that a result is committed. */
 final class Invariants {
 
-  private final Cluster cluster;
+  private final SimulatedCluster cluster;
   private final Map<Long, Partial.Header> headers = new HashMap<>();
   private final Map<Long, byte[]> samplingRecords = new HashMap<>();
   private final Map<List<Long>, Long> reportedTo = new HashMap<>();
   private final Set<List<Long>> partials = new HashSet<>();
   private final Set<List<Long>> published = new HashSet<>();
 
-  Invariants(Cluster cluster) {
+  Invariants(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
@@ -129,12 +129,12 @@ final class Invariants {
   }
 
   void held(long mergerBytes) {
-    require(mergerBytes <= 2 * Replica.MOST_BYTES, "a merger's memory is bounded");
+    require(mergerBytes <= 2 * SimulatedMergerReplica.MOST_BYTES, "a merger's memory is bounded");
   }
 
   /** Gives the window's offsets that are in none of a partition's spans, which are in order. */
   private long checkSpans(long windowMs, MergeDecision.Used used, List<OffsetSpan> spans) {
-    Partition log = cluster.partition(used.partition());
+    SimulatedPartition log = cluster.partition(used.partition());
     long endMs = windowMs + SimulatedJobs.WINDOW_MS;
     long first = log.firstOffsetOf(windowMs);
     long end = log.firstOffsetOf(endMs);

@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.lab.sim.network.Flow;
+import dev.weir.lab.sim.network.ConnectionDirection;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -21,16 +21,17 @@ final class RequestQueue {
 
   private record Request(double sentMs, Supplier<Response> answer, Runnable failure) {}
 
-  private record Answered(Request request, Response response, Flow.Message message) {}
+  private record Answered(
+      Request request, Response response, ConnectionDirection.Message message) {}
 
-  private final Cluster cluster;
-  private final Node node;
-  private final Broker broker;
-  private final Flow responses;
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final SimulatedBroker broker;
+  private final ConnectionDirection responses;
   private final Queue<Request> unanswered = new ArrayDeque<>();
   private final Queue<Answered> answered = new ArrayDeque<>();
 
-  RequestQueue(Cluster cluster, Node node, Broker broker) {
+  RequestQueue(SimulatedCluster cluster, SimulatedNode node, SimulatedBroker broker) {
     this.cluster = cluster;
     this.node = node;
     this.broker = broker;
@@ -47,7 +48,7 @@ final class RequestQueue {
     long nowMs = cluster.nowMs();
     while (!unanswered.isEmpty() && node.hears() && broker.isUp(nowMs)) {
       double reachedMs = unanswered.peek().sentMs() + responses.latencyMs() + node.delayMs() / 2.0;
-      if (reachedMs >= nowMs + Cluster.STEP_MS) {
+      if (reachedMs >= nowMs + SimulatedCluster.STEP_MS) {
         return;
       }
       Request request = unanswered.remove();

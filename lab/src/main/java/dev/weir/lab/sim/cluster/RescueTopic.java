@@ -10,15 +10,15 @@ final class RescueTopic {
 
   record Report(ReadProgress progress, long loggedMs) {}
 
-  private final Broker leader;
+  private final SimulatedBroker leader;
   private final List<Report> reports = new ArrayList<>();
   private RescuePlan plan = RescuePlan.NONE;
 
-  RescueTopic(Broker leader) {
+  RescueTopic(SimulatedBroker leader) {
     this.leader = leader;
   }
 
-  Broker leader() {
+  SimulatedBroker leader() {
     return leader;
   }
 

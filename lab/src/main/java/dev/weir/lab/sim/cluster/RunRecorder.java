@@ -6,11 +6,11 @@ import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.merge.ResultJson;
+import dev.weir.lab.sim.model.ExactWindowAnswers;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.sim.model.Truth;
 import dev.weir.tools.verify.audit.Audit;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.audit.AuditReport;
 import dev.weir.tools.verify.audit.ResultDelivery;
 import dev.weir.tools.verify.audit.ResultParser;
 import dev.weir.tools.verify.truth.InputCensus;
@@ -40,7 +40,7 @@ public final class RunRecorder {
   private final int shards;
   private final Audit audit;
   private final ResultParser parser;
-  private final Map<Long, Truth> truths = new HashMap<>();
+  private final Map<Long, ExactWindowAnswers> truths = new HashMap<>();
   private final Map<Long, Shuffle> shuffles = new HashMap<>();
   private final Map<Integer, Long> latestOfShard = new HashMap<>();
   private final Map<NotableEvent, Long> marks = new EnumMap<>(NotableEvent.class);
@@ -56,7 +56,7 @@ public final class RunRecorder {
   }
 
   void appended(PackedBatch block, long windowMs) {
-    truths.computeIfAbsent(windowMs, w -> new Truth()).add(block);
+    truths.computeIfAbsent(windowMs, w -> new ExactWindowAnswers()).add(block);
   }
 
   void sent(Partial partial, int bytes) {
@@ -116,7 +116,7 @@ public final class RunRecorder {
   }
 
   /** Judges the run's first so many windows, all of which must have their results. */
-  public Report report(int windows) {
+  public AuditReport report(int windows) {
     WindowRange owed = first(windows);
     NavigableMap<Long, WindowTruth> answers = new TreeMap<>();
     truths.forEach((windowMs, truth) -> answers.put(windowMs, truth.answers(job)));

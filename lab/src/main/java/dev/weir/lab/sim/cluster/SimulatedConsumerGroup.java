@@ -29,25 +29,25 @@ final class SimulatedConsumerGroup {
   private static final double RELIEF_WORTH_A_REBALANCE = 0.9;
   private static final long CALM = Long.MAX_VALUE;
 
-  private final Cluster cluster;
-  private final Map<Node, Long> heardMs = new LinkedHashMap<>();
+  private final SimulatedCluster cluster;
+  private final Map<SimulatedNode, Long> heardMs = new LinkedHashMap<>();
   private final Map<Integer, List<Commit>> checkpoints = new HashMap<>();
   private Map<String, WorkPlacement.Share> shares = Map.of();
   private int generation;
   private long unsettledMs = CALM;
   private boolean evenedOut;
 
-  SimulatedConsumerGroup(Cluster cluster) {
+  SimulatedConsumerGroup(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
-  void heartbeat(Node node) {
+  void heartbeat(SimulatedNode node) {
     if (heardMs.put(node, cluster.nowMs()) == null) {
       unsettle();
     }
   }
 
-  void leave(Node node) {
+  void leave(SimulatedNode node) {
     heardMs.remove(node);
     unsettle();
   }
@@ -83,7 +83,7 @@ final class SimulatedConsumerGroup {
 
   private WorkPlacement placement() {
     return new WorkPlacement(
-        heardMs.keySet().stream().map(Node::asMember).toList(),
+        heardMs.keySet().stream().map(SimulatedNode::asMember).toList(),
         cluster.blueprint().partitions(),
         cluster.blueprint().shards(),
         partitionEvents());
@@ -105,7 +105,7 @@ final class SimulatedConsumerGroup {
     return generation;
   }
 
-  Optional<WorkPlacement.Share> shareOf(Node node) {
+  Optional<WorkPlacement.Share> shareOf(SimulatedNode node) {
     return Optional.ofNullable(shares.get(node.name()));
   }
 

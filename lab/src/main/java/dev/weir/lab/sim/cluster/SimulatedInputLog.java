@@ -16,16 +16,17 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * One reader's Kafka client for the input {@link Partition}s. Its idea of the leaders can be stale,
- * and its requests wait for the broker and time out. The simulated log has no open transactions.
+ * One reader's Kafka client for the input {@link SimulatedPartition}s. Its idea of the leaders can
+ * be stale, and its requests wait for the broker and time out. The simulated log has no open
+ * transactions.
  */
 final class SimulatedInputLog implements InputLog {
 
   private static final String TOPIC_ID = "simulated";
   private static final int SEARCH_CONNECTION = -1;
 
-  private final Cluster cluster;
-  private final Node node;
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
   private final ThreadClock clock;
   private final CpuCosts prices;
   private final long offsetsPerResponse;
@@ -35,8 +36,8 @@ final class SimulatedInputLog implements InputLog {
   private final Map<Integer, Long> passedMs = new HashMap<>();
 
   SimulatedInputLog(
-      Cluster cluster,
-      Node node,
+      SimulatedCluster cluster,
+      SimulatedNode node,
       ThreadClock clock,
       long offsetsPerResponse,
       LongConsumer chargeNs) {
@@ -94,8 +95,9 @@ final class SimulatedInputLog implements InputLog {
   }
 
   private Leader trueLeaderOf(int number) {
-    Partition partition = cluster.partition(number);
-    List<Integer> inSync = partition.inSync(cluster.nowMs()).stream().map(Broker::id).toList();
+    SimulatedPartition partition = cluster.partition(number);
+    List<Integer> inSync =
+        partition.inSync(cluster.nowMs()).stream().map(SimulatedBroker::id).toList();
     return new Leader(partition.leader().id(), partition.epoch(), inSync, TOPIC_ID);
   }
 
@@ -191,8 +193,8 @@ final class SimulatedInputLog implements InputLog {
 
   /** As Kafka does, it sends the first batch of a response whatever its size. */
   private Fetched<EventBatch> read(int broker, Want want, long room, boolean isFirst) {
-    Partition log = cluster.partition(want.partition());
-    Optional<Partition.Ends> ends = endsAt(broker, want.partition(), want.leaderEpoch());
+    SimulatedPartition log = cluster.partition(want.partition());
+    Optional<SimulatedPartition.Ends> ends = endsAt(broker, want.partition(), want.leaderEpoch());
     if (ends.isEmpty()) {
       return Fetched.failed(Outcome.RETRY);
     } else if (want.offset() < log.start() || want.offset() > ends.get().end()) {
@@ -214,7 +216,7 @@ final class SimulatedInputLog implements InputLog {
   /**
    * Empty, which calls for new metadata, unless the broker believes that it leads in this epoch.
    */
-  private Optional<Partition.Ends> endsAt(int broker, int partition, int epoch) {
+  private Optional<SimulatedPartition.Ends> endsAt(int broker, int partition, int epoch) {
     var ends = cluster.partition(partition).endsAt(cluster.broker(broker), epoch, cluster.nowMs());
     if (ends.isEmpty()) {
       refresh();
@@ -240,10 +242,10 @@ final class SimulatedInputLog implements InputLog {
   }
 
   private Optional<Place> place(int broker, Question question) {
-    Partition log = cluster.partition(question.partition());
+    SimulatedPartition log = cluster.partition(question.partition());
     long first = Math.max(log.start(), log.firstOffsetOf(question.timeMs()));
     return endsAt(broker, question.partition(), question.leaderEpoch())
-        .map(Partition.Ends::visible)
+        .map(SimulatedPartition.Ends::visible)
         .map(
             visible ->
                 first < visible
@@ -257,14 +259,15 @@ final class SimulatedInputLog implements InputLog {
   }
 
   private Optional<Long> logEnd(int broker, Question question) {
-    Partition log = cluster.partition(question.partition());
+    SimulatedPartition log = cluster.partition(question.partition());
     if (broker != log.leader().id() && question.leaderEpoch() == log.epoch()) {
       return Optional.of(FOLLOWER);
     }
     if (log.firstOffsetOf(SimulatedJobs.windowOf(cluster.nowMs())) > log.visibleEnd()) {
       cluster.mark(NotableEvent.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
     }
-    return endsAt(broker, question.partition(), question.leaderEpoch()).map(Partition.Ends::end);
+    return endsAt(broker, question.partition(), question.leaderEpoch())
+        .map(SimulatedPartition.Ends::end);
   }
 
   private <T> void ask(

@@ -33,13 +33,14 @@ final class SimulatedOutbox {
     }
   }
 
-  private final Cluster cluster;
-  private final Node node;
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
   private final BiConsumer<Integer, Checkpoint> onSaved;
   private final Deque<Parcel> savingSamplingRecord = new ArrayDeque<>();
   private final Deque<Parcel> savingPartials = new ArrayDeque<>();
 
-  SimulatedOutbox(Cluster cluster, Node node, BiConsumer<Integer, Checkpoint> onSaved) {
+  SimulatedOutbox(
+      SimulatedCluster cluster, SimulatedNode node, BiConsumer<Integer, Checkpoint> onSaved) {
     this.cluster = cluster;
     this.node = node;
     this.onSaved = onSaved;

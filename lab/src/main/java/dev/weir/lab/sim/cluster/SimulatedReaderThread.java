@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
@@ -26,8 +26,8 @@ final class SimulatedReaderThread {
   /** A response of 4 MB is about this much work for a core, so a smaller core gets less. */
   private static final double RESPONSE_MS = 15;
 
-  private final Cluster cluster;
-  private final Node node;
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
   private final CpuCosts prices;
   private final PackedDecoder decoder;
   private final ThreadClock clock = new ThreadClock(this::cpuNs);
@@ -42,7 +42,7 @@ final class SimulatedReaderThread {
   private boolean ticksNext;
   private long nextAskMs;
 
-  SimulatedReaderThread(Cluster cluster, Node node, SplittableRandom ids) {
+  SimulatedReaderThread(SimulatedCluster cluster, SimulatedNode node, SplittableRandom ids) {
     this.cluster = cluster;
     this.node = node;
     SimulationConfig blueprint = cluster.blueprint();
@@ -83,7 +83,7 @@ final class SimulatedReaderThread {
   long lagMs(long nowMs) {
     long lagMs = 0;
     for (PartitionCursor cursor : reader.liveCursors()) {
-      Partition input = cluster.partition(cursor.partition());
+      SimulatedPartition input = cluster.partition(cursor.partition());
       if (cursor.isLocated() && cursor.position() < input.visibleEnd()) {
         lagMs = Math.max(lagMs, nowMs - input.blockAt(cursor.position()).timestampMs());
       }
@@ -114,7 +114,7 @@ final class SimulatedReaderThread {
     clock.runOn(cores);
     clock.waitUntil((double) nowMs);
     log.serve();
-    double endMs = (double) (nowMs + Cluster.STEP_MS);
+    double endMs = (double) (nowMs + SimulatedCluster.STEP_MS);
     while (clock.nowMs() < endMs) {
       if (turn()) {
         clock.waitUntil(clock.nowMs() + TURN_MS);
@@ -161,7 +161,7 @@ final class SimulatedReaderThread {
       waitedMs = 0;
       tickedMs = log.nowMs();
       nextAskMs = 0;
-      SamplePlans plans = node.plans();
+      LatestSamplePlans plans = node.plans();
       reader.follow(plans, plans.settledBeforeMs());
       reader.tick(tickedMs, busyShare);
     }

@@ -9,7 +9,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
-import dev.weir.lab.sim.network.Flow;
+import dev.weir.lab.sim.network.ConnectionDirection;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,9 +22,9 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * One replica's Kafka clients for a {@link Shard}. A request takes time, can be fenced, and can
- * time out whether or not it took effect. It also charges the replica for the CPU that drafting
- * takes.
+ * One replica's Kafka clients for a {@link SimulatedShardTopics}. A request takes time, can be
+ * fenced, and can time out whether or not it took effect. It also charges the replica for the CPU
+ * that drafting takes.
  */
 final class SimulatedShardLog implements ShardLog {
 
@@ -41,7 +41,7 @@ final class SimulatedShardLog implements ShardLog {
   private static final int NO_CLAIM = -1;
 
   /** A record of the partials topic on its way to this replica. */
-  private record Fetch(Flow.Message message, long bytes) {}
+  private record Fetch(ConnectionDirection.Message message, long bytes) {}
 
   private record Transaction(
       Result result, MergeDecision decision, PublicationLedger ledger, long beganMs) {}
@@ -53,11 +53,11 @@ final class SimulatedShardLog implements ShardLog {
     long allNs;
   }
 
-  private final Cluster cluster;
-  private final Node node;
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
   private final int number;
-  private final Shard shard;
-  private final Flow fetches;
+  private final SimulatedShardTopics shard;
+  private final ConnectionDirection fetches;
   private final Queue<Fetch> fetching = new ArrayDeque<>();
   private final Map<Long, Merging> mergingOfWindow = new HashMap<>();
   private long ledgerPosition;
@@ -74,7 +74,7 @@ final class SimulatedShardLog implements ShardLog {
   private Request request;
   private SamplePlan plan;
 
-  SimulatedShardLog(Cluster cluster, Node node, int number) {
+  SimulatedShardLog(SimulatedCluster cluster, SimulatedNode node, int number) {
     this.cluster = cluster;
     this.node = node;
     this.number = number;
@@ -159,7 +159,8 @@ final class SimulatedShardLog implements ShardLog {
   }
 
   private boolean hasArrived(Fetch fetch) {
-    return fetch != null && fetch.message().arrivalMs() < cluster.nowMs() + Cluster.STEP_MS;
+    return fetch != null
+        && fetch.message().arrivalMs() < cluster.nowMs() + SimulatedCluster.STEP_MS;
   }
 
   @Override
@@ -227,7 +228,7 @@ final class SimulatedShardLog implements ShardLog {
         () -> {
           requireClaim();
           open = new Transaction(result, decision, ledger, cluster.nowMs());
-          node.reached(Node.Moment.WRITING);
+          node.reached(SimulatedNode.Moment.WRITING);
           return cluster.nowMs();
         });
   }
@@ -243,10 +244,10 @@ final class SimulatedShardLog implements ShardLog {
             throw new RequestFailed();
           }
           shard.commit(open.ledger());
-          long visibleMs = cluster.nowMs() + Cluster.STEP_MS + node.delayMs();
+          long visibleMs = cluster.nowMs() + SimulatedCluster.STEP_MS + node.delayMs();
           cluster.published(open.result(), open.decision(), requestedMs, visibleMs);
           open = null;
-          node.reached(Node.Moment.COMMITTED);
+          node.reached(SimulatedNode.Moment.COMMITTED);
           if (!node.hears()) {
             cluster.mark(NotableEvent.COMMIT_UNACKNOWLEDGED);
             throw new RequestFailed();

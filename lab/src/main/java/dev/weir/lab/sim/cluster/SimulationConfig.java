@@ -1,8 +1,8 @@
 package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.sim.model.Producers;
-import dev.weir.lab.sim.network.Hardware;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
+import dev.weir.lab.sim.network.LinkSpec;
 import java.util.List;
 
 /**
@@ -13,11 +13,11 @@ import java.util.List;
  */
 public record SimulationConfig(
     Job job,
-    Producers producers,
+    PackedBatchGenerator producers,
     List<MachineSpec> machines,
     int shards,
     CpuCosts prices,
-    Hardware hardware,
+    LinkSpec hardware,
     long planDelayMs,
     boolean keepsLog,
     long seed) {
@@ -27,16 +27,16 @@ public record SimulationConfig(
   /** With a steady network, prompt plans, and no memory of input once it is read. */
   public static SimulationConfig of(
       Job job,
-      Producers producers,
+      PackedBatchGenerator producers,
       List<MachineSpec> machines,
       int shards,
       CpuCosts prices,
       long seed) {
     return new SimulationConfig(
-        job, producers, machines, shards, prices, Hardware.STEADY, 0, false, seed);
+        job, producers, machines, shards, prices, LinkSpec.STEADY, 0, false, seed);
   }
 
-  public SimulationConfig on(Hardware other) {
+  public SimulationConfig on(LinkSpec other) {
     return new SimulationConfig(
         job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
   }

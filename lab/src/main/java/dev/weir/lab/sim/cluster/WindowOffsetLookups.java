@@ -13,7 +13,7 @@ final class WindowOffsetLookups {
   private final SimulatedInputLog log;
   private final WindowOffsetFinder finder;
 
-  WindowOffsetLookups(Cluster cluster, Node node) {
+  WindowOffsetLookups(SimulatedCluster cluster, SimulatedNode node) {
     log = new SimulatedInputLog(cluster, node, clock, Integer.MAX_VALUE, ns -> {});
     finder = new WindowOffsetFinder(log, cluster.blueprint().job().windowLengthMs(), () -> {});
   }

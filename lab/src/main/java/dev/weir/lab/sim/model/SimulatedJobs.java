@@ -4,7 +4,10 @@ import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
 import java.util.List;
 
-/** The jobs that are simulated. All have the same fields, so one {@link Truth} serves them all. */
+/**
+ * The jobs that are simulated. All have the same fields, so one {@link ExactWindowAnswers} serves
+ * them all.
+ */
 public final class SimulatedJobs {
 
   /** When simulated traffic starts. It is the start of a window. */

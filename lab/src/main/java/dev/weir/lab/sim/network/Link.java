@@ -9,38 +9,38 @@ public final class Link {
 
   private static final double SHORTEST_PAUSE_MS = 20;
 
-  final Channel in;
-  final Channel out;
+  final LinkDirection in;
+  final LinkDirection out;
   final double latencyMs;
 
   /** The flows that this machine opened and that are in use. Only its own thread adds to them. */
-  final List<Flow> active = new ArrayList<>();
+  final List<ConnectionDirection> active = new ArrayList<>();
 
   private final Network network;
-  private final Hardware hardware;
+  private final LinkSpec hardware;
   private final SplittableRandom random;
   private double pauseFromMs;
   private double pauseUntilMs;
 
-  Link(Network network, Hardware hardware, double outBytesPerSecond, SplittableRandom random) {
+  Link(Network network, LinkSpec hardware, double outBytesPerSecond, SplittableRandom random) {
     this.network = network;
     this.hardware = hardware;
     this.random = random;
     double speed = random.nextDouble(2 / 3.0, 4 / 3.0);
-    in = new Channel(speed * hardware.bytesPerSecond());
-    out = new Channel(speed * outBytesPerSecond);
+    in = new LinkDirection(speed * hardware.bytesPerSecond());
+    out = new LinkDirection(speed * outBytesPerSecond);
     latencyMs = random.nextDouble(0.5, 1.5) * hardware.latencyMs();
     drawPause(network.nowMs());
   }
 
   /** Opens a connection on which this machine sends. */
-  public Flow flowTo(Link other) {
-    return new Flow(network, this, this, other);
+  public ConnectionDirection flowTo(Link other) {
+    return new ConnectionDirection(network, this, this, other);
   }
 
   /** Opens a connection on which this machine receives. */
-  public Flow flowFrom(Link other) {
-    return new Flow(network, this, other, this);
+  public ConnectionDirection flowFrom(Link other) {
+    return new ConnectionDirection(network, this, other, this);
   }
 
   /** Caps its speed each way. Infinity lifts the cap. */

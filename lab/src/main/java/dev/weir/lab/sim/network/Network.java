@@ -18,13 +18,13 @@ public final class Network {
   /** A flow that cannot use all of its share leaves the rest to the next round. */
   private static final int ROUNDS_OF_SHARING = 3;
 
-  private final Hardware hardware;
+  private final LinkSpec hardware;
   private final long stepMs;
   private final SplittableRandom random;
   private final List<Link> links = new ArrayList<>();
   private long nowMs;
 
-  public Network(Hardware hardware, long startMs, long stepMs, long seed) {
+  public Network(LinkSpec hardware, long startMs, long stepMs, long seed) {
     this.hardware = hardware;
     this.stepMs = stepMs;
     random = new SplittableRandom(~seed);
@@ -53,22 +53,22 @@ public final class Network {
   /** Call before any machine works in the step that begins at this time. */
   public void beginStep(long atMs) {
     nowMs = atMs;
-    List<Flow> flows = new ArrayList<>();
+    List<ConnectionDirection> flows = new ArrayList<>();
     for (Link link : links) {
       flows.addAll(link.active);
-      link.active.removeIf(Flow::retire);
+      link.active.removeIf(ConnectionDirection::retire);
     }
-    flows.forEach(Flow::settle);
+    flows.forEach(ConnectionDirection::settle);
     links.forEach(link -> link.beginStep(nowMs, stepMs));
-    flows.forEach(Flow::countUser);
+    flows.forEach(ConnectionDirection::countUser);
     flows.removeIf(flow -> !flow.isWaiting());
     for (int round = 0; round < ROUNDS_OF_SHARING && !flows.isEmpty(); round++) {
-      flows.forEach(Flow::countWaiting);
+      flows.forEach(ConnectionDirection::countWaiting);
       for (Link link : links) {
         link.in.shareAmongWaiting();
         link.out.shareAmongWaiting();
       }
-      for (Flow flow : flows) {
+      for (ConnectionDirection flow : flows) {
         flow.advance();
         flow.settle();
       }

@@ -3,7 +3,7 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.tools.verify.truth.Totals;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -26,14 +26,14 @@ record AccuracyScore(
     double widestArm,
     int unflaggedWide) {
 
-  static AccuracyScore of(Result result, Population window) {
+  static AccuracyScore of(Result result, WindowPopulation window) {
     return of(result, window, group -> true);
   }
 
-  static AccuracyScore of(Result result, Population window, Predicate<List<String>> among) {
+  static AccuracyScore of(Result result, WindowPopulation window, Predicate<List<String>> among) {
     Result.Answer answer = result.answers().get(0);
     Query query = answer.query();
-    Map<List<String>, Totals> truth = window.truth().groups(query);
+    Map<List<String>, ExactGroupTotals> truth = window.truth().groups(query);
     List<Result.Row> rows = answer.rows().stream().filter(row -> among.test(row.group())).toList();
     double[] arms = rows.stream().mapToDouble(AccuracyScore::arm).toArray();
     int good = 0;

@@ -8,12 +8,12 @@ import dev.weir.lab.plot.Chart;
 import dev.weir.lab.plot.Figure;
 import dev.weir.lab.plot.Series;
 import dev.weir.lab.plot.Series.Point;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.PackedEvent;
-import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.rival.TextbookAllocation;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,7 +34,7 @@ public final class AllocationStudy extends Study {
       List.of(100.0, 200.0, 300.0, 400.0, 700.0, 1_200.0, 2_000.0, 4_000.0, 8_000.0, 16_000.0);
 
   /** One campaign in five has a broken producer, so that strata differ in what they need. */
-  private static final Producers.Tweak SOME_BROKEN =
+  private static final PackedBatchGenerator.Tweak SOME_BROKEN =
       (event, number, timeMs, partition) ->
           PackedEvent.campaign(event) % 5 == 2 && number % 20 == 0
               ? event | PackedEvent.INVALID
@@ -47,19 +47,21 @@ public final class AllocationStudy extends Study {
   void run() {
     List<Chart> charts =
         List.of(
-            compare("Reference burst", Producers.Tweak.NONE),
+            compare("Reference burst", PackedBatchGenerator.Tweak.NONE),
             compare("A fifth of campaigns 5% invalid", SOME_BROKEN));
     plot("allocation.svg", () -> new Figure("./weir simulate allocation", 2, charts));
   }
 
-  private Chart compare(String title, Producers.Tweak tweak) {
-    Load load = Load.reference(scale);
+  private Chart compare(String title, PackedBatchGenerator.Tweak tweak) {
+    BaseLoad load = BaseLoad.reference(scale);
     Job job = SimulatedJobs.pacing(95);
-    Bursts burst = Bursts.step(SimulatedJobs.WINDOW_MS, SimulatedJobs.WINDOW_MS, 5);
-    Producers producers = new Producers(new Traffic(load, burst, Set.of(), seed()), tweak);
+    BurstSchedule burst = BurstSchedule.step(SimulatedJobs.WINDOW_MS, SimulatedJobs.WINDOW_MS, 5);
+    PackedBatchGenerator producers =
+        new PackedBatchGenerator(new Traffic(load, burst, Set.of(), seed()), tweak);
     SamplingPipeline teacher = new SamplingPipeline(job, load.partitions(), seed());
-    WindowSums earlier = teacher.run(Population.of(producers, 0, job), ReadBudget.EXACT).sums();
-    Population window = Population.of(producers, 1, job);
+    WindowSums earlier =
+        teacher.run(WindowPopulation.of(producers, 0, job), ReadBudget.EXACT).sums();
+    WindowPopulation window = WindowPopulation.of(producers, 1, job);
 
     Map<String, List<AccuracyScore>> scores = new LinkedHashMap<>();
     scores.put(PRODUCT, inParallel(EFFORTS, effort -> score(job, window, effort, teacher.plans())));
@@ -100,7 +102,7 @@ public final class AllocationStudy extends Study {
   }
 
   private AccuracyScore score(
-      Job job, Population window, double effort, SampleAllocation allocation) {
+      Job job, WindowPopulation window, double effort, SampleAllocation allocation) {
     SamplingPipeline pipeline = new SamplingPipeline(job, window.partitions().size(), seed());
     ReadBudget budget = new ReadBudget(1, effort);
     return AccuracyScore.of(

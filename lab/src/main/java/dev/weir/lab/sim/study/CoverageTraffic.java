@@ -13,8 +13,8 @@ import static dev.weir.tools.traffic.Scenario.STEADY;
 import static java.util.stream.Collectors.joining;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.lab.sim.model.PackedBatchGenerator.Tweak;
 import dev.weir.lab.sim.model.PackedEvent;
-import dev.weir.lab.sim.model.Producers.Tweak;
 import dev.weir.tools.traffic.Scenario;
 import java.util.Arrays;
 import java.util.List;

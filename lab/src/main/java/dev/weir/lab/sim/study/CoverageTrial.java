@@ -4,15 +4,15 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.CoverageSlices.Cut;
 import dev.weir.lab.sim.study.CoverageSlices.Flag;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
-import dev.weir.tools.verify.truth.Totals;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -30,7 +30,7 @@ final class CoverageTrial {
    * A tenth of the reference events for each group, since small samples are the hard case: groups
    * have from about 150 to 300,000 events in a window.
    */
-  private static final Load LOAD = Load.reference(0.05).withRate(40_000).withPartitions(8);
+  private static final BaseLoad LOAD = BaseLoad.reference(0.05).withRate(40_000).withPartitions(8);
 
   private static final int MANY_PARTITIONS = 100;
   private static final Job EVERY_QUERY = SimulatedJobs.all();
@@ -42,7 +42,7 @@ final class CoverageTrial {
       SheddingStages shedding, int confidence, SamplingPipeline pipeline, long budgetSeed) {}
 
   private final CoverageTraffic subject;
-  private final Producers producers;
+  private final PackedBatchGenerator producers;
   private final List<Way> ways = new ArrayList<>();
   private final Map<SheddingStages, CoverageSlices> slices = new EnumMap<>(SheddingStages.class);
   private final Map<SheddingStages, CumulativeError> drifts = new EnumMap<>(SheddingStages.class);
@@ -61,9 +61,9 @@ final class CoverageTrial {
     Set<Scenario> scenarios = subject.scenarios();
     overflows = scenarios.contains(Scenario.FLOOD);
     SplittableRandom random = new SplittableRandom(seed + name().hashCode());
-    Load load = subject.mild() ? LOAD.withPartitions(MANY_PARTITIONS) : LOAD;
+    BaseLoad load = subject.mild() ? LOAD.withPartitions(MANY_PARTITIONS) : LOAD;
     Traffic traffic = new Traffic(load, bursts(scenarios), scenarios, random.nextLong());
-    producers = new Producers(traffic, subject.tweak());
+    producers = new PackedBatchGenerator(traffic, subject.tweak());
     for (SheddingStages shedding : sheddings) {
       drifts.put(shedding, new CumulativeError());
       slices.put(shedding, new CoverageSlices());
@@ -76,20 +76,20 @@ final class CoverageTrial {
   }
 
   /** The scenario's own burst, over and over, starting and ending in the middle of a window. */
-  private static Bursts bursts(Set<Scenario> scenarios) {
-    Bursts own = Bursts.of(scenarios, 60_000);
+  private static BurstSchedule bursts(Set<Scenario> scenarios) {
+    BurstSchedule own = BurstSchedule.of(scenarios, 60_000);
     long lengthMs = own.factor() > 5 ? 5_000 : 23_000;
-    return own.everyMs() == Bursts.ONCE
-        ? new Bursts(13_000, lengthMs, 71_000, own.factor(), own.rampShare())
+    return own.everyMs() == BurstSchedule.ONCE
+        ? new BurstSchedule(13_000, lengthMs, 71_000, own.factor(), own.rampShare())
         : own;
   }
 
   CoverageTrial run(int windows) {
     for (int index = 0; index < windows; index++) {
-      Population window = null;
+      WindowPopulation window = null;
       for (Way way : ways) {
         if (subject.mild() || way.shedding().samples(index)) {
-          window = window == null ? Population.of(producers, index, EVERY_QUERY) : window;
+          window = window == null ? WindowPopulation.of(producers, index, EVERY_QUERY) : window;
           SamplingPipeline.Budgets budgets =
               subject.mild()
                   ? (partition, timeMs) -> way.shedding().mildest()
@@ -103,10 +103,10 @@ final class CoverageTrial {
     return this;
   }
 
-  private void judge(Way way, Result.Answer answer, Population window) {
+  private void judge(Way way, Result.Answer answer, WindowPopulation window) {
     WindowTruth truth = window.truth();
     Query query = answer.query();
-    Map<List<String>, Totals> unlisted = new HashMap<>(truth.groups(query));
+    Map<List<String>, ExactGroupTotals> unlisted = new HashMap<>(truth.groups(query));
     if (!overflows) {
       drifts
           .get(way.shedding())
@@ -123,7 +123,7 @@ final class CoverageTrial {
             ? way.shedding().mildest().effort()
             : way.shedding().effort(way.budgetSeed(), window.windowMs());
     for (Result.Row row : answer.rows()) {
-      Totals totals = unlisted.remove(row.group());
+      ExactGroupTotals totals = unlisted.remove(row.group());
       String alike =
           row.group().size() == 2
               ? "effort " + effort
@@ -142,7 +142,7 @@ final class CoverageTrial {
               name() + ", " + way.shedding(),
               Cut.ALIKE,
               way.shedding() + ", " + alike);
-      judge(way, query, row, totals == null ? Totals.zero(query) : totals, names);
+      judge(way, query, row, totals == null ? ExactGroupTotals.zero(query) : totals, names);
     }
     for (int m = 0; m < query.measures().size(); m++) {
       int measure = m;
@@ -158,7 +158,8 @@ final class CoverageTrial {
     }
   }
 
-  private void judge(Way way, Query query, Result.Row row, Totals totals, Map<Cut, String> names) {
+  private void judge(
+      Way way, Query query, Result.Row row, ExactGroupTotals totals, Map<Cut, String> names) {
     for (int m = 0; m < row.measures().size(); m++) {
       Bound bound = row.measures().get(m);
       double exact = totals.value(query, m);
@@ -192,7 +193,10 @@ final class CoverageTrial {
   private static String size(Result.Row row, WindowTruth truth) {
     Query query = EVERY_QUERY.queries().get(row.group().size() == 2 ? 0 : 2);
     return CoverageSlices.size(
-        truth.groups(query).getOrDefault(row.group(), Totals.zero(query)).value(query, 1));
+        truth
+            .groups(query)
+            .getOrDefault(row.group(), ExactGroupTotals.zero(query))
+            .value(query, 1));
   }
 
   String name() {

@@ -1,17 +1,17 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Cluster;
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.Fault;
 import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.SimulatedCluster;
+import dev.weir.lab.sim.cluster.SimulatedFault;
 import dev.weir.lab.sim.cluster.SimulationConfig;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.audit.AuditReport;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
 @Command(name = "failover", description = "Kill or freeze one node at each phase of a window.")
 public final class FailoverStudy extends Study {
 
-  private static final Load PEAK = Load.reference(0.005).withRate(200_000).withPartitions(12);
+  private static final BaseLoad PEAK =
+      BaseLoad.reference(0.005).withRate(200_000).withPartitions(12);
   private static final int NODES = 4;
 
   /** What exact answers would need. Three nodes can scan the load in about 80% of their time. */
@@ -35,8 +36,8 @@ public final class FailoverStudy extends Study {
   private static final long AMPLE_MS = 3_000;
 
   /** The windows from the one in which a fault struck. */
-  private record Outcome(long beforeCloseMs, List<Report.Window> windows) {
-    long count(Predicate<Report.Window> test) {
+  private record Outcome(long beforeCloseMs, List<AuditReport.Window> windows) {
+    long count(Predicate<AuditReport.Window> test) {
       return windows.stream().filter(test).count();
     }
   }
@@ -47,9 +48,9 @@ public final class FailoverStudy extends Study {
   @Override
   void run() {
     List<Outcome> outcomes = inParallel(IntStream.range(0, faults).boxed().toList(), this::strike);
-    Predicate<Report.Window> late = window -> window.timing() != Report.Timing.ON_TIME;
-    Predicate<Report.Window> missing = window -> window.reasons().contains("missing_input");
-    Predicate<Report.Window> wide = window -> window.goodByGroup() < 0.99;
+    Predicate<AuditReport.Window> late = window -> window.timing() != AuditReport.Timing.ON_TIME;
+    Predicate<AuditReport.Window> missing = window -> window.reasons().contains("missing_input");
+    Predicate<AuditReport.Window> wide = window -> window.goodByGroup() < 0.99;
     MarkdownTable table =
         new MarkdownTable(
             "before the close", "faults", "windows", "late", "missing input", "under 99% good");
@@ -77,13 +78,13 @@ public final class FailoverStudy extends Study {
   private Outcome strike(int index) {
     long seed = seed() + index;
     double cores = PEAK.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / OVERLOAD / NODES;
-    Traffic traffic = new Traffic(PEAK, Bursts.NONE, Set.of(Scenario.SPREAD_KEYS), seed);
+    Traffic traffic = new Traffic(PEAK, BurstSchedule.NONE, Set.of(Scenario.SPREAD_KEYS), seed);
     List<MachineSpec> machines = Collections.nCopies(NODES, MachineSpec.of(cores));
-    Cluster cluster =
-        new Cluster(
+    SimulatedCluster cluster =
+        new SimulatedCluster(
             SimulationConfig.of(
                     SimulatedJobs.pacing(95),
-                    new Producers(traffic),
+                    new PackedBatchGenerator(traffic),
                     machines,
                     2,
                     CpuCosts.MEASURED,
@@ -92,15 +93,15 @@ public final class FailoverStudy extends Study {
     long beforeCloseMs = SimulatedJobs.WINDOW_MS * index / faults;
     cluster.runUntil(2 * SimulatedJobs.WINDOW_MS - beforeCloseMs);
     SplittableRandom random = new SplittableRandom(seed);
-    (index % 2 == 0 ? Fault.KILL : Fault.PAUSE)
+    (index % 2 == 0 ? SimulatedFault.KILL : SimulatedFault.PAUSE)
         .strike(cluster, random, random.nextLong(500, 15_000));
     cluster.runUntil(WINDOWS * SimulatedJobs.WINDOW_MS + 2_000);
-    Report report = cluster.witness().report(WINDOWS);
+    AuditReport report = cluster.witness().report(WINDOWS);
     demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
     return new Outcome(beforeCloseMs, report.windows().subList(1, WINDOWS));
   }
 
-  private static long total(List<Outcome> outcomes, Predicate<Report.Window> test) {
+  private static long total(List<Outcome> outcomes, Predicate<AuditReport.Window> test) {
     return outcomes.stream().mapToLong(outcome -> outcome.count(test)).sum();
   }
 }

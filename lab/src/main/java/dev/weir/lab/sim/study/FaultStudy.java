@@ -1,8 +1,8 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Fault;
 import dev.weir.lab.sim.cluster.NotableEvent;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.lab.sim.cluster.SimulatedFault;
+import dev.weir.tools.verify.audit.AuditReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
@@ -23,10 +23,10 @@ public final class FaultStudy extends Study {
 
   @Override
   void run() {
-    List<FaultRun> runs =
-        inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), FaultRun::of);
+    List<SeededFaultRun> runs =
+        inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), SeededFaultRun::of);
     MarkdownTable table = new MarkdownTable(List.of("fault or effect", "times"));
-    for (Fault fault : Fault.values()) {
+    for (SimulatedFault fault : SimulatedFault.values()) {
       long times =
           runs.stream().flatMap(run -> run.faults().stream()).filter(fault::equals).count();
       table.add(fault, times);
@@ -39,8 +39,9 @@ public final class FaultStudy extends Study {
     }
     print(table);
 
-    List<Report.Window> windows = runs.stream().flatMap(run -> run.windows().stream()).toList();
-    Report.Summary all = Report.Summary.of("pacing", windows);
+    List<AuditReport.Window> windows =
+        runs.stream().flatMap(run -> run.windows().stream()).toList();
+    AuditReport.Summary all = AuditReport.Summary.of("pacing", windows);
     print(
         "%,d faults over %,d windows: %,d marked late, %,d late inside the commit, %,d missing input."
             .formatted(
@@ -49,7 +50,7 @@ public final class FaultStudy extends Study {
                 all.late(),
                 all.lateUnmarked(),
                 windows.stream().filter(w -> w.reasons().contains("missing_input")).count()));
-    for (FaultRun run : runs) {
+    for (SeededFaultRun run : runs) {
       demand(
           run.failures().isEmpty(),
           "%s%n  %s%n  To see it again: ./weir simulate faults --runs 1 --seed %d"

@@ -17,8 +17,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Whether the studies can fail. Each {@link Mutation} is compiled from core's own source, and a
- * study is run twice in a new JVM: as it is, and with the wrong class ahead of the right one.
+ * Whether the studies can fail. Each {@link SourceMutation} is compiled from core's own source, and
+ * a study is run twice in a new JVM: as it is, and with the wrong class ahead of the right one.
  */
 @Command(name = "mutations", description = "Break the estimator on purpose, and see it caught.")
 public final class MutationStudy extends Study {
@@ -31,13 +31,13 @@ public final class MutationStudy extends Study {
 
   @Override
   void run() {
-    List<Mutation> mutations = List.of(Mutation.values());
-    List<List<String>> studies = mutations.stream().map(Mutation::study).distinct().toList();
+    List<SourceMutation> mutations = List.of(SourceMutation.values());
+    List<List<String>> studies = mutations.stream().map(SourceMutation::study).distinct().toList();
     inParallel(studies, study -> firstFailure(CLASS_PATH, study))
         .forEach(failure -> demand(failure.isEmpty(), "with no mutation: " + failure.orElse("")));
     List<Optional<String>> failures = inParallel(mutations, this::tryOut);
     MarkdownTable table = new MarkdownTable("mutation", "study", "caught by");
-    for (Mutation mutation : mutations) {
+    for (SourceMutation mutation : mutations) {
       Optional<String> failure = failures.get(mutations.indexOf(mutation));
       table.add(mutation, mutation.study().get(0), failure.orElse("nothing"));
       demand(failure.isPresent(), "not caught: " + mutation);
@@ -45,7 +45,7 @@ public final class MutationStudy extends Study {
     print(table);
   }
 
-  private Optional<String> tryOut(Mutation mutation) {
+  private Optional<String> tryOut(SourceMutation mutation) {
     try {
       Path original = sources.resolve(mutation.path());
       Path dir = Files.createTempDirectory("weir-mutant");

@@ -3,11 +3,11 @@ package dev.weir.lab.sim.study;
 import dev.weir.lab.sim.cluster.CpuCosts;
 import dev.weir.lab.sim.cluster.MachineSpec;
 import dev.weir.lab.sim.cluster.SimulationConfig;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.PackedEvent;
-import dev.weir.lab.sim.model.Producers;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
@@ -39,17 +39,18 @@ record ReaderFleet(double busy, boolean spread, CpuCosts prices) {
 
   static final ReaderFleet SPREAD = new ReaderFleet(0.3, true, CpuCosts.MEASURED);
 
-  private static final Producers.Tweak OWN_GROUPS =
+  private static final PackedBatchGenerator.Tweak OWN_GROUPS =
       (event, number, timeMs, partition) -> PackedEvent.withGroup(event, partition, number % 2);
 
-  SimulationConfig under(Bursts bursts, int readers, long seed) {
-    Load load = Load.reference(readers / 8000.0).withPartitions(readers);
+  SimulationConfig under(BurstSchedule bursts, int readers, long seed) {
+    BaseLoad load = BaseLoad.reference(readers / 8000.0).withPartitions(readers);
     double cores = load.eventsPerSecond() * prices.exactNs() / 1e9 / busy / readers;
     List<MachineSpec> machines =
         new ArrayList<>(Collections.nCopies(readers, MachineSpec.reader(cores)));
     machines.addAll(Collections.nCopies(2, MachineSpec.merger(1)));
     Traffic traffic = new Traffic(load, bursts, Set.of(Scenario.SPREAD_KEYS), seed);
-    Producers producers = new Producers(traffic, spread ? Producers.Tweak.NONE : OWN_GROUPS);
+    PackedBatchGenerator producers =
+        new PackedBatchGenerator(traffic, spread ? PackedBatchGenerator.Tweak.NONE : OWN_GROUPS);
     return SimulationConfig.of(SimulatedJobs.pacing(95), producers, machines, 1, prices, seed);
   }
 }

@@ -1,17 +1,17 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Cluster;
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.Fault;
 import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.SimulatedCluster;
+import dev.weir.lab.sim.cluster.SimulatedFault;
 import dev.weir.lab.sim.cluster.SimulationConfig;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.audit.AuditReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,11 +28,12 @@ import picocli.CommandLine.Option;
 @Command(name = "rescue", description = "Kill, freeze or cut off nodes near a close.")
 public final class RescueStudy extends Study {
 
-  private static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.PAUSE, Fault.CUT_OFF);
+  private static final List<SimulatedFault> FAULTS =
+      List.of(SimulatedFault.KILL, SimulatedFault.PAUSE, SimulatedFault.CUT_OFF);
   private static final int STRUCK = 3;
 
   /** The struck window and the one before it. */
-  private record Outcome(Report.Window before, Report.Window struck) {
+  private record Outcome(AuditReport.Window before, AuditReport.Window struck) {
     double widening() {
       return spendArm(struck) / spendArm(before);
     }
@@ -70,7 +71,7 @@ public final class RescueStudy extends Study {
   @Override
   void run() {
     List<Outcome> all = inParallel(IntStream.range(0, faults).boxed().toList(), this::strike);
-    long late = count(all, window -> window.timing() != Report.Timing.ON_TIME);
+    long late = count(all, window -> window.timing() != AuditReport.Timing.ON_TIME);
     long missing = count(all, window -> window.reasons().contains("missing_input"));
     long open = count(all, window -> Double.isInfinite(spendArm(window)));
     double widening = quantile(all, Outcome::widening, 0.5);
@@ -100,14 +101,15 @@ public final class RescueStudy extends Study {
 
   private Outcome strike(int index) {
     long seed = seed() + index;
-    Load normal = Load.reference(scale);
-    Load peak = normal.withRate(5 * normal.eventsPerSecond()).withPartitions(partitions);
+    BaseLoad normal = BaseLoad.reference(scale);
+    BaseLoad peak = normal.withRate(5 * normal.eventsPerSecond()).withPartitions(partitions);
     double cores = cpuShare * peak.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9;
-    Cluster cluster =
-        new Cluster(
+    SimulatedCluster cluster =
+        new SimulatedCluster(
             SimulationConfig.of(
                     SimulatedJobs.pacing(95),
-                    new Producers(new Traffic(peak, Bursts.NONE, Set.of(scenario), seed)),
+                    new PackedBatchGenerator(
+                        new Traffic(peak, BurstSchedule.NONE, Set.of(scenario), seed)),
                     machines(cores / Math.min(nodes, partitions)),
                     shards,
                     CpuCosts.MEASURED,
@@ -118,12 +120,13 @@ public final class RescueStudy extends Study {
     SplittableRandom random = new SplittableRandom(seed);
     long forMs = random.nextLong(500, 15_000);
     for (int i = 0; i < victims; i++) {
-      (victims > 1 ? Fault.KILL : FAULTS.get(index % FAULTS.size())).strike(cluster, random, forMs);
+      (victims > 1 ? SimulatedFault.KILL : FAULTS.get(index % FAULTS.size()))
+          .strike(cluster, random, forMs);
     }
     for (long ms = 2000; !cluster.witness().hasAll(STRUCK + 1) && ms < 60_000; ms += 1000) {
       cluster.runUntil(closeMs + ms);
     }
-    Report report = cluster.witness().report(STRUCK + 1);
+    AuditReport report = cluster.witness().report(STRUCK + 1);
     demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
     return new Outcome(report.windows().get(STRUCK - 1), report.windows().get(STRUCK));
   }
@@ -135,11 +138,11 @@ public final class RescueStudy extends Study {
     return all;
   }
 
-  private static double spendArm(Report.Window window) {
+  private static double spendArm(AuditReport.Window window) {
     return Objects.requireNonNullElse(window.medianArms().get("spend"), Double.POSITIVE_INFINITY);
   }
 
-  private static long count(List<Outcome> all, Predicate<Report.Window> test) {
+  private static long count(List<Outcome> all, Predicate<AuditReport.Window> test) {
     return all.stream().map(Outcome::struck).filter(test).count();
   }
 

@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LargestEvents;
@@ -53,7 +53,7 @@ final class SamplingPipeline {
 
   private final List<ScriptedReader> readers;
   private final Merger merger;
-  private SamplePlans plans;
+  private LatestSamplePlans plans;
   private long partialsSent;
 
   SamplingPipeline(Job job, int partitions, long seed) {
@@ -72,11 +72,11 @@ final class SamplingPipeline {
     merger =
         new Merger(
             layout, settings, PublicationLedger.startingAt(SimulatedJobs.START_MS), partitions, 0);
-    plans = new SamplePlans(layout, 1);
+    plans = new LatestSamplePlans(layout, 1);
   }
 
   /** What the merger has planned from the windows so far. */
-  SamplePlans plans() {
+  LatestSamplePlans plans() {
     return plans;
   }
 
@@ -85,15 +85,15 @@ final class SamplingPipeline {
     merger.hear(LargestEvents.parse(recount.toBytes()).orElseThrow());
   }
 
-  Merger.Draft run(Population window, ReadBudget budget) {
+  Merger.Draft run(WindowPopulation window, ReadBudget budget) {
     return run(window, (partition, timeMs) -> budget);
   }
 
-  Merger.Draft run(Population window, Budgets budgets) {
+  Merger.Draft run(WindowPopulation window, Budgets budgets) {
     return run(window, budgets, plans);
   }
 
-  Merger.Draft run(Population window, Budgets budgets, SampleAllocation allocation) {
+  Merger.Draft run(WindowPopulation window, Budgets budgets, SampleAllocation allocation) {
     for (ScriptedReader reader : readers) {
       for (Partial partial : reader.read(window, budgets, allocation)) {
         merger.accept(partial, partialsSent++, 0);
@@ -108,7 +108,7 @@ final class SamplingPipeline {
   }
 
   /** What the partitions' leaders would say. */
-  private static Map<Integer, LeaderWindowOffsets> edges(Population window) {
+  private static Map<Integer, LeaderWindowOffsets> edges(WindowPopulation window) {
     Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
     for (List<PackedBatch> all : window.partitions()) {
       long to = all.get(all.size() - 1).nextOffset();

@@ -39,7 +39,7 @@ final class ScriptedReader {
   }
 
   List<Partial> read(
-      Population window, SamplingPipeline.Budgets budgets, SampleAllocation allocation) {
+      WindowPopulation window, SamplingPipeline.Budgets budgets, SampleAllocation allocation) {
     SampleAllocation scaled =
         (reservoir, stratum, shard, channel, keyed) -> {
           allocation.size(reservoir, stratum, shard, channel, keyed);
@@ -56,7 +56,7 @@ final class ScriptedReader {
   }
 
   private Optional<Partial> readPartial(
-      Population window, SamplingPipeline.Budgets budgets, int fromRound, int toRound) {
+      WindowPopulation window, SamplingPipeline.Budgets budgets, int fromRound, int toRound) {
     int width = window.partitions().size();
     int[] reached = new int[width];
     for (int round = fromRound; round < toRound; round++) {
@@ -89,7 +89,8 @@ final class ScriptedReader {
         : Optional.of(scanner.finish(header).partials().get(0));
   }
 
-  private List<PackedBatch> blocksOf(Population window, int partition, int fromRound, int toRound) {
+  private List<PackedBatch> blocksOf(
+      WindowPopulation window, int partition, int fromRound, int toRound) {
     List<PackedBatch> all = window.partitions().get(partition);
     int each = all.size() / shape.rounds();
     return all.subList(fromRound * each, toRound * each);

@@ -1,10 +1,10 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
+import dev.weir.lab.sim.model.ExactWindowAnswers;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.sim.model.Truth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -99,13 +99,13 @@ final class SkewedTraffic {
    *
    * @param growth its events over the usual number
    */
-  Population next(int index, Job job, double growth, boolean overloaded) {
+  WindowPopulation next(int index, Job job, double growth, boolean overloaded) {
     List<List<PackedBatch>> log = new ArrayList<>();
     IntStream.range(0, partitions()).forEach(partition -> log.add(new ArrayList<>()));
     long windowMs = SimulatedJobs.START_MS + index * SimulatedJobs.WINDOW_MS;
     long[] written = new long[partitions()];
     int firstCampaign = overloaded && kind.mix() == Mix.RENAMED ? kind.groups().count : 0;
-    Truth truth = new Truth();
+    ExactWindowAnswers truth = new ExactWindowAnswers();
     for (int batch = 0; batch < BATCHES; batch++) {
       long[][] batches = batches((int) (growth * kind.groups().events / BATCHES), firstCampaign);
       long timeMs = windowMs + batch * SimulatedJobs.WINDOW_MS / BATCHES;
@@ -116,7 +116,7 @@ final class SkewedTraffic {
         truth.add(block);
       }
     }
-    return new Population(windowMs, log, truth.answers(job));
+    return new WindowPopulation(windowMs, log, truth.answers(job));
   }
 
   private long[][] batches(int events, int firstCampaign) {

@@ -88,7 +88,7 @@ public final class SkippingStudy extends Study {
   void run() {
     Job job = asked.job.apply(confidence);
     List<CoverageTraffic> subjects =
-        (hostile ? SkippedTraffic.hostile() : SkippedTraffic.tuning())
+        (hostile ? SkippingStudyTraffic.hostile() : SkippingStudyTraffic.tuning())
             .stream().filter(subject -> subject.name().matches(traffic)).toList();
     var setup =
         new SkippingTrial.Setup(job, rate, overloads, draws, Pattern.compile(campaign), seed());
@@ -191,7 +191,9 @@ public final class SkippingStudy extends Study {
   }
 
   private void demandWidths(SkippingTrial trial) {
-    if (asked == Asked.PACING && confidence == 95 && SkippedTraffic.isLight(trial.subject())) {
+    if (asked == Asked.PACING
+        && confidence == 95
+        && SkippingStudyTraffic.isLight(trial.subject())) {
       for (SkippingPattern overload : overloads) {
         double width = trial.width(overload, 0).ofOracle();
         demand(

@@ -4,12 +4,12 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Traffic;
-import dev.weir.tools.verify.truth.Totals;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -87,7 +87,7 @@ final class SkippingTrial {
   private final Pattern campaigns;
   private final Job job;
   private final Query query;
-  private final Producers producers;
+  private final PackedBatchGenerator producers;
   private final List<Draw> draws = new ArrayList<>();
   private final Map<Kind, Count> counts = new HashMap<>();
   private final Map<Series, Errors> errors = new HashMap<>();
@@ -98,12 +98,12 @@ final class SkippingTrial {
     this.subject = subject;
     campaigns = setup.campaigns();
     job = setup.job();
-    Load load = Load.reference(0.05).withRate(setup.rate());
+    BaseLoad load = BaseLoad.reference(0.05).withRate(setup.rate());
     query = job.queries().get(job.queries().size() - 1);
     SplittableRandom random = new SplittableRandom(setup.seed() + subject.name().hashCode());
-    Bursts burst = Bursts.step(BURST_MS, Integer.MAX_VALUE, 5);
+    BurstSchedule burst = BurstSchedule.step(BURST_MS, Integer.MAX_VALUE, 5);
     producers =
-        new Producers(
+        new PackedBatchGenerator(
             new Traffic(load, burst, subject.scenarios(), random.nextLong()), subject.tweak());
     for (SkippingPattern overload : setup.overloads()) {
       for (int draw = 0; draw < setup.draws(); draw++) {
@@ -116,7 +116,7 @@ final class SkippingTrial {
 
   SkippingTrial run(int burstWindows) {
     for (int index = 0; index <= burstWindows; index++) {
-      Population window = Population.of(producers, index, job);
+      WindowPopulation window = WindowPopulation.of(producers, index, job);
       for (Draw draw : draws) {
         SamplingPipeline.Budgets overloaded =
             draw.overload().budgets(window.offsets(), draw.seed());
@@ -139,13 +139,13 @@ final class SkippingTrial {
   }
 
   private void judge(
-      SkippingPattern overload, Result.Answer answer, Population window, boolean first) {
-    Map<List<String>, Totals> truths = window.truth().groups(query);
+      SkippingPattern overload, Result.Answer answer, WindowPopulation window, boolean first) {
+    Map<List<String>, ExactGroupTotals> truths = window.truth().groups(query);
     for (Result.Row row : answer.rows()) {
       if (!campaigns.matcher(row.group().get(0)).matches()) {
         continue;
       }
-      Totals truth = truths.getOrDefault(row.group(), Totals.zero(query));
+      ExactGroupTotals truth = truths.getOrDefault(row.group(), ExactGroupTotals.zero(query));
       if (row.basis() != Result.Basis.EXTRAPOLATED
           || row.measures().stream().anyMatch(Bound::isExact)) {
         breaches.add("a row claims too much though offsets were skipped, in " + subject.name());

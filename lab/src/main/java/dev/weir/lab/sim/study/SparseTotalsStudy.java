@@ -5,10 +5,10 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.RunningTotals;
-import dev.weir.gateway.store.Total;
+import dev.weir.gateway.store.TotalsAccumulator;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.SkewedTraffic.Kind;
 import dev.weir.lab.sim.study.SkewedTraffic.Mix;
@@ -122,7 +122,7 @@ public final class SparseTotalsStudy extends Study {
     List<WindowTruth> truths = new ArrayList<>();
     GroupInterner names = new GroupInterner();
     for (int index = 0; index < CALM_WINDOWS + windows; index++) {
-      Population window = events.next(index, JOB, 1, false);
+      WindowPopulation window = events.next(index, JOB, 1, false);
       truths.add(window.truth());
       for (int nth = 0; nth < cells.size(); nth++) {
         SamplingPipeline pipeline = pipelines.get(nth);
@@ -181,15 +181,15 @@ public final class SparseTotalsStudy extends Study {
       Map<GroupValues, double[]> truths,
       Cell cell) {
     long fromMs = SimulatedJobs.START_MS + from * SimulatedJobs.WINDOW_MS;
-    RunningTotals running =
+    TotalsAccumulator running =
         store
             .span(QUERY, fromMs, fromMs + length * SimulatedJobs.WINDOW_MS)
             .running(GroupFilter.ALL, SUBSETS.get(subset));
-    Map<GroupValues, Total> served = new HashMap<>();
+    Map<GroupValues, GroupTotal> served = new HashMap<>();
     running.totals().forEach(total -> served.put(total.group(), total));
     truths.forEach(
         (key, truth) -> {
-          Total total = served.computeIfAbsent(key, running::withoutRows);
+          GroupTotal total = served.computeIfAbsent(key, running::withoutRows);
           for (int measure = 0; measure < truth.length; measure++) {
             Bound bound = total.bounds().get(measure);
             cell.slices

@@ -1,11 +1,11 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.Cluster;
-import dev.weir.lab.sim.cluster.Fault;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.cluster.SimulatedCluster;
+import dev.weir.lab.sim.cluster.SimulatedFault;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.sim.study.ScaleModel.Keys;
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.lab.sim.study.ScaledDownCluster.Keys;
+import dev.weir.tools.verify.audit.AuditReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Whether something slow costs only its share of an answer, on a {@link ScaleModel}. */
+/** Whether something slow costs only its share of an answer, on a {@link ScaledDownCluster}. */
 @Command(
     name = "stragglers",
     description = "Disturb a node near a close, slow a broker, and vary the readers' CPU.")
@@ -33,14 +33,14 @@ public final class StragglerStudy extends Study {
     }
   }
 
-  private static final List<Fault> DISTURBANCES =
+  private static final List<SimulatedFault> DISTURBANCES =
       List.of(
-          Fault.PAUSE,
-          Fault.CPU_STOLEN,
-          Fault.SLOW_LINK,
-          Fault.KILL,
-          Fault.CUT_OFF,
-          Fault.DELAY_AND_LOSS);
+          SimulatedFault.PAUSE,
+          SimulatedFault.CPU_STOLEN,
+          SimulatedFault.SLOW_LINK,
+          SimulatedFault.KILL,
+          SimulatedFault.CUT_OFF,
+          SimulatedFault.DELAY_AND_LOSS);
 
   private static final long SHORTEST_MS = 200;
   private static final long LONGEST_MS = 5000;
@@ -60,8 +60,8 @@ public final class StragglerStudy extends Study {
   private static final long PATIENCE_MS = 60_000;
 
   /** A disturbed window, and those on either side of it. */
-  private record Strike(Fault fault, List<Report.Window> windows) {
-    Report.Window struck() {
+  private record Strike(SimulatedFault fault, List<AuditReport.Window> windows) {
+    AuditReport.Window struck() {
       return windows.get(1);
     }
 
@@ -97,7 +97,7 @@ public final class StragglerStudy extends Study {
   void run() {
     for (Part part : parts) {
       for (Keys keys : kindsOfKeys) {
-        ScaleModel model = new ScaleModel(scale, keys);
+        ScaledDownCluster model = new ScaledDownCluster(scale, keys);
         switch (part) {
           case DISTURBANCES -> disturb(model);
           case SLOW_BROKER -> slowABroker(model);
@@ -107,7 +107,7 @@ public final class StragglerStudy extends Study {
     }
   }
 
-  private void disturb(ScaleModel model) {
+  private void disturb(ScaledDownCluster model) {
     int runs = (disturbances + DISTURBANCES.size() - 1) / DISTURBANCES.size();
     List<Strike> strikes =
         inParallel(
@@ -118,7 +118,7 @@ public final class StragglerStudy extends Study {
             .flatMap(List::stream)
             .toList();
     MarkdownTable table = table(model.keys() + " keys: disturbance", "within 2% or 1.5 times");
-    for (Fault fault : DISTURBANCES) {
+    for (SimulatedFault fault : DISTURBANCES) {
       List<Strike> some = strikes.stream().filter(strike -> strike.fault() == fault).toList();
       addRow(table, fault, struck(some), some.stream().filter(Strike::isMild).count());
     }
@@ -143,10 +143,11 @@ public final class StragglerStudy extends Study {
   }
 
   /** One disturbance of each kind, from 3 s before a close to 1 s after it, on one-core readers. */
-  private List<Strike> strikeEveryOtherWindow(ScaleModel model, long seed) {
-    Cluster cluster = new Cluster(model.blueprint(1, Producers.Tweak.NONE, seed));
+  private List<Strike> strikeEveryOtherWindow(ScaledDownCluster model, long seed) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(model.blueprint(1, PackedBatchGenerator.Tweak.NONE, seed));
     SplittableRandom random = new SplittableRandom(seed);
-    List<Fault> faults = new ArrayList<>(DISTURBANCES);
+    List<SimulatedFault> faults = new ArrayList<>(DISTURBANCES);
     Collections.rotate(faults, (int) seed);
     List<String> stories = new ArrayList<>();
     for (int i = 0; i < faults.size(); i++) {
@@ -157,7 +158,7 @@ public final class StragglerStudy extends Study {
       stories.add(
           "seed %d, %s at %+d ms for %d ms".formatted(seed, faults.get(i), fromCloseMs, forMs));
     }
-    List<Report.Window> windows = finish(cluster, FIRST_STRUCK + 2 * faults.size(), seed);
+    List<AuditReport.Window> windows = finish(cluster, FIRST_STRUCK + 2 * faults.size(), seed);
     List<Strike> strikes = new ArrayList<>();
     for (int i = 0; i < faults.size(); i++) {
       int struck = FIRST_STRUCK + 2 * i;
@@ -169,7 +170,7 @@ public final class StragglerStudy extends Study {
     return strikes;
   }
 
-  private String brief(Report.Window window) {
+  private String brief(AuditReport.Window window) {
     return "%s in %s ms%s"
         .formatted(
             percent(WindowTimeliness.spendArm(window), 1),
@@ -177,7 +178,7 @@ public final class StragglerStudy extends Study {
             window.reasons().contains("missing_input") ? ", missing input" : "");
   }
 
-  private void slowABroker(ScaleModel model) {
+  private void slowABroker(ScaledDownCluster model) {
     List<Double> cores = List.of(1.0, 4.0);
     int windows = FIRST_STRUCK + (int) (SLOW_BROKER_MS / SimulatedJobs.WINDOW_MS) + 1;
     List<WindowTimeliness> outcomes =
@@ -186,12 +187,14 @@ public final class StragglerStudy extends Study {
             model.bytesFor(windows),
             each -> {
               long seed = seed() + cores.indexOf(each);
-              Cluster cluster = new Cluster(model.blueprint(each, Producers.Tweak.NONE, seed));
+              SimulatedCluster cluster =
+                  new SimulatedCluster(
+                      model.blueprint(each, PackedBatchGenerator.Tweak.NONE, seed));
               SplittableRandom random = new SplittableRandom(seed);
               cluster.runUntil(
                   (FIRST_STRUCK - 1) * SimulatedJobs.WINDOW_MS
                       + random.nextLong(SimulatedJobs.WINDOW_MS));
-              Fault.SLOW_BROKER.strike(cluster, random, SLOW_BROKER_MS);
+              SimulatedFault.SLOW_BROKER.strike(cluster, random, SLOW_BROKER_MS);
               return new WindowTimeliness(
                   finish(cluster, windows, seed).subList(FIRST_STRUCK, windows));
             });
@@ -208,15 +211,17 @@ public final class StragglerStudy extends Study {
     print(table);
   }
 
-  private void climbTheLadder(ScaleModel model) {
+  private void climbTheLadder(ScaledDownCluster model) {
     int windows = 1 + LADDER_WINDOWS;
     List<WindowTimeliness> outcomes =
         inParallel(
             LADDER,
             model.bytesFor(windows),
             share -> {
-              double cores = share * ScaleModel.EXACT_CORES;
-              Cluster cluster = new Cluster(model.blueprint(cores, Producers.Tweak.NONE, seed()));
+              double cores = share * ScaledDownCluster.EXACT_CORES;
+              SimulatedCluster cluster =
+                  new SimulatedCluster(
+                      model.blueprint(cores, PackedBatchGenerator.Tweak.NONE, seed()));
               return new WindowTimeliness(finish(cluster, windows, seed()).subList(1, windows));
             });
     MarkdownTable table = table(model.keys() + " keys: share of exact's CPU", "slowest result");
@@ -238,11 +243,11 @@ public final class StragglerStudy extends Study {
   }
 
   /** Runs until the first so many windows have their results, and has them audited. */
-  private List<Report.Window> finish(Cluster cluster, int windows, long seed) {
+  private List<AuditReport.Window> finish(SimulatedCluster cluster, int windows, long seed) {
     for (long ms = 1000; !cluster.witness().hasAll(windows) && ms < PATIENCE_MS; ms += 1000) {
       cluster.runUntil(windows * SimulatedJobs.WINDOW_MS + ms);
     }
-    Report report = cluster.witness().report(windows);
+    AuditReport report = cluster.witness().report(windows);
     demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
     return report.windows();
   }

@@ -3,12 +3,12 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
 import dev.weir.gateway.store.CoverageAudit;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.TotalsTrial.Outcome;
 import dev.weir.lab.sim.study.TotalsTrial.Rule;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class TotalsStudy extends Study {
   @Override
   void run() {
     List<CoverageTraffic> subjects =
-        (hostile ? SkippedTraffic.hostile() : SkippedTraffic.tuning())
+        (hostile ? SkippingStudyTraffic.hostile() : SkippingStudyTraffic.tuning())
             .stream().filter(subject -> subject.name().matches(traffic)).toList();
     List<Run> runs = inParallel(subjects, this::runs).stream().flatMap(List::stream).toList();
     printTotals(runs);
@@ -69,11 +69,11 @@ public final class TotalsStudy extends Study {
 
   private List<Run> runs(CoverageTraffic subject) {
     Job job = SimulatedJobs.pacing(95);
-    Load load = Load.reference(0.05).withRate(rate);
+    BaseLoad load = BaseLoad.reference(0.05).withRate(rate);
     SplittableRandom random = new SplittableRandom(seed() + subject.name().hashCode());
-    Bursts bursts = Bursts.step(windows * SimulatedJobs.WINDOW_MS / 2, 33_000, 3);
+    BurstSchedule bursts = BurstSchedule.step(windows * SimulatedJobs.WINDOW_MS / 2, 33_000, 3);
     Traffic events = new Traffic(load, bursts, subject.scenarios(), random.nextLong());
-    Producers producers = new Producers(events, subject.tweak());
+    PackedBatchGenerator producers = new PackedBatchGenerator(events, subject.tweak());
     record Draw(
         SkippingPattern overload, SamplingPipeline pipeline, long seed, TotalsTrial trial) {}
     List<Draw> all = new ArrayList<>();
@@ -86,7 +86,7 @@ public final class TotalsStudy extends Study {
     }
     SamplingPipeline exact = new SamplingPipeline(job, load.partitions(), 0);
     for (int index = 0; index < windows; index++) {
-      Population window = Population.of(producers, index, job);
+      WindowPopulation window = WindowPopulation.of(producers, index, job);
       Result recount = exact.run(window, ReadBudget.EXACT).result();
       for (Draw draw : all) {
         var budgets = draw.overload.budgets(window.offsets(), draw.seed);

@@ -9,9 +9,9 @@ import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ResultParser;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
-import dev.weir.gateway.store.Total;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -179,7 +179,7 @@ final class TotalsTrial {
         List<String> key = group.getKey().subList(0, fields);
         byKey.computeIfAbsent(key, first -> new ArrayList<>()).add(group.getValue());
       }
-      for (Total total : span.totals(GroupFilter.ALL, IntStream.range(0, fields).toArray())) {
+      for (GroupTotal total : span.totals(GroupFilter.ALL, IntStream.range(0, fields).toArray())) {
         List<Spend> parts =
             byKey.get(IntStream.range(0, fields).mapToObj(total.group()::value).toList());
         if (parts.stream().flatMap(p -> p.windowsWithRow.stream()).distinct().count() == windows) {
@@ -190,7 +190,7 @@ final class TotalsTrial {
     return outcomes;
   }
 
-  private static void judge(Total total, List<Spend> parts, List<Outcome> outcomes) {
+  private static void judge(GroupTotal total, List<Spend> parts, List<Outcome> outcomes) {
     double truth = parts.stream().mapToDouble(part -> part.truth).sum();
     double estimate = parts.stream().mapToDouble(part -> part.estimate).sum();
     double below = parts.stream().mapToDouble(part -> part.below).sum();

@@ -1,14 +1,14 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.tools.verify.audit.Report;
+import dev.weir.tools.verify.audit.AuditReport;
 import java.util.List;
 import java.util.Objects;
 
 /** Some windows of the pacing query, as the studies of timeliness count them. */
-record WindowTimeliness(List<Report.Window> all) {
+record WindowTimeliness(List<AuditReport.Window> all) {
 
   /** The median over a window's groups of the longer arm of spend. Infinite if that is open. */
-  static double spendArm(Report.Window window) {
+  static double spendArm(AuditReport.Window window) {
     return Objects.requireNonNullElse(window.medianArms().get("spend"), Double.POSITIVE_INFINITY);
   }
 
@@ -17,7 +17,7 @@ record WindowTimeliness(List<Report.Window> all) {
   }
 
   long late() {
-    return all.stream().filter(window -> window.timing() != Report.Timing.ON_TIME).count();
+    return all.stream().filter(window -> window.timing() != AuditReport.Timing.ON_TIME).count();
   }
 
   long missingInput() {
@@ -42,6 +42,6 @@ record WindowTimeliness(List<Report.Window> all) {
 
   /** Of those that have a result. */
   long longestDelayMs() {
-    return Report.Summary.of("pacing", all).longestDelayMs();
+    return AuditReport.Summary.of("pacing", all).longestDelayMs();
   }
 }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.lab.faults.model.Fault;
 import dev.weir.lab.faults.model.FaultTarget;
+import dev.weir.tools.verify.audit.AuditReport;
 import dev.weir.tools.verify.audit.ContractBreach;
-import dev.weir.tools.verify.audit.Report;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +28,7 @@ class VerdictTest {
       new ArrayList<>(
           LongStream.rangeClosed(1, 6).mapToObj(n -> window(n * 10_000, GOOD)).toList());
   private final List<InjectedFault> strikes = new ArrayList<>();
-  private final List<Report.Violation> violations = new ArrayList<>();
+  private final List<AuditReport.Violation> violations = new ArrayList<>();
   private final List<String> crashes = new ArrayList<>();
   private final List<RunLog.FirstAnswer> firstAnswers = new ArrayList<>();
   private final List<RunLog.Vitals> vitals = new ArrayList<>();
@@ -63,7 +63,7 @@ class VerdictTest {
   void everyBreachThatVerifyCanFindBreaksSomePromise() {
     for (ContractBreach breach : ContractBreach.values()) {
       violations.clear();
-      violations.add(new Report.Violation(breach, 1, List.of()));
+      violations.add(new AuditReport.Violation(breach, 1, List.of()));
       assertThat(broken()).as(breach.name()).hasSize(1);
     }
   }
@@ -88,7 +88,7 @@ class VerdictTest {
   void aWrongClockDoesNotExcuseAnUnmarkedRowInALateResult() {
     strikes.add(
         new InjectedFault(Fault.CLOCK_AHEAD, FaultTarget.BROKER, "broker-0", 0, 1, 2, true, ""));
-    violations.add(new Report.Violation(ContractBreach.UNMARKED_ROW, 1, List.of()));
+    violations.add(new AuditReport.Violation(ContractBreach.UNMARKED_ROW, 1, List.of()));
     assertThat(broken()).isNotEmpty();
   }
 
@@ -96,7 +96,7 @@ class VerdictTest {
   void whenABrokersClockIsWrongLatenessIsJudgedByTheClientsClock() {
     strikes.add(
         new InjectedFault(Fault.CLOCK_AHEAD, FaultTarget.BROKER, "broker-0", 0, 1, 2, true, ""));
-    violations.add(new Report.Violation(ContractBreach.UNMARKED_LATE, 1, List.of()));
+    violations.add(new AuditReport.Violation(ContractBreach.UNMARKED_LATE, 1, List.of()));
     assertThat(broken()).isEmpty();
     set(window(20_000, new WindowArrival("pacing", 0, 2001, false, List.of(), false)));
     assertThat(broken()).singleElement().asString().startsWith("3.");
@@ -149,26 +149,32 @@ class VerdictTest {
   void aNodesFaultMayCostInputOnlyCloseToAWindowsEnd() {
     set(window(20_000, MISSING));
     strikes.add(kill(17_500, 25_000));
-    assertThat(broken(Goal.NODE_FAULTS_ON_TIME)).isEmpty();
+    assertThat(broken(PerformanceGoal.NODE_FAULTS_ON_TIME)).isEmpty();
     strikes.set(0, kill(17_000, 25_000));
-    assertThat(broken(Goal.NODE_FAULTS_ON_TIME)).singleElement().asString().contains("missing");
+    assertThat(broken(PerformanceGoal.NODE_FAULTS_ON_TIME))
+        .singleElement()
+        .asString()
+        .contains("missing");
   }
 
   @Test
   void aResultThatReachesTheClientLateCountsAsLateThoughItIsNotMarked() {
     set(window(20_000, new WindowArrival("pacing", 0, 2001, false, List.of(), false)));
     strikes.add(kill(20_100, 25_000));
-    assertThat(broken(Goal.NODE_FAULTS_ON_TIME)).singleElement().asString().contains("on time");
+    assertThat(broken(PerformanceGoal.NODE_FAULTS_ON_TIME))
+        .singleElement()
+        .asString()
+        .contains("on time");
   }
 
   @Test
   void aStruckCloseMayNotMissInputNorBeMuchWiderThanItsNeighbours() {
     strikes.add(kill(19_500, 45_000));
-    assertThat(broken(Goal.NODE_FAULTS_COST_NO_ANSWER)).isEmpty();
+    assertThat(broken(PerformanceGoal.NODE_FAULTS_COST_NO_ANSWER)).isEmpty();
     set(
         new WindowOutcome(
             20_000, BURST_EVENTS, 0, 300L, 0.016, 1, List.of(MISSING), ReplayOutcome.SAME));
-    assertThat(broken(Goal.NODE_FAULTS_COST_NO_ANSWER)).hasSize(2);
+    assertThat(broken(PerformanceGoal.NODE_FAULTS_COST_NO_ANSWER)).hasSize(2);
   }
 
   @Test
@@ -177,26 +183,29 @@ class VerdictTest {
     set(
         window(
             50_000, new WindowArrival("pacing", 0, 1400, false, List.of("missing_input"), true)));
-    assertThat(broken(Goal.ON_TIME_AND_FINITE)).singleElement().asString().contains("open");
+    assertThat(broken(PerformanceGoal.ON_TIME_AND_FINITE))
+        .singleElement()
+        .asString()
+        .contains("open");
   }
 
   @Test
   void aBrokersFaultMayCostOneWindowButNotTwo() {
     strikes.add(kill(19_000, 35_000));
     set(window(20_000, LATE));
-    assertThat(broken(Goal.BROKER_FAULTS_COST_ONE_WINDOW)).isEmpty();
+    assertThat(broken(PerformanceGoal.BROKER_FAULTS_COST_ONE_WINDOW)).isEmpty();
     set(window(30_000, MISSING));
-    assertThat(broken(Goal.BROKER_FAULTS_COST_ONE_WINDOW)).hasSize(1);
+    assertThat(broken(PerformanceGoal.BROKER_FAULTS_COST_ONE_WINDOW)).hasSize(1);
   }
 
   @Test
   void aRunThatHadCpuToSpareDoesNotCount() {
-    assertThat(broken(Goal.SHEDS_HALF)).isEmpty();
+    assertThat(broken(PerformanceGoal.SHEDS_HALF)).isEmpty();
     windows.replaceAll(
         w ->
             new WindowOutcome(
                 w.endMs(), w.events(), w.events(), 300L, 0.01, 1, w.arrivals(), w.replayed()));
-    assertThat(broken(Goal.SHEDS_HALF)).hasSize(1);
+    assertThat(broken(PerformanceGoal.SHEDS_HALF)).hasSize(1);
   }
 
   @Test
@@ -204,8 +213,8 @@ class VerdictTest {
     cpuUse.add(new RunLog.CpuUse(5000, 0.2));
     cpuUse.add(new RunLog.CpuUse(15_000, 0.4));
     cpuUse.add(new RunLog.CpuUse(65_000, 9));
-    assertThat(findings(Goal.SHEDS_HALF))
-        .extracting(Finding::figures)
+    assertThat(findings(PerformanceGoal.SHEDS_HALF))
+        .extracting(CheckedClaim::figures)
         .contains("90% in 6 windows, where a node used 0.30 CPUs and was told 0.10");
   }
 
@@ -214,9 +223,9 @@ class VerdictTest {
     for (int minute = 0; minute < 6; minute++) {
       vitals.add(new RunLog.Vitals("node-0", minute, 1, 50_000_000, 300_000_000));
     }
-    assertThat(broken(Goal.STEADY)).isEmpty();
+    assertThat(broken(PerformanceGoal.STEADY)).isEmpty();
     vitals.set(5, new RunLog.Vitals("node-0", 5, 2, 70_000_000, 300_000_000));
-    assertThat(broken(Goal.STEADY)).hasSize(2);
+    assertThat(broken(PerformanceGoal.STEADY)).hasSize(2);
   }
 
   private static WindowOutcome window(long endMs, WindowArrival... arrivals) {
@@ -252,11 +261,11 @@ class VerdictTest {
     return events;
   }
 
-  private List<String> broken(Goal... goals) {
-    return findings(goals).stream().filter(f -> !f.holds()).map(Finding::claim).toList();
+  private List<String> broken(PerformanceGoal... goals) {
+    return findings(goals).stream().filter(f -> !f.holds()).map(CheckedClaim::claim).toList();
   }
 
-  private List<Finding> findings(Goal... goals) {
+  private List<CheckedClaim> findings(PerformanceGoal... goals) {
     var setup = new RunLog.Setup("test", 1, 0.005, 4, 0.1, false, List.of(), List.of(goals));
     var logbook =
         new RunLog(
@@ -266,8 +275,8 @@ class VerdictTest {
             windows,
             violations,
             List.of(),
-            new AckTally(1, 0, 0),
-            Report.Recounts.NONE,
+            new AckOutcomeCounts(1, 0, 0),
+            AuditReport.Recounts.NONE,
             crashes,
             firstAnswers,
             new GatewayResponses(stream(), 1, latest, totals),

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
+import dev.weir.lab.sim.model.ExactWindowAnswers;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.sim.model.Truth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +46,7 @@ class AbortedOffsetsTest {
     SamplingPipeline pipeline = new SamplingPipeline(job, 1, 1);
     int held = 0;
     for (int index = 0; index < exactWindows + WINDOWS; index++) {
-      Population window = window(job, index, aborted);
+      WindowPopulation window = window(job, index, aborted);
       if (index < exactWindows) {
         pipeline.run(window, ReadBudget.EXACT);
         continue;
@@ -64,11 +64,11 @@ class AbortedOffsetsTest {
     return held;
   }
 
-  private Population window(Job job, int index, int aborted) {
+  private WindowPopulation window(Job job, int index, int aborted) {
     long windowMs = SimulatedJobs.START_MS + index * SimulatedJobs.WINDOW_MS;
     int abortedBatch = random.nextInt(BATCHES);
     List<PackedBatch> log = new ArrayList<>();
-    Truth truth = new Truth();
+    ExactWindowAnswers truth = new ExactWindowAnswers();
     long offset = (long) index << Integer.SIZE;
     for (int batch = 0; batch < BATCHES; batch++) {
       long[] events = new long[batch == abortedBatch ? aborted : BATCH_EVENTS];
@@ -79,6 +79,6 @@ class AbortedOffsetsTest {
       log.add(block);
       truth.add(block);
     }
-    return new Population(windowMs, List.of(log), truth.answers(job));
+    return new WindowPopulation(windowMs, List.of(log), truth.answers(job));
   }
 }

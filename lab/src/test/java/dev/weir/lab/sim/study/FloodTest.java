@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.Set;
@@ -20,9 +20,10 @@ class FloodTest {
   @Test
   void aFloodOfPassingCampaignsLeavesTheLastingOnesTheirRows() {
     Job job = SimulatedJobs.pacing(95);
-    Load load = new Load(40_000, 1, 10, 8);
-    Traffic traffic = new Traffic(load, Bursts.step(0, 10_000, 5), Set.of(Scenario.FLOOD), 1);
-    Population window = Population.of(new Producers(traffic), 0, job);
+    BaseLoad load = new BaseLoad(40_000, 1, 10, 8);
+    Traffic traffic =
+        new Traffic(load, BurstSchedule.step(0, 10_000, 5), Set.of(Scenario.FLOOD), 1);
+    WindowPopulation window = WindowPopulation.of(new PackedBatchGenerator(traffic), 0, job);
 
     Result result =
         new SamplingPipeline(job, load.partitions(), 1).run(window, ReadBudget.ON_TARGET).result();

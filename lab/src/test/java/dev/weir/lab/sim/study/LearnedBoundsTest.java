@@ -3,7 +3,7 @@ package dev.weir.lab.sim.study;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.weir.core.control.SamplePlans;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
@@ -198,12 +198,12 @@ class LearnedBoundsTest {
     var setup =
         new BatchScanner.Setup(
             layout, new PackedDecoder(layout.job()), windowMs, 1, (p, o, why) -> {});
-    var window = new Population(windowMs, Collections.nCopies(partition + 1, blocks), null);
+    var window = new WindowPopulation(windowMs, Collections.nCopies(partition + 1, blocks), null);
     SamplingPipeline.Budgets budgets =
         (p, ms) ->
             new ReadBudget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);
     new ScriptedReader(setup, new SamplingPipeline.Shape(2, ROUNDS, PARTIALS), partition, 1000)
-        .read(window, budgets, new SamplePlans(layout, 1))
+        .read(window, budgets, new LatestSamplePlans(layout, 1))
         .forEach(each -> merger.accept(Partial.parse(each.toBytes()).orElseThrow(), sent++, 0));
     merger.inputHas(partition + 1);
     merger.hear(windowMs, Map.of(partition, new LeaderWindowOffsets(0, EVENTS, 0, true)));

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.lab.sim.model.Producers;
+import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.Bursts;
-import dev.weir.tools.traffic.Load;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +20,14 @@ class LuckTest {
   @Test
   void aPartOfABreakdownThatMeetsItsTargetOnlyByLuckIsFlagged() {
     Job job = SimulatedJobs.breakdown(95, 30);
-    Load load = new Load(40_000, 10, 0, 1);
-    Producers producers = new Producers(new Traffic(load, Bursts.NONE, Set.of(), 1));
+    BaseLoad load = new BaseLoad(40_000, 10, 0, 1);
+    PackedBatchGenerator producers =
+        new PackedBatchGenerator(new Traffic(load, BurstSchedule.NONE, Set.of(), 1));
     SamplingPipeline pipeline = new SamplingPipeline(job, load.partitions(), 1);
     List<Result.Row> onTarget = new ArrayList<>();
     for (int index = 0; index < 5; index++) {
-      Result result = pipeline.run(Population.of(producers, index, job), ReadBudget.EXACT).result();
+      Result result =
+          pipeline.run(WindowPopulation.of(producers, index, job), ReadBudget.EXACT).result();
       Result.Answer answer = result.answers().get(1);
       answer.rows().stream()
           .filter(row -> row.measures().stream().allMatch(b -> b.isWithin(answer.query().target())))

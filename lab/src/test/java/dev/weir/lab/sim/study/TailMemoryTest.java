@@ -8,10 +8,10 @@ import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.ResultBuilder;
+import dev.weir.lab.sim.model.ExactWindowAnswers;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.sim.model.Truth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -104,7 +104,7 @@ class TailMemoryTest {
   }
 
   private Merger.Draft skip(IntToLongFunction costs) {
-    Population window = window(costs);
+    WindowPopulation window = window(costs);
     return pipeline.run(window, SkippingPattern.keeping(0.1, false, window.offsets()));
   }
 
@@ -116,7 +116,7 @@ class TailMemoryTest {
         .orElseThrow();
   }
 
-  private Population window(IntToLongFunction costs) {
+  private WindowPopulation window(IntToLongFunction costs) {
     long windowMs = SimulatedJobs.START_MS + windows++ * SimulatedJobs.WINDOW_MS;
     List<PackedBatch> log = new ArrayList<>();
     for (int first = 0; first < BATCHES * BATCH_EVENTS; first += BATCH_EVENTS) {
@@ -129,6 +129,6 @@ class TailMemoryTest {
               .toArray();
       log.add(new PackedBatch(first, windowMs, events, false));
     }
-    return new Population(windowMs, List.of(log), new Truth().answers(JOB));
+    return new WindowPopulation(windowMs, List.of(log), new ExactWindowAnswers().answers(JOB));
   }
 }

@@ -6,10 +6,10 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.tools.verify.audit.Answer.Shard;
-import dev.weir.tools.verify.audit.Result.Closing;
-import dev.weir.tools.verify.audit.Result.Row;
-import dev.weir.tools.verify.truth.Totals;
+import dev.weir.tools.verify.audit.PublishedWindow.Shard;
+import dev.weir.tools.verify.audit.ResultRecord.Closing;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,9 +28,9 @@ final class AccuracyScorecard {
 
   private AccuracyScorecard() {}
 
-  static Report.Window of(Answer answer, WindowTruth truth) {
+  static AuditReport.Window of(PublishedWindow answer, WindowTruth truth) {
     Query query = answer.query();
-    Map<List<String>, Totals> groups = truth.groups(query);
+    Map<List<String>, ExactGroupTotals> groups = truth.groups(query);
     List<Row> rows = answer.shards().stream().flatMap(shard -> shard.rows.stream()).toList();
     Set<List<String>> good = new HashSet<>();
     for (Shard shard : answer.shards()) {
@@ -50,7 +50,7 @@ final class AccuracyScorecard {
                 group -> ValueChecks.meetsTarget(rowOf.get(group).measures().get(spend), query));
     ToDoubleFunction<List<String>> spendOf = group -> groups.get(group).value(query, spend);
     double allSpend = sum(groups.keySet().stream().mapToDouble(spendOf));
-    return new Report.Window(
+    return new AuditReport.Window(
         query.name(),
         answer.startMs(),
         truth.events(),
@@ -64,7 +64,7 @@ final class AccuracyScorecard {
         quantile(arms, 0.5),
         quantile(arms, 1),
         medianArms(query, groups.keySet().stream().map(rowOf::get).toList()),
-        Report.share(sum(tight.mapToDouble(spendOf)), allSpend),
+        AuditReport.share(sum(tight.mapToDouble(spendOf)), allSpend),
         rows.stream().collect(groupingBy(row -> row.basis().word(), TreeMap::new, counting())),
         delayMs(answer),
         timing(answer),
@@ -100,18 +100,18 @@ final class AccuracyScorecard {
         .orElse(0);
   }
 
-  private static Report.Timing timing(Answer answer) {
+  private static AuditReport.Timing timing(PublishedWindow answer) {
     if (!answer.isComplete()) {
-      return Report.Timing.ABSENT;
+      return AuditReport.Timing.ABSENT;
     }
     if (answer.shards().stream().anyMatch(s -> !answer.isOnTime(s) && !s.isMarkedLate())) {
-      return Report.Timing.LATE_UNMARKED;
+      return AuditReport.Timing.LATE_UNMARKED;
     }
     boolean marked = answer.shards().stream().anyMatch(Shard::isMarkedLate);
-    return marked ? Report.Timing.LATE : Report.Timing.ON_TIME;
+    return marked ? AuditReport.Timing.LATE : AuditReport.Timing.ON_TIME;
   }
 
-  private static Long delayMs(Answer answer) {
+  private static Long delayMs(PublishedWindow answer) {
     if (!answer.isComplete()) {
       return null;
     }

@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /**
  * Checks a job's results against every promise. It is pure: give it each {@link ResultDelivery}, in
- * any order, and then ask for a {@link #report} against a {@link InputCensus}.
+ * any order, and then ask for a {@link #report} against an {@link InputCensus}.
  */
 public final class Audit {
 
@@ -34,8 +34,8 @@ public final class Audit {
   private final Job job;
   private final OptionalInt shards;
   private final Scope scope;
-  private final Answers answers;
-  private final Answers recounts;
+  private final PublishedWindows answers;
+  private final PublishedWindows recounts;
   private final RecountAudit recountAudit;
   private Function<WindowRange, Map<String, TotalsSource>> totals = span -> Map.of();
 
@@ -44,8 +44,8 @@ public final class Audit {
     this.job = job;
     this.shards = shards;
     this.scope = scope;
-    answers = new Answers(job);
-    recounts = new Answers(job);
+    answers = new PublishedWindows(job);
+    recounts = new PublishedWindows(job);
     recountAudit = new RecountAudit(job, shards, answers, recounts);
   }
 
@@ -87,7 +87,7 @@ public final class Audit {
   }
 
   /** Judges the windows that are {@code owed} a result, all of which the census must have read. */
-  public Report report(InputCensus census, WindowRange owed) {
+  public AuditReport report(InputCensus census, WindowRange owed) {
     return report(census, owed, OptionalLong.empty());
   }
 
@@ -97,10 +97,10 @@ public final class Audit {
    * @param recountsFromMs if present, only a window before this may have had its input destroyed
    *     since the census
    */
-  public Report report(InputCensus census, WindowRange owed, OptionalLong recountsFromMs) {
-    Findings findings = new Findings();
-    Coverage coverage = new Coverage();
-    List<Report.Window> windows = new ArrayList<>();
+  public AuditReport report(InputCensus census, WindowRange owed, OptionalLong recountsFromMs) {
+    BreachTally findings = new BreachTally();
+    BoundCoverage coverage = new BoundCoverage();
+    List<AuditReport.Window> windows = new ArrayList<>();
     int expired = 0;
     int unplaced = 0;
     answers.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
@@ -112,7 +112,7 @@ public final class Audit {
       WindowTruth truth = census.window(start);
       expired += intact ? 0 : 1;
       unplaced += truth.mayHoldUnplaced() ? 1 : 0;
-      for (Answer answer : answers.of(start)) {
+      for (PublishedWindow answer : answers.of(start)) {
         checkAlone(answer, findings);
         if (intact) {
           checkAgainst(truth, answer, findings, coverage);
@@ -134,13 +134,13 @@ public final class Audit {
       findings.add(
           ContractBreach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
     }
-    Report.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, findings);
-    Report.Totals totalled = checkTotals(census, owed, findings);
-    List<Report.Slice> slices = coverage.judge(findings);
-    List<Report.Violation> violations = findings.violations();
-    List<Report.Summary> queries =
-        job.queries().stream().map(query -> Report.Summary.of(query.name(), windows)).toList();
-    return new Report(
+    AuditReport.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, findings);
+    AuditReport.Totals totalled = checkTotals(census, owed, findings);
+    List<AuditReport.Slice> slices = coverage.judge(findings);
+    List<AuditReport.Violation> violations = findings.violations();
+    List<AuditReport.Summary> queries =
+        job.queries().stream().map(query -> AuditReport.Summary.of(query.name(), windows)).toList();
+    return new AuditReport(
         violations.isEmpty(),
         violations,
         queries,
@@ -155,7 +155,8 @@ public final class Audit {
   }
 
   /** Over each run of windows that have both a result and a known truth. */
-  private Report.Totals checkTotals(InputCensus census, WindowRange owed, Findings findings) {
+  private AuditReport.Totals checkTotals(
+      InputCensus census, WindowRange owed, BreachTally findings) {
     TotalsAudit audit = new TotalsAudit(job, census, findings);
     long stepMs = job.windowLengthMs();
     long fromMs = Math.max(owed.fromMs(), owed.toMs() - MOST_TOTALLED_WINDOWS * stepMs);
@@ -176,7 +177,7 @@ public final class Audit {
     return audit.report();
   }
 
-  private void checkAlone(Answer answer, Findings findings) {
+  private void checkAlone(PublishedWindow answer, BreachTally findings) {
     ShardChecks checks = new ShardChecks(answer, findings);
     checks.checkShape(shards);
     checks.checkFlags();
@@ -186,7 +187,7 @@ public final class Audit {
   }
 
   private void checkAgainst(
-      WindowTruth truth, Answer answer, Findings findings, Coverage coverage) {
+      WindowTruth truth, PublishedWindow answer, BreachTally findings, BoundCoverage coverage) {
     if (truth.mayHoldUnplaced() && answer.admitsMissingInput()) {
       return; // Nobody can know the truth, and the answer says so.
     }
@@ -198,11 +199,11 @@ public final class Audit {
   }
 
   /** Records with no broker's stamp were appended in some window from the first to the last. */
-  private void checkAdmitted(Answer first, long lastMs, Findings findings) {
+  private void checkAdmitted(PublishedWindow first, long lastMs, BreachTally findings) {
     if (answers.byWindow().subMap(first.startMs(), true, lastMs, true).values().stream()
         .flatMap(List::stream)
         .filter(answer -> answer.query().equals(first.query()))
-        .noneMatch(Answer::admitsMissingInput)) {
+        .noneMatch(PublishedWindow::admitsMissingInput)) {
       findings.add(
           ContractBreach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
     }

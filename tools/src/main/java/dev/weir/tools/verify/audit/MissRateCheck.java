@@ -53,8 +53,8 @@ final class MissRateCheck {
     return byWindow.values().stream().mapToLong(trials -> trials.misses).sum();
   }
 
-  Report.Slice report(String query, String measure, String kind) {
-    return new Report.Slice(
+  AuditReport.Slice report(String query, String measure, String kind) {
+    return new AuditReport.Slice(
         query, measure, kind, answers(), 1 - (double) misses() / answers(), pValue());
   }
 

@@ -3,8 +3,8 @@ package dev.weir.tools.verify.audit;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
-import dev.weir.tools.verify.audit.Result.Closing;
-import dev.weir.tools.verify.audit.Result.Row;
+import dev.weir.tools.verify.audit.ResultRecord.Closing;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
 import java.util.List;
 
 /**
@@ -18,9 +18,9 @@ final class MissingInputCheck {
 
   private MissingInputCheck() {}
 
-  static void check(Job job, Answer answer, Findings findings) {
+  static void check(Job job, PublishedWindow answer, BreachTally findings) {
     List<Measure> measures = answer.query().measures();
-    for (Answer.Shard shard : answer.shards()) {
+    for (PublishedWindow.Shard shard : answer.shards()) {
       double missing =
           shard.closings.stream().mapToDouble(MissingInputCheck::missing).max().orElse(0);
       for (Row row : missing == 0 ? List.<Row>of() : flagged(shard.rows)) {
@@ -41,7 +41,7 @@ final class MissingInputCheck {
   /** A row that is not flagged is another breach. */
   private static List<Row> flagged(List<Row> rows) {
     return rows.stream()
-        .filter(r -> r.heading().reasons().contains(Reasons.MISSING_INPUT))
+        .filter(r -> r.heading().reasons().contains(DegradedReasons.MISSING_INPUT))
         .toList();
   }
 

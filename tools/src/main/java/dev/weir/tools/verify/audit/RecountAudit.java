@@ -1,7 +1,7 @@
 package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Job;
-import dev.weir.tools.verify.audit.Result.Closing;
+import dev.weir.tools.verify.audit.ResultRecord.Closing;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
 import dev.weir.tools.verify.truth.WindowTruth;
@@ -18,10 +18,10 @@ final class RecountAudit {
 
   private final Job job;
   private final OptionalInt shards;
-  private final Answers results;
-  private final Answers recounts;
+  private final PublishedWindows results;
+  private final PublishedWindows recounts;
 
-  RecountAudit(Job job, OptionalInt shards, Answers results, Answers recounts) {
+  RecountAudit(Job job, OptionalInt shards, PublishedWindows results, PublishedWindows recounts) {
     this.job = job;
     this.shards = shards;
     this.results = results;
@@ -39,7 +39,7 @@ final class RecountAudit {
         && results.of(startMs).stream().anyMatch(this::isDue);
   }
 
-  private boolean isDue(Answer result) {
+  private boolean isDue(PublishedWindow result) {
     boolean degraded = result.closings().stream().anyMatch(each -> each.heading().degraded());
     return switch (job.recounts()) {
       case ALL -> !isExact(result);
@@ -48,11 +48,11 @@ final class RecountAudit {
     };
   }
 
-  private static boolean isExact(Answer answer) {
+  private static boolean isExact(PublishedWindow answer) {
     return answer.shards().stream().allMatch(RecountAudit::isExact);
   }
 
-  private static boolean isExact(Answer.Shard shard) {
+  private static boolean isExact(PublishedWindow.Shard shard) {
     return shard.rows.stream().flatMap(row -> row.measures().stream()).allMatch(Bound::isExact)
         && shard.closings.stream()
             .allMatch(
@@ -67,8 +67,8 @@ final class RecountAudit {
    * @param demandedFromMs if present, every recount that is due must be there, and only a window
    *     before this may be unrecountable although the census has its input
    */
-  Report.Recounts check(
-      InputCensus census, WindowRange span, OptionalLong demandedFromMs, Findings findings) {
+  AuditReport.Recounts check(
+      InputCensus census, WindowRange span, OptionalLong demandedFromMs, BreachTally findings) {
     recounts.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
     int exact = 0;
     Map<String, Integer> unrecountable = new TreeMap<>();
@@ -90,10 +90,10 @@ final class RecountAudit {
         findings.add(ContractBreach.LOST_RECOUNT, recounts.of(start).get(0).at(claim));
       }
     }
-    return new Report.Recounts(exact, awaited(span), unrecountable);
+    return new AuditReport.Recounts(exact, awaited(span), unrecountable);
   }
 
-  private static Optional<String> causeOf(List<Answer> answers) {
+  private static Optional<String> causeOf(List<PublishedWindow> answers) {
     return answers.stream()
         .flatMap(answer -> answer.closings().stream())
         .flatMap(closing -> closing.unrecountable().stream())
@@ -112,13 +112,13 @@ final class RecountAudit {
   }
 
   /** The checks of a result apply, and whatever they find makes the recount wrong. */
-  private void check(Answer recount, InputCensus census, Findings findings) {
-    Findings found = new Findings();
+  private void check(PublishedWindow recount, InputCensus census, BreachTally findings) {
+    BreachTally found = new BreachTally();
     ShardChecks checks = new ShardChecks(recount, found);
     checks.checkShape(shards);
     checks.checkFlags();
     checks.checkAtomic();
-    for (Answer.Shard shard : recount.shards()) {
+    for (PublishedWindow.Shard shard : recount.shards()) {
       boolean gaveUp = shard.closings.stream().anyMatch(c -> c.unrecountable().isPresent());
       boolean promisesNothing =
           shard.rows.isEmpty() && shard.closings.stream().allMatch(Closing::missesInput);
@@ -129,10 +129,10 @@ final class RecountAudit {
     }
     WindowTruth truth = census.window(recount.startMs());
     if (census.isIntact(recount.startMs()) && causeOf(List.of(recount)).isEmpty()) {
-      new ValueChecks(recount, found, new Coverage()).check(truth.groups(recount.query()));
+      new ValueChecks(recount, found, new BoundCoverage()).check(truth.groups(recount.query()));
       checks.checkCounts(truth);
     }
-    for (Report.Violation violation : found.violations()) {
+    for (AuditReport.Violation violation : found.violations()) {
       boolean repeated = violation.breach() == ContractBreach.REPEATED_RESULT;
       findings.add(
           repeated ? ContractBreach.REPEATED_RECOUNT : ContractBreach.WRONG_RECOUNT,

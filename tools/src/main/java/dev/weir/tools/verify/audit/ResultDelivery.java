@@ -7,4 +7,5 @@ package dev.weir.tools.verify.audit;
  * @param appendedMs the log's stamp on the record
  * @param committedMs the log's stamp on the commit that made it visible
  */
-public record ResultDelivery(Result result, long transaction, long appendedMs, long committedMs) {}
+public record ResultDelivery(
+    ResultRecord result, long transaction, long appendedMs, long committedMs) {}

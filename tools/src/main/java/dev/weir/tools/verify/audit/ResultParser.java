@@ -8,7 +8,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.tools.verify.audit.Result.Heading;
+import dev.weir.tools.verify.audit.ResultRecord.Heading;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +49,7 @@ public final class ResultParser {
     mapper = job.fields().stream().anyMatch(field -> field.scale() > 0) ? WITH_DECIMALS : JSON;
   }
 
-  public Result parse(byte[] value) {
+  public ResultRecord parse(byte[] value) {
     try {
       JsonNode json = mapper.readTree(value == null ? new byte[0] : value);
       return switch (field(json, "kind", JsonNode::isTextual).asText()) {
@@ -58,7 +58,7 @@ public final class ResultParser {
         default -> throw new IOException("unknown kind " + json.get("kind"));
       };
     } catch (IOException e) {
-      return new Result.Malformed(e.getMessage());
+      return new ResultRecord.Malformed(e.getMessage());
     }
   }
 
@@ -91,7 +91,7 @@ public final class ResultParser {
     return lastHeading;
   }
 
-  private Result row(JsonNode json, Heading heading) throws IOException {
+  private ResultRecord row(JsonNode json, Heading heading) throws IOException {
     List<String> group = new ArrayList<>();
     for (Field column : groupFields.get(heading.query().name())) {
       JsonNode value = field(json.path("group"), column.name(), JsonNode::isValueNode);
@@ -104,7 +104,7 @@ public final class ResultParser {
       JsonNode bound = field(json.path("measures"), measure.name(), JsonNode::isObject);
       measures.add(new Bound(limit(bound, "estimate"), limit(bound, "low"), limit(bound, "high")));
     }
-    return new Result.Row(
+    return new ResultRecord.Row(
         heading, groups.computeIfAbsent(group, first -> first), measures, basis(json));
   }
 
@@ -120,7 +120,7 @@ public final class ResultParser {
     };
   }
 
-  private static Result closing(JsonNode json, Heading heading) throws IOException {
+  private static ResultRecord closing(JsonNode json, Heading heading) throws IOException {
     Map<String, Bound> unlisted = new HashMap<>();
     for (Measure measure : heading.query().measures()) {
       // A ratio need not be bounded for groups that may not exist.
@@ -129,7 +129,7 @@ public final class ResultParser {
         unlisted.put(measure.name(), new Bound(0, limit(bound, "low"), limit(bound, "high")));
       }
     }
-    return new Result.Closing(
+    return new ResultRecord.Closing(
         heading,
         (int) count(json, "shards"),
         count(json, "rows"),

@@ -1,9 +1,9 @@
 package dev.weir.tools.verify.audit;
 
-import dev.weir.tools.verify.audit.Answer.Shard;
-import dev.weir.tools.verify.audit.Result.Closing;
-import dev.weir.tools.verify.audit.Result.Heading;
-import dev.weir.tools.verify.audit.Result.Row;
+import dev.weir.tools.verify.audit.PublishedWindow.Shard;
+import dev.weir.tools.verify.audit.ResultRecord.Closing;
+import dev.weir.tools.verify.audit.ResultRecord.Heading;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.List;
 import java.util.OptionalInt;
@@ -12,10 +12,10 @@ import java.util.function.Predicate;
 /** The contract's statements about one answer's window records, flags and timing. */
 final class ShardChecks {
 
-  private final Answer answer;
-  private final Findings findings;
+  private final PublishedWindow answer;
+  private final BreachTally findings;
 
-  ShardChecks(Answer answer, Findings findings) {
+  ShardChecks(PublishedWindow answer, BreachTally findings) {
     this.answer = answer;
     this.findings = findings;
   }
@@ -53,17 +53,17 @@ final class ShardChecks {
       if (anyRecord(shard, heading -> heading.degraded() == heading.reasons().isEmpty())) {
         report(ContractBreach.DEGRADED_FLAG, shard, "one is set without the other");
       }
-      if (anyRecord(shard, heading -> !Reasons.ALL.containsAll(heading.reasons()))) {
+      if (anyRecord(shard, heading -> !DegradedReasons.ALL.containsAll(heading.reasons()))) {
         report(ContractBreach.DEGRADED_FLAG, shard, "a reason is unknown");
       }
       for (Closing closing : shard.closings) {
         boolean missing = closing.missesInput();
-        if (anyRecord(shard, h -> h.reasons().contains(Reasons.MISSING_INPUT) != missing)) {
+        if (anyRecord(shard, h -> h.reasons().contains(DegradedReasons.MISSING_INPUT) != missing)) {
           report(
               ContractBreach.MISSING_FLAG, shard, missing ? "input is missing" : "none is missing");
         }
         if (closing.eventsInvalid() > 0
-            && !closing.heading().reasons().contains(Reasons.INVALID_INPUT)) {
+            && !closing.heading().reasons().contains(DegradedReasons.INVALID_INPUT)) {
           report(ContractBreach.UNFLAGGED_INVALID, shard, closing.eventsInvalid() + " invalid");
         }
       }
@@ -114,7 +114,7 @@ final class ShardChecks {
       checkCount("events_decoded", closing.eventsDecoded(), 0, truth.mostOffsets());
       checkCount("events_invalid", closing.eventsInvalid(), 0, truth.invalid());
       invalid += closing.eventsInvalid();
-      missesInput |= closing.heading().reasons().contains(Reasons.MISSING_INPUT);
+      missesInput |= closing.heading().reasons().contains(DegradedReasons.MISSING_INPUT);
     }
     // One shard may have gone without input that the others, a moment later, had.
     if (answer.isComplete()

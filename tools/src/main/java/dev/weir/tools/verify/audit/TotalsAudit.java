@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.InputCensus;
-import dev.weir.tools.verify.truth.Totals;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,11 +37,11 @@ final class TotalsAudit {
 
   private final Job job;
   private final InputCensus census;
-  private final Findings findings;
+  private final BreachTally findings;
   private final Map<Slice, MissRateCheck> slices = new HashMap<>();
   private long exact;
 
-  TotalsAudit(Job job, InputCensus census, Findings findings) {
+  TotalsAudit(Job job, InputCensus census, BreachTally findings) {
     this.job = job;
     this.census = census;
     this.findings = findings;
@@ -66,8 +66,11 @@ final class TotalsAudit {
     Function<List<Integer>, TotalsSource.Served> totals = source.over(query, span);
     for (List<Integer> by : subsets(query)) {
       TotalsSource.Served served = totals.apply(by);
-      Map<List<String>, Totals> truths = truths(query, span, by);
-      served.listed().keySet().forEach(key -> truths.putIfAbsent(key, Totals.zero(query)));
+      Map<List<String>, ExactGroupTotals> truths = truths(query, span, by);
+      served
+          .listed()
+          .keySet()
+          .forEach(key -> truths.putIfAbsent(key, ExactGroupTotals.zero(query)));
       String kind = name + " by " + names(query, by);
       truths.forEach(
           (key, truth) -> {
@@ -115,8 +118,9 @@ final class TotalsAudit {
     }
   }
 
-  private Map<List<String>, Totals> truths(Query query, WindowRange span, List<Integer> by) {
-    Map<List<String>, Totals> truths = new HashMap<>();
+  private Map<List<String>, ExactGroupTotals> truths(
+      Query query, WindowRange span, List<Integer> by) {
+    Map<List<String>, ExactGroupTotals> truths = new HashMap<>();
     for (long start : span.windows(job.windowLengthMs())) {
       census
           .window(start)
@@ -125,7 +129,7 @@ final class TotalsAudit {
               (group, totals) ->
                   truths
                       .computeIfAbsent(
-                          by.stream().map(group::get).toList(), k -> Totals.zero(query))
+                          by.stream().map(group::get).toList(), k -> ExactGroupTotals.zero(query))
                       .absorb(totals));
     }
     return truths;
@@ -147,14 +151,14 @@ final class TotalsAudit {
             .collect(joining("+"));
   }
 
-  Report.Totals report() {
-    List<Report.Slice> all = new ArrayList<>();
+  AuditReport.Totals report() {
+    List<AuditReport.Slice> all = new ArrayList<>();
     slices.forEach(
         (slice, rate) -> all.add(rate.report(slice.query(), slice.measure(), slice.totals())));
-    all.sort(Comparator.comparing(Report.Slice::name));
+    all.sort(Comparator.comparing(AuditReport.Slice::name));
     all.stream()
         .filter(slice -> slice.pValue() < FALSE_ALARM / all.size())
         .forEach(slice -> findings.add(ContractBreach.TOTALS_COVERAGE, slice.shortfall()));
-    return new Report.Totals(exact, all);
+    return new AuditReport.Totals(exact, all);
   }
 }

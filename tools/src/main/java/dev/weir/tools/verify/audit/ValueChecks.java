@@ -2,8 +2,8 @@ package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.tools.verify.audit.Result.Row;
-import dev.weir.tools.verify.truth.Totals;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +15,13 @@ final class ValueChecks {
   /** A ratio may be written with as few as six digits. */
   private static final double FRACTION_TOLERANCE = 5e-6;
 
-  private final Answer answer;
+  private final PublishedWindow answer;
   private final Query query;
-  private final Findings findings;
-  private final Coverage coverage;
+  private final BreachTally findings;
+  private final BoundCoverage coverage;
   private final Set<List<String>> listed = new HashSet<>();
 
-  ValueChecks(Answer answer, Findings findings, Coverage coverage) {
+  ValueChecks(PublishedWindow answer, BreachTally findings, BoundCoverage coverage) {
     this.answer = answer;
     this.query = answer.query();
     this.findings = findings;
@@ -37,9 +37,9 @@ final class ValueChecks {
     return bound.arm() <= query.target() * (1 + FRACTION_TOLERANCE);
   }
 
-  void check(Map<List<String>, Totals> truth) {
-    Totals zero = Totals.zero(query);
-    for (Answer.Shard shard : answer.shards()) {
+  void check(Map<List<String>, ExactGroupTotals> truth) {
+    ExactGroupTotals zero = ExactGroupTotals.zero(query);
+    for (PublishedWindow.Shard shard : answer.shards()) {
       for (Row row : shard.rows) {
         if (listed.add(row.group())) {
           checkRow(row, truth.getOrDefault(row.group(), zero));
@@ -53,8 +53,8 @@ final class ValueChecks {
     }
   }
 
-  private void checkRow(Row row, Totals totals) {
-    if (!meetsTarget(row) && !row.heading().reasons().contains(Reasons.ACCURACY)) {
+  private void checkRow(Row row, ExactGroupTotals totals) {
+    if (!meetsTarget(row) && !row.heading().reasons().contains(DegradedReasons.ACCURACY)) {
       findings.add(
           ContractBreach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
     }
@@ -79,7 +79,7 @@ final class ValueChecks {
     }
   }
 
-  private void checkUnlisted(Map<List<String>, Totals> truth) {
+  private void checkUnlisted(Map<List<String>, ExactGroupTotals> truth) {
     List<List<String>> unlisted = truth.keySet().stream().filter(g -> !listed.contains(g)).toList();
     boolean estimated = false;
     boolean missed = false;

@@ -59,8 +59,8 @@ final class AckCheck {
     }
   }
 
-  AckTally finish() {
-    return new AckTally(saved, acknowledged - saved - expired, expired);
+  AckOutcomeCounts finish() {
+    return new AckOutcomeCounts(saved, acknowledged - saved - expired, expired);
   }
 
   private void add(Reading reading, int digest) {

@@ -47,7 +47,7 @@ public final class EventParser {
   private final int members;
 
   /** Null for JSON. */
-  private final BinaryEvents binary;
+  private final BinaryEventParser binary;
 
   private final Member top = new Member();
 
@@ -61,7 +61,7 @@ public final class EventParser {
   public EventParser(Job job) {
     this.job = job;
     members = job.members().size();
-    binary = job.encoding().equals(Encoding.JSON) ? null : new BinaryEvents(job.encoding());
+    binary = job.encoding().equals(Encoding.JSON) ? null : new BinaryEventParser(job.encoding());
     for (int field = 0; field < members; field++) {
       Member member = top;
       for (String name : job.fields().get(field).path()) {

@@ -23,11 +23,11 @@ public record InputCensus(
     WindowRange span,
     long intactFromMs,
     NavigableMap<Long, WindowTruth> windows,
-    AckTally acks) {
+    AckOutcomeCounts acks) {
 
   /** For a caller that knows the truth without reading a log. */
   public static InputCensus of(WindowRange span, NavigableMap<Long, WindowTruth> windows) {
-    return new InputCensus(Set.of(), span, span.fromMs(), windows, AckTally.NONE);
+    return new InputCensus(Set.of(), span, span.fromMs(), windows, AckOutcomeCounts.NONE);
   }
 
   public WindowTruth window(long startMs) {
@@ -35,14 +35,14 @@ public record InputCensus(
   }
 
   /** Each group's totals over some windows. */
-  public Map<List<String>, Totals> total(Query query, WindowRange over) {
-    Map<List<String>, Totals> all = new HashMap<>();
+  public Map<List<String>, ExactGroupTotals> total(Query query, WindowRange over) {
+    Map<List<String>, ExactGroupTotals> all = new HashMap<>();
     for (WindowTruth window : windows.subMap(over.fromMs(), over.toMs()).values()) {
       window
           .groups(query)
           .forEach(
               (group, totals) ->
-                  all.computeIfAbsent(group, g -> Totals.zero(query)).absorb(totals));
+                  all.computeIfAbsent(group, g -> ExactGroupTotals.zero(query)).absorb(totals));
     }
     return all;
   }
@@ -54,7 +54,7 @@ public record InputCensus(
   }
 
   /** The same, with more acknowledged events to account for. */
-  public InputCensus plus(AckTally more) {
+  public InputCensus plus(AckOutcomeCounts more) {
     return new InputCensus(partitions, span, intactFromMs, windows, acks.plus(more));
   }
 

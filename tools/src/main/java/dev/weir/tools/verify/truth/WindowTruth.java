@@ -18,7 +18,7 @@ import java.util.Objects;
  */
 public final class WindowTruth {
 
-  private final Map<String, Map<List<String>, Totals>> groupsByQuery = new HashMap<>();
+  private final Map<String, Map<List<String>, ExactGroupTotals>> groupsByQuery = new HashMap<>();
   private long events;
   private long invalid;
   private long otherOffsets;
@@ -41,7 +41,7 @@ public final class WindowTruth {
     for (Query query : job.queries()) {
       if (SqlEvaluator.holds(query.where(), fields)) {
         table(query.name())
-            .computeIfAbsent(groupOf(job, query, fields), group -> Totals.zero(query))
+            .computeIfAbsent(groupOf(job, query, fields), group -> ExactGroupTotals.zero(query))
             .add(job, query, fields, times);
       }
     }
@@ -77,7 +77,8 @@ public final class WindowTruth {
     noteUnplacedBy(other.admitByMs);
     other.groupsByQuery.forEach(
         (query, groups) ->
-            groups.forEach((group, totals) -> table(query).merge(group, totals, Totals::absorb)));
+            groups.forEach(
+                (group, totals) -> table(query).merge(group, totals, ExactGroupTotals::absorb)));
     return this;
   }
 
@@ -114,11 +115,11 @@ public final class WindowTruth {
   }
 
   /** Every group in which some event passes the query's WHERE. */
-  public Map<List<String>, Totals> groups(Query query) {
+  public Map<List<String>, ExactGroupTotals> groups(Query query) {
     return Collections.unmodifiableMap(groupsByQuery.getOrDefault(query.name(), Map.of()));
   }
 
-  private Map<List<String>, Totals> table(String query) {
+  private Map<List<String>, ExactGroupTotals> table(String query) {
     return groupsByQuery.computeIfAbsent(query, name -> new HashMap<>());
   }
 
@@ -141,7 +142,7 @@ public final class WindowTruth {
       long admitByMs,
       List<SavedGroup> groups) {}
 
-  record SavedGroup(String query, List<String> group, Totals totals) {}
+  record SavedGroup(String query, List<String> group, ExactGroupTotals totals) {}
 
   @JsonValue
   Saved save() {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.tools.verify.audit.Run.Commit;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.ParsedEvent;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.List;
@@ -36,7 +36,7 @@ class AuditTest {
             liesOfCount(),
             liesOfFlag(),
             liesOfRecounts(),
-            BillAuditTest.lies())
+            RecountCommandAuditTest.lies())
         .flatMap(l -> l);
   }
 
@@ -95,7 +95,9 @@ class AuditTest {
             r -> stray(r).put("window_start", 1)),
         new Lie("no input left", ContractBreach.NOTHING_CHECKED, run -> run.intactFromMs = 60_000),
         new Lie(
-            "a lost event", ContractBreach.LOST_EVENT, run -> run.acks = new AckTally(9, 1, 0)));
+            "a lost event",
+            ContractBreach.LOST_EVENT,
+            run -> run.acks = new AckOutcomeCounts(9, 1, 0)));
   }
 
   private static Stream<Lie> liesOfValue() {
@@ -272,17 +274,17 @@ class AuditTest {
 
   @Test
   void passesExactResults() {
-    Report report = run.audit();
+    AuditReport report = run.audit();
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.queries())
-        .containsExactly(new Report.Summary("pacing", 6, 3_000, 3_000, 1, 1, 0, 0, 0, 0, 310));
+        .containsExactly(new AuditReport.Summary("pacing", 6, 3_000, 3_000, 1, 1, 0, 0, 0, 0, 310));
   }
 
   @Test
   void passesBoundsThatMissAtTheirStatedRate() {
     sample(run, 1.96);
-    Report report = run.audit();
+    AuditReport report = run.audit();
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.coverage())
@@ -311,7 +313,7 @@ class AuditTest {
         .filter(row -> value(row, "spend") >= 700)
         .forEach(row -> skew(flag(row, "accuracy"), 1, 0.05));
     run.rows().forEach(row -> bound(flag(row, "accuracy"), "ctr").putNull("high"));
-    Report.Window window = run.audit().windows().get(0);
+    AuditReport.Window window = run.audit().windows().get(0);
 
     assertThat(window.medianArms().get("spend")).isCloseTo(0.05, within(1e-9));
     assertThat(window.medianArms()).containsEntry("clicks", 0.0).containsEntry("ctr", null);
@@ -340,7 +342,7 @@ class AuditTest {
 
   @Test
   void blamesALostTailOnTheLogAloneIfTheResultCountedItOrSaysSo() {
-    run.acks = new AckTally(2_000, 1_100, 0);
+    run.acks = new AckOutcomeCounts(2_000, 1_100, 0);
     run.truth.put(0L, new WindowTruth());
     run.truth.get(0L).addAcknowledged(500);
     run.truth.get(10_000L).addAcknowledged(1_100);
@@ -366,11 +368,12 @@ class AuditTest {
     run.commits.subList(0, 2).forEach(commit -> commit.appendedMs = commit.committedMs = 5_000);
     run.commits.subList(0, 2).forEach(c -> c.records.forEach(record -> record.put("late", true)));
     run.commits.subList(2, 4).forEach(commit -> commit.committedMs = 2_001);
-    Report report = run.audit();
+    AuditReport report = run.audit();
 
     assertThat(report.violations()).isEmpty();
-    assertThat(report.windows().subList(0, 3).stream().map(Report.Window::timing))
-        .containsExactly(Report.Timing.LATE, Report.Timing.LATE_UNMARKED, Report.Timing.ON_TIME);
+    assertThat(report.windows().subList(0, 3).stream().map(AuditReport.Window::timing))
+        .containsExactly(
+            AuditReport.Timing.LATE, AuditReport.Timing.LATE_UNMARKED, AuditReport.Timing.ON_TIME);
     assertThat(report.queries().get(0).goodByGroup()).isCloseTo(4 / 6.0, within(1e-9));
   }
 
@@ -379,7 +382,7 @@ class AuditTest {
     run.rows()
         .filter(row -> value(row, "spend") >= 750)
         .forEach(row -> skew(flag(row, "accuracy"), 1, 0.05));
-    Report.Summary summary = run.audit().queries().get(0);
+    AuditReport.Summary summary = run.audit().queries().get(0);
 
     assertThat(summary.goodByGroup()).isEqualTo(0.5);
     assertThat(summary.goodBySpend()).isCloseTo(124.5 / (124.5 + 174.5), within(1e-9));

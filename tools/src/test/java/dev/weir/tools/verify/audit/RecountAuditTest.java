@@ -26,7 +26,7 @@ class RecountAuditTest {
   @Test
   void anExactRecountPasses() {
     assertThat(run.audit().breaches()).isEmpty();
-    assertThat(run.audit().recounts()).isEqualTo(new Report.Recounts(1, 0, Map.of()));
+    assertThat(run.audit().recounts()).isEqualTo(new AuditReport.Recounts(1, 0, Map.of()));
   }
 
   @Test

@@ -2,11 +2,11 @@ package dev.weir.tools.verify.audit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import dev.weir.tools.verify.ExactResults;
 import dev.weir.tools.verify.GatewayTotals;
-import dev.weir.tools.verify.truth.AckTally;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.ParsedEvent;
 import dev.weir.tools.verify.truth.WindowRange;
@@ -63,10 +63,10 @@ final class Run {
   final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
   boolean judgesTotals;
   long intactFromMs;
-  AckTally acks = AckTally.NONE;
+  AckOutcomeCounts acks = AckOutcomeCounts.NONE;
 
   /** What the command makes of the right CSV; null if it is not run. */
-  Function<String, BillAudit.Printed> bill;
+  Function<String, RecountCommandAudit.Printed> bill;
 
   private final WindowRange span = new WindowRange(0, WINDOWS * JOB.windowLengthMs());
 
@@ -94,11 +94,11 @@ final class Run {
     return commits.stream().flatMap(c -> c.records.stream()).filter(r -> r.has("measures"));
   }
 
-  Report audit() {
+  AuditReport audit() {
     return audit(Audit.Scope.EVERYTHING);
   }
 
-  Report audit(Audit.Scope scope) {
+  AuditReport audit(Audit.Scope scope) {
     Audit audit = new Audit(JOB, OptionalInt.of(2), scope);
     deliver(commits, audit::add);
     deliver(recounts, audit::addRecount);
@@ -106,10 +106,11 @@ final class Run {
       audit.judgeTotals(gateway()::sources);
     }
     InputCensus census = new InputCensus(Set.of(0), span, intactFromMs, truth, acks);
-    Report report = audit.report(census, span, recountsFromMs);
+    AuditReport report = audit.report(census, span, recountsFromMs);
     return bill == null
         ? report
-        : new BillAudit(JOB, census, (query, over) -> bill.apply(rightBill(over))).addTo(report);
+        : new RecountCommandAudit(JOB, census, (query, over) -> bill.apply(rightBill(over)))
+            .addTo(report);
   }
 
   private static String rightBill(WindowRange over) {

@@ -26,19 +26,19 @@ class TotalsAuditTest {
 
   @Test
   void exactResultsGiveExactTotalsByEverySubsetOfTheFields() {
-    Report report = run.audit();
+    AuditReport report = run.audit();
 
     int stretches = Run.WINDOWS + Run.WINDOWS / 3;
     int keys = 1 + Run.CAMPAIGNS + 1 + Run.CAMPAIGNS;
     assertThat(report.breaches()).isEmpty();
-    assertThat(report.totals()).isEqualTo(new Report.Totals(4L * stretches * keys, List.of()));
+    assertThat(report.totals()).isEqualTo(new AuditReport.Totals(4L * stretches * keys, List.of()));
   }
 
   @Test
   void totalsThatAllowForGroupsWithoutARowPass() {
     leaveOutARowOfEachShard(run, 10_000);
     run.recounts.addAll(new Run().commits.subList(0, 2));
-    Report report = run.audit();
+    AuditReport report = run.audit();
 
     assertThat(report.breaches()).isEmpty();
     assertThat(report.totals().coverage()).isNotEmpty().allMatch(slice -> slice.covered() == 1);

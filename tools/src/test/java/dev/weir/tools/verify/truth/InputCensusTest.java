@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.engine.kafka.JsonRecords;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import dev.weir.tools.generate.AckedRange;
 import java.io.IOException;
@@ -60,7 +60,7 @@ class InputCensusTest {
     InputCensus census = feed(partition, 7, 12_000, 25_000).finish(9);
 
     assertThat(census.intactFromMs()).isEqualTo(20_000);
-    assertThat(census.acks()).isEqualTo(new AckTally(0, 0, 10));
+    assertThat(census.acks()).isEqualTo(new AckOutcomeCounts(0, 0, 10));
   }
 
   @Test
@@ -69,7 +69,8 @@ class InputCensusTest {
         partition(0, List.of(acked(0, 3), acked(1, 3), acked(3, 4), acked(4, 14)));
     feed(partition, 0, 1, 1, 1).accept(3, 1, KEY, "[".getBytes(UTF_8));
 
-    assertThat(feed(partition, 4, 1).finish(5).acks()).isEqualTo(new AckTally(3, 2 + 1 + 10, 0));
+    assertThat(feed(partition, 4, 1).finish(5).acks())
+        .isEqualTo(new AckOutcomeCounts(3, 2 + 1 + 10, 0));
   }
 
   @Test
@@ -77,7 +78,8 @@ class InputCensusTest {
     AckedRange lost = new AckedRange(0, 0, 3, 1234, 0, 0);
     PartitionCensus partition = partition(0, List.of(lost, acked(1, 4)));
 
-    assertThat(feed(partition, 0, 1, 1, 1, 1).finish(4).acks()).isEqualTo(new AckTally(3, 3, 0));
+    assertThat(feed(partition, 0, 1, 1, 1, 1).finish(4).acks())
+        .isEqualTo(new AckOutcomeCounts(3, 3, 0));
   }
 
   @Test
@@ -110,7 +112,7 @@ class InputCensusTest {
   @Test
   void acknowledgementsPlaceEventsThatTheLogNoLongerHas() {
     NavigableMap<Long, WindowTruth> windows = new TreeMap<>();
-    new Acknowledgements(PACING, SPAN, windows)
+    new AckedEventsByWindow(PACING, SPAN, windows)
         .addAll(
             List.of(
                 new AckedRange(0, 0, 5, 0, 9_000, 9_001),

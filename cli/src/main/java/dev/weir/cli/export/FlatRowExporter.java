@@ -1,0 +1,114 @@
+package dev.weir.cli.export;
+
+import dev.weir.cli.export.ResultFlattener.Row;
+import dev.weir.cli.export.ResultFlattener.Source;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies results and recounts to a topic of flat rows, exactly once: the rows and the offsets that
+ * they came from are committed in one transaction. After any exception an instance is finished, and
+ * the next carries on from what was committed.
+ */
+public final class FlatRowExporter implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(FlatRowExporter.class);
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private final TopicNames topics;
+  private final ResultFlattener rows;
+  private final String into;
+  private final Producer<byte[], byte[]> producer;
+  private final Consumer<byte[], byte[]> consumer;
+
+  /** {@code id} is both the transactional id and the group whose offsets say what is done. */
+  public FlatRowExporter(
+      KafkaSettings kafka, TopicNames topics, ResultFlattener rows, String into, String id) {
+    this.topics = topics;
+    this.rows = rows;
+    this.into = into;
+    producer =
+        kafka.producer(
+            Map.ofEntries(
+                Map.entry("transactional.id", id),
+                Map.entry("acks", "all"),
+                Map.entry("compression.type", "lz4"),
+                Map.entry("linger.ms", 100),
+                Map.entry("batch.size", 256 << 10),
+                Map.entry("request.timeout.ms", 10_000)));
+    consumer =
+        kafka.consumer(
+            Map.of("group.id", id, "max.poll.records", 10_000, "request.timeout.ms", 10_000));
+  }
+
+  /** Fences any earlier exporter, and then copies until something fails. */
+  public void run(int shards) {
+    producer.initTransactions();
+    Set<TopicPartition> sources = new HashSet<>();
+    for (int shard = 0; shard < shards; shard++) {
+      sources.add(new TopicPartition(topics.results(), shard));
+      sources.add(new TopicPartition(topics.recounts(), shard));
+    }
+    consumer.assign(sources);
+    warnOfGaps(sources);
+    int partitions = producer.partitionsFor(into).size();
+    LOG.info("Exporting to {}", into);
+    while (true) {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      if (!records.isEmpty()) {
+        producer.beginTransaction();
+        records.forEach(record -> copy(record, record.partition() % partitions));
+        // Every partition is committed each time, since Kafka forgets an offset that is left alone.
+        Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
+        sources.forEach(each -> done.put(each, new OffsetAndMetadata(consumer.position(each))));
+        producer.sendOffsetsToTransaction(done, consumer.groupMetadata());
+        producer.commitTransaction();
+      }
+    }
+  }
+
+  private void copy(ConsumerRecord<byte[], byte[]> record, int partition) {
+    Source source = record.topic().equals(topics.results()) ? Source.RESULT : Source.RECOUNT;
+    rows.flatten(record.value(), source).ifPresent(row -> send(row, partition));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
+  private void send(Row row, int partition) {
+    byte[] key = row.key().getBytes(StandardCharsets.UTF_8);
+    producer.send(new ProducerRecord<>(into, partition, key, JsonRecords.write(row.value())));
+  }
+
+  private void warnOfGaps(Set<TopicPartition> sources) {
+    Map<TopicPartition, Long> oldest = consumer.beginningOffsets(sources);
+    consumer
+        .committed(sources)
+        .forEach(
+            (source, done) -> {
+              if (done != null && done.offset() < oldest.get(source)) {
+                LOG.warn("Some of {} was deleted before it could be exported", source);
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+    KafkaSettings.closeNow(consumer);
+  }
+}

@@ -1,0 +1,194 @@
+package dev.weir.cli.export;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.cli.watch.ResultRecord;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.kafka.JsonRecords;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+
+/**
+ * Turns one query's results and recounts into the rows of one table, with a key for each.
+ *
+ * <p>A shard's {@code window} record becomes a row too, whose bounds are those of the groups that
+ * have no row. So it keeps its place after the shard's rows in any sink that keeps a partition's
+ * order, and tells a reader of the table both that they have all arrived and what they leave out.
+ */
+public final class ResultFlattener {
+
+  /** The topic that a record came from. */
+  public enum Source {
+    RESULT,
+    RECOUNT
+  }
+
+  /** A key that no other row has, and a JSON object with no nesting. */
+  public record Row(String key, JsonNode value) {}
+
+  /** Kafka Connect's types, under the names that its JSON converter uses. */
+  private enum Type {
+    STRING,
+    INT64,
+    DOUBLE,
+    BOOLEAN
+  }
+
+  private record Column(String name, Type type, Function<JsonNode, JsonNode> read) {}
+
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final ObjectMapper EXACT =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  private static final String ID = "id";
+  private static final String SOURCE = "source";
+
+  private final String query;
+  private final List<Column> columns = new ArrayList<>();
+  private final Set<String> names = new HashSet<>(Set.of(ID, SOURCE));
+  private final Optional<ObjectNode> schema;
+
+  /** With a schema, each value is wrapped as Kafka Connect's JSON converter expects. */
+  public ResultFlattener(Job job, Query query, boolean withSchema) {
+    this.query = query.name();
+    copy(Type.STRING, "kind", "basis");
+    copy(Type.INT64, "window_start", "window_end", "shard", "shards", "rows");
+    copy(Type.DOUBLE, "confidence");
+    copy(Type.BOOLEAN, "degraded", "late");
+    add("reasons", Type.STRING, ResultFlattener::reasons);
+    for (Field field : job.groupFields(query)) {
+      Type type =
+          switch (field.type()) {
+            case TEXT, DECIMAL -> Type.STRING;
+            case INTEGER, TIMESTAMP -> Type.INT64;
+            case BOOLEAN -> Type.BOOLEAN;
+          };
+      add(field.name(), type, record -> record.path("group").path(field.name()));
+    }
+    for (Measure measure : query.measures()) {
+      String name = measure.name();
+      add(name, Type.DOUBLE, record -> bound(record, name).path("estimate"));
+      add(name + "_low", Type.DOUBLE, record -> bound(record, name).path("low"));
+      add(name + "_high", Type.DOUBLE, record -> bound(record, name).path("high"));
+    }
+    schema = withSchema ? Optional.of(schema()) : Optional.empty();
+  }
+
+  private void copy(Type type, String... members) {
+    for (String member : members) {
+      add(member, type, record -> record.path(member));
+    }
+  }
+
+  /** Databases ignore case, and a job is free to call a field {@code source} or {@code Kind}. */
+  private void add(String wanted, Type type, Function<JsonNode, JsonNode> read) {
+    String name = wanted;
+    while (!names.add(name.toLowerCase(Locale.ROOT))) {
+      name += "_";
+    }
+    columns.add(new Column(name, type, read));
+  }
+
+  private static JsonNode bound(JsonNode record, String measure) {
+    return record.path(record.has("measures") ? "measures" : "unlisted").path(measure);
+  }
+
+  private static JsonNode reasons(JsonNode record) {
+    List<String> reasons = record.path("reasons").valueStream().map(JsonNode::asText).toList();
+    return reasons.isEmpty()
+        ? MissingNode.getInstance()
+        : NODES.textNode(String.join(",", reasons));
+  }
+
+  private ObjectNode schema() {
+    ObjectNode struct = NODES.objectNode().put("type", "struct").put("name", "weir.row");
+    ArrayNode fields = struct.putArray("fields");
+    for (String name : List.of(ID, SOURCE)) {
+      fields.addObject().put("field", name).put("type", "string");
+    }
+    for (Column column : columns) {
+      fields
+          .addObject()
+          .put("field", column.name())
+          .put("type", column.type().name().toLowerCase(Locale.ROOT))
+          .put("optional", true);
+    }
+    return struct;
+  }
+
+  /**
+   * Empty for junk, for other queries, and for a recount that was given up, since the result's
+   * bounds then stand.
+   */
+  public Optional<Row> flatten(byte[] record, Source source) {
+    return ResultRecord.parse(record, 0)
+        .filter(result -> result.query().equals(query) && !result.json().has("unrecountable"))
+        .map(result -> row(result, source.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private Row row(ResultRecord result, String source) {
+    JsonNode record = result.json();
+    if (record.path("group").valueStream().anyMatch(JsonNode::isDouble)) {
+      record = withExactDecimals(result.text());
+    }
+    // A group's values can be long and hold any character, and a database's keys cannot.
+    Object group =
+        result.isRow() ? UUID.nameUUIDFromBytes(JsonRecords.write(record.path("group"))) : "window";
+    String key =
+        result.windowStart() + "-" + source + "-" + record.path("shard").asInt() + "-" + group;
+    ObjectNode row = NODES.objectNode().put(ID, key).put(SOURCE, source);
+    for (Column column : columns) {
+      row.set(column.name(), typed(column.read().apply(record), column.type()));
+    }
+    if (schema.isEmpty()) {
+      return new Row(key, row);
+    }
+    ObjectNode envelope = NODES.objectNode().set("schema", schema.get());
+    return new Row(key, envelope.set("payload", row));
+  }
+
+  /** As doubles, two decimals could be equal, and one group would then replace the other. */
+  private static JsonNode withExactDecimals(String record) {
+    try {
+      return EXACT.readTree(record);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Only junk has a huge exponent, which could not be written out. */
+  private static String text(JsonNode value) {
+    return value.isBigDecimal() && Math.abs(value.decimalValue().scale()) < 100
+        ? value.decimalValue().toPlainString()
+        : value.asText();
+  }
+
+  /** One value that a database refuses would stop a sink, and PostgreSQL refuses NUL in text. */
+  private static JsonNode typed(JsonNode value, Type type) {
+    JsonNode nothing = NODES.nullNode();
+    return switch (type) {
+      case STRING ->
+          value.isValueNode() && !value.isNull()
+              ? NODES.textNode(text(value).replace('\0', '\uFFFD'))
+              : nothing;
+      case INT64 -> value.isIntegralNumber() && value.canConvertToLong() ? value : nothing;
+      case DOUBLE -> value.isNumber() ? value : nothing;
+      case BOOLEAN -> value.isBoolean() ? value : nothing;
+    };
+  }
+}

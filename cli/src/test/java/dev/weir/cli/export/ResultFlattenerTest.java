@@ -1,0 +1,120 @@
+package dev.weir.cli.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.export.ResultFlattener.Row;
+import dev.weir.cli.export.ResultFlattener.Source;
+import dev.weir.core.job.Job;
+import dev.weir.query.JobFile;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ResultFlattenerTest {
+
+  private static final String ROW =
+      """
+      {"kind":"row","query":"pacing","window_start":10000,"window_end":20000,"shard":1,
+       "group":{"campaign_id":"c1","region":"eu"},
+       "measures":{"spend":{"estimate":5.5,"low":4,"high":null},
+                   "ctr":{"estimate":null,"low":null,"high":null}},
+       "basis":"sampled","confidence":0.95,"degraded":true,
+       "reasons":["accuracy","missing_input"],"late":false}""";
+  private static final String WINDOW =
+      """
+      {"kind":"window","query":"pacing","window_start":10000,"window_end":20000,"shard":1,
+       "shards":2,"rows":7,"unlisted":{"spend":{"low":0,"high":90}},"reasons":[]}""";
+
+  private final ResultFlattener rows = rowsOf(JobFile.defaultText(), false);
+
+  @Test
+  void aRowKeepsItsBoundsAndFlagsWithNoNesting() {
+    JsonNode row = value(rows, ROW);
+
+    assertThat(row).allMatch(JsonNode::isValueNode);
+    assertThat(row.toString())
+        .contains("\"source\":\"result\"", "\"campaign_id\":\"c1\"", "\"degraded\":true")
+        .contains("\"spend\":5.5,\"spend_low\":4,\"spend_high\":null", "\"ctr\":null")
+        .contains("\"reasons\":\"accuracy,missing_input\"");
+  }
+
+  @Test
+  void aWindowRecordBoundsTheGroupsWithoutARow() {
+    assertThat(value(rows, WINDOW).toString())
+        .contains("\"kind\":\"window\"", "\"shards\":2,\"rows\":7", "\"campaign_id\":null")
+        .contains("\"spend\":null,\"spend_low\":0,\"spend_high\":90");
+  }
+
+  @Test
+  void keysTellApartWindowsShardsGroupsAndRecountsButNotValues() {
+    List<String> others =
+        List.of(
+            key(ROW, Source.RESULT),
+            key(ROW, Source.RECOUNT),
+            key(ROW.replace("10000", "0"), Source.RESULT),
+            key(ROW.replace("\"eu\"", "null"), Source.RESULT),
+            key(ROW.replace("\"eu\"", "\"null\""), Source.RESULT),
+            key(ROW.replace("c1", "c1e").replace("\"eu\"", "\"u\""), Source.RESULT),
+            key(ROW.replace("c1", "\\ud800"), Source.RESULT),
+            key(ROW.replace("c1", "\\ud801"), Source.RESULT),
+            key(WINDOW, Source.RESULT),
+            key(WINDOW.replace("\"shard\":1", "\"shard\":0"), Source.RESULT));
+
+    assertThat(others).doesNotHaveDuplicates();
+    assertThat(key(ROW.replace("5.5", "6"), Source.RESULT)).isEqualTo(others.get(0));
+  }
+
+  @Test
+  void decimalGroupsThatOneDoubleWouldHoldStayApart() {
+    String one = ROW.replace("\"eu\"", "1234567890.123456788");
+    String other = ROW.replace("\"eu\"", "1234567890.123456789");
+
+    assertThat(key(one, Source.RESULT)).isNotEqualTo(key(other, Source.RESULT));
+    assertThat(value(rows, one).get("region").asText()).isEqualTo("1234567890.123456788");
+  }
+
+  @Test
+  void junkOtherQueriesAndAbandonedRecountsAreLeftOut() {
+    String abandoned = WINDOW.replace("\"rows\":7", "\"unrecountable\":\"input_deleted\"");
+
+    for (String record : List.of("junk", "{}", ROW.replace("pacing", "other"), abandoned)) {
+      assertThat(flatten(rows, record, Source.RECOUNT)).as(record).isEmpty();
+    }
+  }
+
+  @Test
+  void aFieldNamedLikeAFixedColumnGetsAColumnOfItsOwn() {
+    ResultFlattener renamed = rowsOf(JobFile.defaultText().replace("region", "source"), false);
+
+    assertThat(value(renamed, ROW.replace("region", "source")).toString())
+        .contains("\"source\":\"result\"", "\"source_\":\"eu\"");
+  }
+
+  @Test
+  void theSchemaNamesEveryColumnInOrder() {
+    JsonNode wrapped = value(rowsOf(JobFile.defaultText(), true), ROW);
+
+    assertThat(wrapped.get("payload")).isEqualTo(value(rows, ROW));
+    assertThat(wrapped.at("/schema/fields").findValuesAsText("field"))
+        .containsExactlyElementsOf(() -> wrapped.get("payload").fieldNames());
+  }
+
+  private static ResultFlattener rowsOf(String jobFile, boolean withSchema) {
+    Job job = JobFile.parse(jobFile);
+    return new ResultFlattener(job, job.queries().get(0), withSchema);
+  }
+
+  private String key(String record, Source source) {
+    return flatten(rows, record, source).orElseThrow().key();
+  }
+
+  private static JsonNode value(ResultFlattener rows, String record) {
+    return flatten(rows, record, Source.RESULT).orElseThrow().value();
+  }
+
+  private static Optional<Row> flatten(ResultFlattener rows, String record, Source source) {
+    return rows.flatten(record.getBytes(UTF_8), source);
+  }
+}

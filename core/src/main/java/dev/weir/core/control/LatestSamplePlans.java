@@ -1,0 +1,110 @@
+package dev.weir.core.control;
+
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.PpsReservoir;
+import dev.weir.core.sample.SampleAllocation;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The latest plan of each shard, as a reader holds them. Immutable. A stratum that is in no plan
+ * gets a reservoir big enough to meet the target from this reader alone.
+ */
+public final class LatestSamplePlans implements SampleAllocation {
+
+  /**
+   * Samples are sized for this share of the target. Sized for the target itself, only those that
+   * happened to understate their error would meet it.
+   */
+  public static final double AIM = 0.75;
+
+  /** Keyed events need no decode to be counted. A few get one anyway, to find invalid input. */
+  private static final float KEYED_COUNT_SHARE = 1 / 64f;
+
+  private final CompiledJob layout;
+  private final int shards;
+  private final Map<Integer, SamplePlan> byShard;
+  private final float unplannedCapacity;
+  private final float keyedCountShare;
+  private final boolean keysAreHashed;
+
+  public LatestSamplePlans(CompiledJob layout, int shards) {
+    this(layout, shards, Map.of());
+  }
+
+  private LatestSamplePlans(CompiledJob layout, int shards, Map<Integer, SamplePlan> byShard) {
+    this.layout = layout;
+    this.shards = shards;
+    this.byShard = byShard;
+    unplannedCapacity = (float) unplannedCapacity(layout);
+    keyedCountShare = keyedCountShare(layout);
+    int votes = 0;
+    for (SamplePlan plan : byShard.values()) {
+      votes += plan.areKeysHashed() ? plan.strata() : -plan.strata();
+    }
+    keysAreHashed = votes > 0;
+  }
+
+  /** The share of its planned capacity that the count of keyed events gets. */
+  public static float keyedCountShare(CompiledJob layout) {
+    return layout.countsNeedDecodes() ? 1 : KEYED_COUNT_SHARE;
+  }
+
+  /** What the strictest query needs if sizes predict values perfectly. */
+  public static double unplannedCapacity(CompiledJob layout) {
+    return layout.job().queries().stream()
+        .mapToDouble(
+            q -> ConfidenceConstants.statedForPair(q.confidence()).phantoms() / (AIM * q.target()))
+        .max()
+        .orElseThrow();
+  }
+
+  /** A plan that was made for another job is left out. */
+  public LatestSamplePlans with(int shard, SamplePlan plan) {
+    if (plan.channels() != layout.channels()) {
+      return this;
+    }
+    Map<Integer, SamplePlan> updated = new HashMap<>(byShard);
+    updated.put(shard, plan);
+    return new LatestSamplePlans(layout, shards, updated);
+  }
+
+  /** How readers size their reservoirs. */
+  public SampleAllocation allocation() {
+    return this;
+  }
+
+  @Override
+  public void size(PpsReservoir reservoir, Stratum stratum, int shard, int channel, boolean keyed) {
+    float share = channel == 0 && keyed ? keyedCountShare : 1;
+    SamplePlan plan = byShard.get(shard);
+    if (plan == null || !plan.size(reservoir, stratum, channel, share)) {
+      reservoir.resize(unplannedCapacity * share, Float.POSITIVE_INFINITY);
+    }
+  }
+
+  @Override
+  public boolean hasPlan(int shard) {
+    return byShard.containsKey(shard);
+  }
+
+  @Override
+  public boolean areKeysHashed() {
+    return keysAreHashed;
+  }
+
+  /** Every shard has published every window that starts before this; 0 if that is not known. */
+  public long settledBeforeMs() {
+    return byShard.size() < shards
+        ? 0
+        : byShard.values().stream().mapToLong(SamplePlan::settledBeforeMs).min().orElseThrow();
+  }
+
+  /** A recent window's events in each partition; empty until there is a plan. */
+  public long[] partitionEvents() {
+    SamplePlan plan = byShard.get(0);
+    return plan == null ? new long[0] : plan.partitionEvents();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.weir.core.estimate;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * How often, among all the groups of one sum, an event is far larger than anything that its own
+ * group's history predicted. Such an event is a <i>surprise</i>.
+ *
+ * <p>Only each group's largest event in a window is known. A surprise of some size could have been
+ * seen only among the events of groups that had nothing larger and were predicted to have nothing
+ * larger, so its rate is taken over those. This is the Nelson-Aalen estimator (Aalen, 1978) for
+ * censored data, run from large values to small ones. Light-tailed values have no surprises,
+ * however much groups' prices differ.
+ *
+ * <p>Sizes are kept in bins, two for each doubling.
+ */
+public final class LargeEventRateEstimator {
+
+  /** Weights below this have faded, and are dropped. */
+  private static final double FADED = 0.01;
+
+  /**
+   * What one bin has seen.
+   *
+   * @param events those of the groups whose largest event, seen or foretold, was in the bin
+   */
+  private record Bin(float surprises, float events) {
+    Bin plus(Bin other) {
+      return new Bin(surprises + other.surprises, events + other.events);
+    }
+  }
+
+  private final NavigableMap<Integer, Bin> bins = new TreeMap<>();
+
+  /** What all the events in the bins were worth. */
+  private float amount;
+
+  /** Adds what one group had in one window. */
+  public void add(double events, double worth, double largest, double foretold) {
+    Bin bin = new Bin(largest > foretold ? 1 : 0, (float) events);
+    bins.merge(binOf(Math.max(largest, foretold)), bin, Bin::plus);
+    amount += (float) worth;
+  }
+
+  private static int binOf(double size) {
+    return Math.getExponent(Math.max(1, size * size));
+  }
+
+  private static double upperEdge(int bin) {
+    return Math.sqrt(Math.scalb(1.0, bin + 1));
+  }
+
+  /** A copy in which all that was seen has less weight. */
+  public LargeEventRateEstimator faded(double weight) {
+    LargeEventRateEstimator copy = new LargeEventRateEstimator();
+    copy.amount = (float) (weight * amount);
+    bins.forEach(
+        (number, bin) -> {
+          float surprises = weight * bin.surprises < FADED ? 0 : (float) (weight * bin.surprises);
+          if (weight * bin.events >= FADED) {
+            copy.bins.put(number, new Bin(surprises, (float) (weight * bin.events)));
+          }
+        });
+    return copy;
+  }
+
+  public boolean hasSurprises() {
+    return bins.values().stream().anyMatch(bin -> bin.surprises > 0);
+  }
+
+  /** From a rate for each event, to the size that surprises exceed at only that rate. */
+  public DoubleUnaryOperator sizeByRate() {
+    return sizeBy(size -> 1);
+  }
+
+  /** From a share of the whole amount, to the size above which surprises hold only that share. */
+  public DoubleUnaryOperator sizeByShareOfAmount() {
+    double meanEvent = amount / events();
+    return sizeBy(size -> size / meanEvent);
+  }
+
+  private double events() {
+    return bins.values().stream().mapToDouble(Bin::events).sum();
+  }
+
+  /**
+   * Past the largest surprise, a tail is taken to fall with the square of the size. That is the
+   * heaviest that still has a variance.
+   */
+  private DoubleUnaryOperator sizeBy(DoubleUnaryOperator weightOfSize) {
+    NavigableMap<Double, Double> sizeByWeightAbove = new TreeMap<>();
+    double atRisk = events();
+    double weight = 0;
+    for (Map.Entry<Integer, Bin> entry : bins.descendingMap().entrySet()) {
+      Bin bin = entry.getValue();
+      if (bin.surprises > 0) {
+        double size = upperEdge(entry.getKey());
+        weight += weightOfSize.applyAsDouble(size) * bin.surprises / Math.max(bin.events, atRisk);
+        sizeByWeightAbove.put(weight, size);
+      }
+      atRisk -= bin.events;
+    }
+    return allowed -> {
+      Map.Entry<Double, Double> first = sizeByWeightAbove.higherEntry(allowed);
+      if (first == null) {
+        return 0;
+      }
+      boolean isLargest = first.getKey().equals(sizeByWeightAbove.firstKey());
+      return first.getValue() * (isLargest ? Math.sqrt(first.getKey() / allowed) : 1);
+    };
+  }
+
+  public void write(WireWriter out) {
+    out.shortReal(amount).number(bins.size());
+    bins.forEach(
+        (number, bin) -> out.number(number).shortReal(bin.surprises).shortReal(bin.events));
+  }
+
+  public static LargeEventRateEstimator read(WireReader in) {
+    LargeEventRateEstimator rates = new LargeEventRateEstimator();
+    rates.amount = in.shortReal();
+    for (int left = in.count(); left > 0; left--) {
+      rates.bins.put(in.integer(), new Bin(in.shortReal(), in.shortReal()));
+    }
+    return rates;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof LargeEventRateEstimator that
+        && Float.compare(amount, that.amount) == 0
+        && bins.equals(that.bins);
+  }
+
+  @Override
+  public int hashCode() {
+    return bins.hashCode();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.sample.Partial;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The live window's sums, built as its partials arrive, so that only the last ones are left to add
+ * when it closes. It takes each partial that fits beside those it has, which is nearly always what
+ * the {@link PartialSelection} will choose.
+ *
+ * <p>It holds one window at a time, so that a backlog takes no more memory than its partials.
+ */
+final class IncrementalWindowSums {
+
+  private final CompiledJob layout;
+  private final StratumToGroupCache groupMappings;
+  private final int room;
+  private long windowMs;
+  private int offered;
+  private DisjointPartials added;
+
+  /** Null if it holds no window. */
+  private WindowSums sums;
+
+  IncrementalWindowSums(CompiledJob layout, int room) {
+    this.layout = layout;
+    this.room = room;
+    groupMappings = new StratumToGroupCache(layout, room);
+  }
+
+  WindowSums emptySums() {
+    return new WindowSums(layout, groupMappings, room);
+  }
+
+  /** Takes a window's partials so far. Readers begin the next window while this one still waits. */
+  void offer(long ofWindowMs, List<Partial> partials) {
+    if (sums == null || ofWindowMs > windowMs + layout.job().windowLengthMs()) {
+      windowMs = ofWindowMs;
+      offered = 0;
+      added = new DisjointPartials(Set.of());
+      sums = emptySums();
+    }
+    for (; ofWindowMs == windowMs && offered < partials.size(); offered++) {
+      if (added.add(partials.get(offered))) {
+        sums.add(partials.get(offered));
+      }
+    }
+  }
+
+  void forget(long ofWindowMs) {
+    sums = ofWindowMs == windowMs ? null : sums;
+  }
+
+  /**
+   * The sums of the chosen partials. It starts again if a later one has overturned any it added.
+   */
+  WindowSums take(long ofWindowMs, List<Partial> chosen) {
+    boolean carriesOn =
+        sums != null && ofWindowMs == windowMs && Set.copyOf(chosen).containsAll(sums.partials());
+    WindowSums all = carriesOn ? sums : emptySums();
+    forget(ofWindowMs);
+    chosen.stream().filter(partial -> !carriesOn || !added.has(partial)).forEach(all::add);
+    return all;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.LargeEventRateEstimator;
+import java.util.function.DoubleUnaryOperator;
+
+/** The largest single event that a bound on one sum allows for among the events it did not see. */
+final class LargeEventAllowance {
+
+  // The chances that an event exceeds the allowance, as multiples of the stated miss rate. The
+  // rest of an arm covers many of those that do. journal/heavy-tails.md has the values tried.
+  private static final double BY_OWN_RECORD = 0.2;
+  private static final double BY_ROW = 0.6;
+  private static final double BY_AMOUNT = 1.4;
+
+  private final GroupHistory history;
+  private final int source;
+  private final double missRate;
+  private final DoubleUnaryOperator sizeByRate;
+  private final DoubleUnaryOperator sizeByShareOfAmount;
+
+  LargeEventAllowance(GroupHistory history, int source, double statedConfidence) {
+    this.history = history;
+    this.source = source;
+    missRate = 1 - statedConfidence;
+    LargeEventRateEstimator rates =
+        history.tails().getOrDefault(source, new LargeEventRateEstimator());
+    sizeByRate = rates.sizeByRate();
+    sizeByShareOfAmount = rates.sizeByShareOfAmount();
+  }
+
+  /**
+   * For a group with a row. If its largest of H events was L, and its tail falls with the square of
+   * the size, then one of M more exceeds L·sqrt(M / (α·H)) with probability about α. Any group may
+   * also have what surprised the others. Where such surprises hold much of the whole amount, it
+   * allows for them however unlikely they are for it alone.
+   */
+  double of(GroupSums group, double seen, double unseen) {
+    double ofItsOwn =
+        history.spread(group.number(), source) * Math.sqrt(unseen / (BY_OWN_RECORD * missRate));
+    double unseenShare = unseen / (seen + unseen);
+    double ofAmount = sizeByShareOfAmount.applyAsDouble(BY_AMOUNT * missRate / unseenShare);
+    return Math.max(ofItsOwn, Math.max(ofAnyGroup(unseen), ofAmount));
+  }
+
+  /** For some events of which nothing else is known. */
+  double ofAnyGroup(double unseen) {
+    return sizeByRate.applyAsDouble(BY_ROW * missRate / unseen);
+  }
+}

@@ -1,0 +1,164 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.LargeEventRateEstimator;
+import dev.weir.core.merge.LargestEvents.OfGroup;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What every window, exact or not, has shown of the tails of a shard's sums. A sample that has
+ * missed the large events looks more accurate than one that has not, so the allowance for them must
+ * come from before the sample was drawn. Immutable.
+ *
+ * @param records by {@link OfGroup#key}, for the groups whose largest event stands out
+ * @param rates by {@link OfGroup#sum}, what all groups together have shown
+ */
+public record LargeEventHistory(
+    Map<Integer, Largest> records, Map<Integer, LargeEventRateEstimator> rates) {
+
+  static final LargeEventHistory EMPTY = new LargeEventHistory(Map.of(), Map.of());
+
+  /**
+   * The most groups whose largest event is remembered, at sixteen bytes each. The smallest are
+   * dropped.
+   */
+  private static final int MOST_RECORDS = 4096;
+
+  /** Each window leaves this much weight to those before it: half after about 60 windows. */
+  private static final double KEPT = 0.9885;
+
+  /** An event stands out if it is this many times the mean of its group's others. */
+  private static final double OVER_THE_MEAN = 16;
+
+  /** An event is no surprise if it is at most this many times its group's largest so far. */
+  private static final double OVER_THE_RECORD = 2;
+
+  /** A large event may come with others like it, up to this many in all. */
+  private static final double LONGEST_RUN = 8;
+
+  /** The largest of so many events of one group, and what they were worth together. */
+  record Largest(float size, float events, float worth) {
+
+    /** What such events add to the standard deviation of each event. */
+    double spread() {
+      return size / Math.sqrt(events);
+    }
+
+    /** The most that an ordinary event of the group is worth. One alone is not unusual. */
+    double ordinary() {
+      return events < 2 ? size : OVER_THE_MEAN * meanOfTheRest();
+    }
+
+    private double meanOfTheRest() {
+      return Math.max(0, worth - size) / (events - 1);
+    }
+
+    /** A window's largest event, with those that came with it if they swelled the window's sum. */
+    double sizeOfRun(OfGroup seen) {
+      double excess = seen.worth() - seen.events() * worth / events;
+      return Math.max(seen.largest(), Math.min(excess, LONGEST_RUN * seen.largest()));
+    }
+
+    Largest plus(OfGroup seen) {
+      double run = seen.largest() > ordinary() ? sizeOfRun(seen) : seen.largest();
+      return new Largest(
+          (float) Math.max(size * Math.sqrt(KEPT), run),
+          (float) (events * KEPT + seen.events()),
+          (float) (worth * KEPT + seen.worth()));
+    }
+  }
+
+  LargeEventHistory after(LargestEvents window) {
+    LargeEventHistory next = new LargeEventHistory(new HashMap<>(records), new TreeMap<>());
+    rates.forEach((sum, its) -> next.rates.put(sum, its.faded(KEPT)));
+    for (OfGroup seen : window.groups()) {
+      LargeEventRateEstimator all =
+          next.rates.computeIfAbsent(seen.sum(), sum -> new LargeEventRateEstimator());
+      Largest old = records.get(seen.key());
+      Largest record =
+          old == null ? new Largest(seen.largest(), seen.events(), seen.worth()) : old.plus(seen);
+      if (old != null) {
+        all.add(seen.events(), seen.worth(), record.size(), OVER_THE_RECORD * old.size());
+      } else if (seen.events() >= 2) {
+        all.add(seen.events(), seen.worth(), seen.largest(), record.ordinary());
+      }
+      if (record.size() > record.ordinary()) {
+        next.records.put(seen.key(), record);
+      } else if (old != null) {
+        next.records.remove(seen.key());
+      }
+    }
+    dropSmallest(next.records);
+    return next;
+  }
+
+  private static void dropSmallest(Map<Integer, Largest> records) {
+    if (records.size() > MOST_RECORDS) {
+      List.copyOf(records.keySet()).stream()
+          .sorted(
+              Comparator.comparingDouble((Integer key) -> records.get(key).size())
+                  .thenComparing(Comparator.naturalOrder()))
+          .limit(records.size() - MOST_RECORDS)
+          .forEachOrdered(records::remove);
+    }
+  }
+
+  /**
+   * The {@linkplain Largest#spread spreads} of one query's groups, by {@link GroupHistory#place}.
+   */
+  SortedMap<Long, Float> spreads(int query, List<GroupSums> groups) {
+    SortedMap<Long, Float> spreads = new TreeMap<>();
+    for (GroupSums group : records.isEmpty() ? List.<GroupSums>of() : groups) {
+      for (int source = 0; source < group.sources(); source++) {
+        Largest record = records.get(LargestEvents.key(query, source, group));
+        if (record != null) {
+          spreads.put(GroupHistory.place(group.number(), source), (float) record.spread());
+        }
+      }
+    }
+    return spreads;
+  }
+
+  /** By source, the rates of those of a query's sums that have had surprises. */
+  SortedMap<Integer, LargeEventRateEstimator> rates(int query, int sources) {
+    SortedMap<Integer, LargeEventRateEstimator> bySource = new TreeMap<>();
+    for (int source = 0; source < sources; source++) {
+      LargeEventRateEstimator its = rates.get(LargestEvents.sum(query, source));
+      if (its != null && its.hasSurprises()) {
+        bySource.put(source, its);
+      }
+    }
+    return bySource;
+  }
+
+  void write(WireWriter out) {
+    out.number(records.size());
+    records.forEach(
+        (key, record) -> {
+          out.word((long) key << Integer.SIZE | Float.floatToIntBits(record.size()));
+          out.shortReal(record.events()).shortReal(record.worth());
+        });
+    out.number(rates.size());
+    rates.forEach((sum, its) -> its.write(out.number(sum)));
+  }
+
+  static LargeEventHistory read(WireReader in) {
+    LargeEventHistory memory = new LargeEventHistory(new HashMap<>(), new TreeMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      long entry = in.word();
+      Largest record =
+          new Largest(Float.intBitsToFloat((int) entry), in.shortReal(), in.shortReal());
+      memory.records.put((int) (entry >> Integer.SIZE), record);
+    }
+    for (int left = in.count(); left > 0; left--) {
+      memory.rates.put(in.integer(), LargeEventRateEstimator.read(in));
+    }
+    return memory;
+  }
+}

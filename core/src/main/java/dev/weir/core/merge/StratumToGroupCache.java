@@ -1,0 +1,125 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Stratum;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A cache of each stratum's place in each query: its group, and the sources that it adds to. That
+ * follows from its name alone, and strata mostly come back, so it is kept from window to window and
+ * not worked out again against a deadline. Being only a cache, it cannot change a result.
+ */
+final class StratumToGroupCache {
+
+  /** One stratum's place in every query. Queries are counted as in {@link CompiledJob#outputs}. */
+  static final class Member {
+    private final Stratum stratum;
+    private final int nameBytes;
+    private final GroupKey[] keys;
+    private final boolean[][] addsTo;
+
+    private Member(Stratum stratum, GroupKey[] keys, boolean[][] addsTo) {
+      this.stratum = stratum;
+      nameBytes = Stratum.bytesInJson(stratum.name(), stratum.name().length);
+      this.keys = keys;
+      this.addsTo = addsTo;
+    }
+
+    Stratum stratum() {
+      return stratum;
+    }
+
+    /** How long its name is in a result. */
+    int nameBytes() {
+      return nameBytes;
+    }
+
+    /** With null for the fields outside the stratum. */
+    GroupKey key(int query) {
+      return keys[query];
+    }
+
+    /** By query and source. Most members share one, so that it stays in the cache. */
+    boolean[][] addsTo() {
+      return addsTo;
+    }
+  }
+
+  /**
+   * A stratum counts once more against the limit on strata for each so many bytes of names in its
+   * rows.
+   */
+  private static final int NAME_BYTES_PER_ROOM = 1024;
+
+  private final CompiledJob layout;
+  private final int room;
+  private final Event fields;
+  private final Map<Stratum, Member> members = new HashMap<>();
+  private final Map<GroupKey, GroupKey> keys = new HashMap<>();
+  private final Map<String, boolean[][]> patterns = new HashMap<>();
+  private long roomUsed;
+
+  /** It starts afresh whenever it has met more strata than a window has {@code room} for. */
+  StratumToGroupCache(CompiledJob layout, int room) {
+    this.layout = layout;
+    this.room = room;
+    fields = new Event(layout.job().fields().size());
+  }
+
+  Member memberFor(Stratum stratum) {
+    Member known = members.get(stratum);
+    return known != null ? known : enrol(stratum);
+  }
+
+  private Member enrol(Stratum stratum) {
+    if (roomUsed >= room) {
+      roomUsed = 0;
+      members.clear();
+      keys.clear();
+      patterns.clear();
+    }
+    stratum.copyTo(layout.job(), fields);
+    GroupKey[] ofQueries = new GroupKey[layout.outputs().size()];
+    boolean[][] addsTo = new boolean[ofQueries.length][];
+    for (int query = 0; query < ofQueries.length; query++) {
+      CompiledJob.Output output = layout.outputs().get(query);
+      ofQueries[query] = keyOf(output.query().groupBy());
+      addsTo[query] = passes(output.sources());
+    }
+    boolean[][] shared = patterns.computeIfAbsent(Arrays.deepToString(addsTo), first -> addsTo);
+    Member member = new Member(stratum, ofQueries, shared);
+    members.put(stratum, member);
+    roomUsed += roomFor(member);
+    return member;
+  }
+
+  /** The room that a stratum takes, which is 1 unless its name is long. */
+  int roomFor(Member member) {
+    return 1 + layout.outputs().size() * member.nameBytes / NAME_BYTES_PER_ROOM;
+  }
+
+  private GroupKey keyOf(List<Integer> groupBy) {
+    String[] values = new String[groupBy.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = fields.text(groupBy.get(i));
+    }
+    return keys.computeIfAbsent(new GroupKey(values), first -> first);
+  }
+
+  private boolean[] passes(List<CompiledJob.Source> sources) {
+    boolean[] passes = new boolean[sources.size()];
+    for (int source = 0; source < passes.length; source++) {
+      passes[source] = sources.get(source).strata().test(fields);
+    }
+    return passes;
+  }
+
+  /** The member for the strata that a window had no room for. It is in no group. */
+  static Member overflow() {
+    return new Member(Stratum.OVERFLOW, new GroupKey[0], new boolean[0][]);
+  }
+}

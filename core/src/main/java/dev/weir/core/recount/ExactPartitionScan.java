@@ -1,0 +1,105 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.SampleAllocation;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Decodes every event that one partition holds for a window, into partials for its recount. */
+public final class ExactPartitionScan implements CompletenessCheckedRead.Receiver {
+
+  // A partial must fit in one Kafka record. It is sent when half of its room is used.
+  private static final int ROOM = 1 << 16;
+  private static final long MOST_ROW_BYTES = 2 << 20;
+
+  private final CompletenessCheckedRead.Range range;
+  private final CompletenessCheckedRead read;
+  private final long spanId;
+  private final BatchScanner scanner;
+  private final SampleAllocation allocation;
+  private final Consumer<List<Partial>> sink;
+
+  private long position;
+  private boolean started;
+  private long spanFrom;
+  private boolean spanOpens = true;
+  private boolean followsStragglers;
+
+  /**
+   * Begins a scan, which the host feeds through its {@link #read}.
+   *
+   * @param spanId is the source of all its partials, to tell them from those of other attempts
+   * @param sink gets each span's partials, one for each shard; they are void if an obstacle follows
+   */
+  public ExactPartitionScan(
+      BatchScanner.Setup setup,
+      NodeRecountQueue.Task task,
+      long spanId,
+      Consumer<List<Partial>> sink) {
+    long lengthMs = setup.layout().job().windowLengthMs();
+    long fromMs = task.windowMs();
+    range =
+        new CompletenessCheckedRead.Range(
+            task.partition(), fromMs, fromMs + lengthMs, lengthMs, w -> task.known());
+    read = new CompletenessCheckedRead(range, this);
+    this.spanId = spanId;
+    this.sink = sink;
+    scanner = new BatchScanner(setup);
+    allocation = new LatestSamplePlans(setup.layout(), setup.shards());
+  }
+
+  public CompletenessCheckedRead read() {
+    return read;
+  }
+
+  /**
+   * Why the window cannot be recounted, once the read is done. Stragglers just before it are in no
+   * result and no recount, so it must stay open, or totals would be exact without them.
+   */
+  public Optional<UnrecountableReason> obstacle() {
+    return followsStragglers ? Optional.of(UnrecountableReason.INPUT_LOST) : read.obstacle();
+  }
+
+  @Override
+  public void take(long windowMs, EventBatch batch) {
+    position = batch.baseOffset();
+    if (!started) {
+      beginSpan();
+    } else if (scanner.strata() > ROOM / 2 || scanner.detailBytes() > MOST_ROW_BYTES) {
+      finishSpan(false);
+      beginSpan();
+    }
+    scanner.read(range.partition(), batch, true);
+  }
+
+  @Override
+  public void finish(long from, long to) {
+    long knownStart = range.known().apply(range.fromMs()).from();
+    followsStragglers = knownStart != WindowExtent.UNKNOWN_START && from > knownStart;
+    position = to;
+    if (!started) {
+      beginSpan();
+    }
+    finishSpan(true);
+  }
+
+  private void beginSpan() {
+    started = true;
+    spanFrom = position;
+    scanner.begin(range.fromMs(), ROOM, allocation);
+  }
+
+  private void finishSpan(boolean closes) {
+    OffsetSpan span =
+        new OffsetSpan(range.partition(), spanFrom, position, spanOpens, closes, false);
+    var header = new Partial.Header(spanId + spanFrom, spanId, range.fromMs(), List.of(span));
+    spanOpens = false;
+    sink.accept(scanner.finish(header).partials());
+  }
+}

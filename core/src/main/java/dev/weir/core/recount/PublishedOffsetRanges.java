@@ -1,0 +1,147 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.WindowExtent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What the results of a run of windows, and of the window before it, say about its input. The log
+ * alone cannot show that it has lost its tail, but a {@link CompletenessCheckedRead} can hold it to
+ * the offsets that readers saw at the time.
+ */
+public final class PublishedOffsetRanges {
+
+  /** The topic that has the input's name now, and whether the job began on it. */
+  public record Input(String id, boolean isOriginal, int partitions) {}
+
+  private final long fromMs;
+  private final long toMs;
+  private final long windowMs;
+  private final Input input;
+  private final NavigableMap<Long, Window> windows = new TreeMap<>();
+
+  /** For the windows that start in [fromMs, toMs), each of which is {@code windowMs} long. */
+  public PublishedOffsetRanges(long fromMs, long toMs, long windowMs, Input input) {
+    this.fromMs = fromMs;
+    this.toMs = toMs;
+    this.windowMs = windowMs;
+    this.input = input;
+  }
+
+  /** Takes one shard's decision, and says whether it is about a window that matters. */
+  public boolean add(MergeDecision decision) {
+    long startMs = decision.windowMs();
+    if (startMs < fromMs - windowMs || startMs >= toMs) {
+      return false;
+    }
+    // Without an id, a decision's offsets may be those of a topic that has since been replaced.
+    if (!decision.used().isEmpty() && (input.isOriginal() || !decision.inputId().isEmpty())) {
+      Window window = windows.computeIfAbsent(startMs, start -> new Window());
+      window.isReplaced |= !decision.inputId().isEmpty() && !decision.inputId().equals(input.id());
+      decision.used().forEach(window::add);
+      window.isReplaced |= window.partitions() > input.partitions();
+    }
+    return true;
+  }
+
+  public Input input() {
+    return input;
+  }
+
+  /** Whether a decision says which offsets a window's result covered. */
+  public boolean has(long startMs) {
+    return windows.containsKey(startMs);
+  }
+
+  /** A window's offsets in a partition. It begins where the one before it was closed. */
+  public WindowExtent of(long startMs, int partition) {
+    Window window = windows.get(startMs);
+    WindowExtent own =
+        window == null || partition >= window.partitions()
+            ? WindowExtent.UNKNOWN
+            : window.extent(partition);
+    WindowExtent before = before(startMs, partition);
+    return new WindowExtent(
+        before.closed() ? before.to() : own.from(), Math.max(before.to(), own.to()), own.closed());
+  }
+
+  /** What the previous window's result can be relied on for. */
+  private WindowExtent before(long startMs, int partition) {
+    Window previous = windows.get(startMs - windowMs);
+    if (previous == null || previous.isReplaced) {
+      return WindowExtent.UNKNOWN;
+    }
+    if (partition >= previous.partitions()) {
+      return WindowExtent.BEFORE_FIRST_OFFSET;
+    }
+    return previous.isLossy(partition) ? WindowExtent.UNKNOWN : previous.extent(partition);
+  }
+
+  /**
+   * The windows whose results show that input is gone for good, oldest first. A result is also
+   * marked lossy if it follows stragglers. Those are safe in the log, so that is no such loss.
+   */
+  public List<Long> lostWindows() {
+    List<Long> lost = new ArrayList<>();
+    windows
+        .tailMap(fromMs, true)
+        .forEach(
+            (startMs, window) -> {
+              boolean isLost = window.isReplaced;
+              for (int partition = 0; partition < window.partitions(); partition++) {
+                WindowExtent before = before(startMs, partition);
+                boolean followsStragglers =
+                    before.closed() && window.extent(partition).from() > before.to();
+                isLost |= window.isLossy(partition) && !followsStragglers;
+              }
+              if (isLost) {
+                lost.add(startMs);
+              }
+            });
+    return lost;
+  }
+
+  /** What all shards say of one window. It is packed, since a day can have millions of extents. */
+  private static final class Window {
+    private static final int CLOSED = 1;
+    private static final int LOSSY = 2;
+
+    private long[] froms = {};
+    private long[] tos = {};
+    private byte[] flags = {};
+
+    /** Whether its offsets are those of another topic. */
+    private boolean isReplaced;
+
+    void add(MergeDecision.Used used) {
+      int partition = used.partition();
+      if (partition >= partitions()) {
+        int had = partitions();
+        froms = Arrays.copyOf(froms, partition + 1);
+        Arrays.fill(froms, had, froms.length, WindowExtent.UNKNOWN_START);
+        tos = Arrays.copyOf(tos, partition + 1);
+        flags = Arrays.copyOf(flags, partition + 1);
+      }
+      WindowExtent both = extent(partition).with(used.extent());
+      froms[partition] = both.from();
+      tos[partition] = both.to();
+      flags[partition] |= (byte) ((both.closed() ? CLOSED : 0) | (used.lossy() ? LOSSY : 0));
+    }
+
+    int partitions() {
+      return flags.length;
+    }
+
+    WindowExtent extent(int partition) {
+      return new WindowExtent(froms[partition], tos[partition], (flags[partition] & CLOSED) != 0);
+    }
+
+    boolean isLossy(int partition) {
+      return (flags[partition] & LOSSY) != 0;
+    }
+  }
+}

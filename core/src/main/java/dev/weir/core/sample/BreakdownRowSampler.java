@@ -1,0 +1,80 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Event;
+import dev.weir.core.sample.EventsAwaitingWeights.PendingRow;
+import java.util.List;
+
+/** Offers a scanner's decoded events to their strata's {@link BreakdownRowReservoir}s. */
+final class BreakdownRowSampler {
+
+  private static final int ROW_BYTES = 40;
+
+  private final CompiledJob layout;
+  private final CompiledJob.Term[] terms;
+  private final int[][] fields;
+  private final BreakdownRow row = new BreakdownRow();
+  private long bytes;
+
+  BreakdownRowSampler(CompiledJob layout) {
+    this.layout = layout;
+    var divisions = layout.divisions();
+    terms =
+        divisions.stream().map(d -> layout.terms().get(d.term())).toArray(CompiledJob.Term[]::new);
+    fields =
+        divisions.stream()
+            .map(d -> d.fields().stream().mapToInt(Integer::intValue).toArray())
+            .toArray(int[][]::new);
+    row.label = BreakdownLabel.withRoomFor(layout.job().fields().size());
+  }
+
+  void reset() {
+    bytes = 0;
+  }
+
+  /**
+   * Offers an event's rows.
+   *
+   * @param range where rows wait for their weight; null if the event was certain to be read
+   */
+  void offer(
+      StratumCell cell, Event event, double decodeKeep, double rank, EventsAwaitingWeights range) {
+    for (int division = 0; division < terms.length; division++) {
+      int channel = terms[division].channel();
+      row.value = channel == 0 ? 1 : (double) event.number(layout.fieldOf(channel));
+      if (row.value > 0 && terms[division].residual().test(event)) {
+        row.label.spell(fields[division], event);
+        row.rank = rank;
+        row.weight = row.value / decodeKeep;
+        row.variance = row.weight * row.weight * (1 - decodeKeep);
+        if (range == null) {
+          add(cell.rows[division], row);
+        } else {
+          range.rows.add(new PendingRow(cell.rows[division], row.copy()));
+        }
+      }
+    }
+  }
+
+  /** Weights and offers the rows of a range that has ended. The name tells it from all others. */
+  void offerAll(List<PendingRow> pending, long rangeName, double keep) {
+    for (PendingRow each : pending) {
+      BreakdownRow weighted = each.row();
+      weighted.block = rangeName;
+      weighted.blockKeep = keep;
+      weighted.weight /= keep;
+      weighted.variance /= keep * keep;
+      add(each.reservoir(), weighted);
+    }
+  }
+
+  private void add(BreakdownRowReservoir reservoir, BreakdownRow offered) {
+    long before = reservoir.size();
+    reservoir.add(offered);
+    bytes += (reservoir.size() - before) * (ROW_BYTES + offered.label.length());
+  }
+
+  long bytes() {
+    return bytes;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.weir.core.signed;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.RationalFactor;
+import dev.weir.core.job.SignedPart;
+import dev.weir.core.merge.Result;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An answer to a query as the job states it, in which each signed sum is put together again from
+ * its {@linkplain SignedPart parts}. A difference's bound holds whenever both parts' bounds do.
+ *
+ * @param leastUnlisted by signed sum, the least that the groups without a row can add up to
+ */
+public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnlisted) {
+
+  /**
+   * Stands for no lower limit, since a result whose bound is all null says that it has no value.
+   */
+  public static final double NO_LOW = -Double.MAX_VALUE;
+
+  /** Takes an answer as a merger gave it. One with no signed sum stays as it is. */
+  public static SignedSumAnswer of(Job job, Result.Answer split) {
+    Query query = stated(job, split.query());
+    if (query.measures().stream().noneMatch(job::isSigned)) {
+      return new SignedSumAnswer(split, Map.of());
+    }
+    List<Result.Row> rows = split.rows().stream().map(row -> joined(job, query, row)).toList();
+    Map<String, Result.Unlisted> most = new LinkedHashMap<>();
+    Map<String, Double> least = new HashMap<>();
+    for (Measure sum : query.measures().stream().filter(m -> m.denominator().isEmpty()).toList()) {
+      if (job.isSigned(sum)) {
+        double above = split.unlisted().get(SignedPart.nameOf(sum, false)).together();
+        double below = split.unlisted().get(SignedPart.nameOf(sum, true)).together();
+        double high = scaled(above, 1, sum.factor());
+        most.put(sum.name(), new Result.Unlisted(high, high));
+        least.put(sum.name(), scaled(-below, 1, sum.factor()));
+      } else {
+        most.put(sum.name(), split.unlisted().get(sum.name()));
+      }
+    }
+    boolean offTarget = rows.stream().anyMatch(r -> r.reasons().contains(Result.Reason.ACCURACY));
+    return new SignedSumAnswer(
+        new Result.Answer(query, rows, most, flagged(split.reasons(), offTarget)), least);
+  }
+
+  /** The job's own query, given that or its split form. */
+  public static Query stated(Job job, Query query) {
+    return job.queries().stream()
+        .filter(q -> q.name().equals(query.name()))
+        .findFirst()
+        .orElse(query);
+  }
+
+  private static Result.Row joined(Job job, Query query, Result.Row row) {
+    Iterator<Bound> parts = row.measures().iterator();
+    List<Bound> bounds = new ArrayList<>();
+    for (Measure measure : query.measures()) {
+      bounds.add(job.isSigned(measure) ? joined(measure, parts) : parts.next());
+    }
+    boolean offTarget = !bounds.stream().allMatch(bound -> isWithin(bound, query.target()));
+    boolean rounded =
+        row.basis() == Result.Basis.EXACT && !bounds.stream().allMatch(Bound::isExact);
+    return new Result.Row(
+        row.group(),
+        bounds,
+        rounded ? Result.Basis.SAMPLED : row.basis(),
+        flagged(row.reasons(), offTarget));
+  }
+
+  private static Bound joined(Measure measure, Iterator<Bound> parts) {
+    Bound positive = parts.next();
+    Bound negative = parts.next();
+    if (measure.denominator().isEmpty()) {
+      return difference(positive, negative, 1, measure.factor());
+    }
+    Bound below = parts.next();
+    Bound positiveRatio = parts.next();
+    Bound negativeRatio = parts.next();
+    // Subtracting whole numbers before dividing leaves an exact value rounded only once.
+    return positive.isExact() && negative.isExact() && below.isExact() && below.low() > 0
+        ? difference(positive, negative, below.low(), measure.factor())
+        : difference(positiveRatio, negativeRatio, 1, measure.factor());
+  }
+
+  private static Bound difference(
+      Bound positive, Bound negative, double divisor, RationalFactor scale) {
+    if (Double.isNaN(positive.low()) || Double.isNaN(negative.low())) {
+      return Bound.UNDEFINED;
+    }
+    double estimate = scaled(positive.estimate() - negative.estimate(), divisor, scale);
+    double low = scaled(positive.low() - negative.high(), divisor, scale);
+    double high = scaled(positive.high() - negative.low(), divisor, scale);
+    boolean exact = positive.isExact() && negative.isExact() && Math.abs(low) < 0x1p53;
+    return exact || low < high
+        ? new Bound(estimate, low, high)
+        : new Bound(estimate, Math.nextDown(low), Math.nextUp(high));
+  }
+
+  private static double scaled(double value, double divisor, RationalFactor scale) {
+    double size = scale.apply(Math.abs(value), divisor);
+    return value < 0 ? Math.max(NO_LOW, -size) : size;
+  }
+
+  private static boolean isWithin(Bound bound, double target) {
+    double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
+    return bound.isExact() || arm <= target * Math.abs(bound.estimate());
+  }
+
+  private static Set<Result.Reason> flagged(Set<Result.Reason> reasons, boolean offTarget) {
+    if (!offTarget || reasons.contains(Result.Reason.ACCURACY)) {
+      return reasons;
+    }
+    Set<Result.Reason> more = EnumSet.of(Result.Reason.ACCURACY);
+    more.addAll(reasons);
+    return more;
+  }
+}

@@ -1,0 +1,218 @@
+package dev.weir.core.recount;
+
+import static dev.weir.core.Toy.block;
+import static dev.weir.core.Toy.marker;
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.Partial;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Window 1 is recounted. Each event's value is its offset. */
+class ExactPartitionScanTest {
+
+  private static final long BEFORE = window(1) - 1;
+  private static final long INSIDE = window(1);
+  private static final long AFTER = window(2);
+  private static final EventBatch EARLIER = block(5, 10, BEFORE);
+
+  private final List<Partial> partials = new ArrayList<>();
+
+  @Test
+  void aBlockOnEitherSideProvesBothEnds() {
+    ExactPartitionScan scan = located(10, 0, true);
+    take(scan, block(5, 10, BEFORE), block(10, 20, INSIDE), marker(20, INSIDE));
+    assertThat(scan.read().isDone()).isFalse();
+    take(scan, block(21, 30, AFTER - 1), block(30, 40, AFTER));
+
+    assertExact(scan, Toy.sum(10, 20) + Toy.sum(21, 30));
+  }
+
+  @Test
+  void anIdlePartitionClosesOnlyOnProof() {
+    ExactPartitionScan scan = located(0, 0, true);
+    take(scan, block(0, 10, INSIDE));
+    assertThat(scan.read().isDone()).isFalse();
+    scan.read().provenEnd();
+
+    assertExact(scan, Toy.sum(0, 10));
+  }
+
+  @Test
+  void whatLiveReadersProvedNeedsNoBlockOutsideTheWindow() {
+    ExactPartitionScan scan = scan(new WindowExtent(10, 20, true));
+    scan.read().located(10, 10, true);
+    take(scan, block(10, 20, INSIDE));
+    assertThat(scan.read().isAtKnownEnd()).isTrue();
+    scan.read().provenEnd();
+
+    assertExact(scan, Toy.sum(10, 20));
+  }
+
+  @Test
+  void whatLiveReadersProvedIsNotSpoiltByUnsoundBlocksOutsideTheWindow() {
+    ExactPartitionScan scan = known(10, 20, true);
+    take(scan, new Unsound(block(5, 10, BEFORE)), block(10, 20, INSIDE));
+    take(scan, new Unsound(block(20, 30, AFTER)));
+
+    assertExact(scan, Toy.sum(10, 20));
+  }
+
+  @Test
+  void aWindowThatIsKnownToBeEmptyNeedsNoReadingEvenIfAllElseHasExpired() {
+    ExactPartitionScan scan = scan(new WindowExtent(10, 10, true));
+    scan.read().located(50, 50, true);
+
+    assertThat(scan.read().isDone()).isTrue();
+    assertThat(scan.obstacle()).isEmpty();
+    assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
+  }
+
+  @Test
+  void stragglersAreCountedInTheirOwnWindow() {
+    ExactPartitionScan scan = known(10, 20, true);
+    take(scan, block(5, 10, BEFORE), block(10, 20, INSIDE), block(20, 25, INSIDE));
+    take(scan, block(25, 30, AFTER));
+
+    assertExact(scan, Toy.sum(10, 25));
+  }
+
+  @Test
+  void theWindowAfterStragglersStaysOpen() {
+    ExactPartitionScan scan = scan(new WindowExtent(10, 10, false));
+    scan.read().located(15, 0, true);
+
+    assertLost(scan, block(10, 15, BEFORE), block(15, 20, INSIDE), block(20, 21, AFTER));
+  }
+
+  @Test
+  void aWindowThatBeginsAtTheStartOfWhatRetentionLeftMayHaveBeenLonger() {
+    assertThat(located(10, 10, true).obstacle()).contains(UnrecountableReason.INPUT_DELETED);
+  }
+
+  @Test
+  void theStartOfATopicThatWasCreatedAgainProvesNothing() {
+    assertLost(located(0, 0, false), block(0, 10, INSIDE));
+    assertLost(located(0, 0, false), block(0, 10, AFTER));
+  }
+
+  @Test
+  void aLogThatIsShorterThanReadersSawItHasLostInput() {
+    assertLost(known(10, 30, true), EARLIER, block(10, 20, INSIDE), block(20, 40, AFTER));
+    assertLost(known(10, 30, false), EARLIER, block(10, 20, INSIDE), block(20, 40, AFTER));
+    ExactPartitionScan idle = known(10, 30, true);
+    take(idle, EARLIER, block(10, 20, INSIDE));
+    idle.read().provenEnd();
+    assertLost(idle);
+  }
+
+  @Test
+  void aWindowThatBeginsBeforeItsKnownStartIsInAnotherLog() {
+    assertLost(known(10, 30, true), block(5, 30, INSIDE));
+    ExactPartitionScan early = scan(new WindowExtent(10, 30, true));
+    early.read().located(5, 0, true);
+    assertLost(early, block(0, 5, BEFORE), block(5, 30, INSIDE));
+  }
+
+  @Test
+  void aGapIsLostInputAtEitherEndOrWithin() {
+    assertLost(located(12, 0, true), block(12, 20, INSIDE));
+    assertLost(known(10, 30, true), EARLIER, block(10, 15, INSIDE), block(20, 30, INSIDE));
+    assertLost(located(0, 0, true), block(0, 15, INSIDE), block(20, 30, AFTER));
+  }
+
+  @Test
+  void aProducersStampNeitherOpensNorClosesAWindow() {
+    assertLost(located(10, 0, true), new Unsound(block(5, 10, BEFORE)), block(10, 20, INSIDE));
+    assertLost(located(0, 0, true), block(0, 10, INSIDE), new Unsound(block(10, 20, AFTER)));
+  }
+
+  @Test
+  void anOldRecordStampedInTheFutureMisleadsTheSearchButNotTheScan() {
+    ExactPartitionScan scan = located(0, 0, true);
+    take(scan, new Unsound(block(0, 1, AFTER)), block(1, 10, BEFORE));
+    take(scan, block(10, 20, INSIDE), block(20, 21, AFTER));
+
+    assertExact(scan, Toy.sum(10, 20));
+  }
+
+  private record Unsound(EventBatch block) implements EventBatch {
+    @Override
+    public long baseOffset() {
+      return block.baseOffset();
+    }
+
+    @Override
+    public long nextOffset() {
+      return block.nextOffset();
+    }
+
+    @Override
+    public long timestampMs() {
+      return block.timestampMs();
+    }
+
+    @Override
+    public int events() {
+      return block.events();
+    }
+
+    @Override
+    public Events open() {
+      return block.open();
+    }
+
+    @Override
+    public boolean isSound() {
+      return false;
+    }
+  }
+
+  private ExactPartitionScan scan(WindowExtent known) {
+    var task = new NodeRecountQueue.Task(1, window(1), 0, known);
+    return new ExactPartitionScan(Toy.scanning(Toy.LAYOUT), task, 7, partials::addAll);
+  }
+
+  /** One whose search found the start that live readers did. */
+  private ExactPartitionScan known(long from, long to, boolean closed) {
+    ExactPartitionScan scan = scan(new WindowExtent(from, to, closed));
+    scan.read().located(from, 0, true);
+    return scan;
+  }
+
+  private ExactPartitionScan located(long offset, long logStart, boolean originalTopic) {
+    ExactPartitionScan scan = scan(WindowExtent.UNKNOWN);
+    scan.read().located(offset, logStart, originalTopic);
+    return scan;
+  }
+
+  private static void take(ExactPartitionScan scan, EventBatch... blocks) {
+    for (EventBatch block : blocks) {
+      assertThat(scan.read().isDone()).isFalse();
+      scan.read().take(block);
+    }
+  }
+
+  private static void assertLost(ExactPartitionScan scan, EventBatch... blocks) {
+    take(scan, blocks);
+    assertThat(scan.obstacle()).contains(UnrecountableReason.INPUT_LOST);
+  }
+
+  private void assertExact(ExactPartitionScan scan, double sum) {
+    assertThat(scan.read().isDone()).isTrue();
+    assertThat(scan.obstacle()).isEmpty();
+    assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
+    Result.Answer answer =
+        UnsampledJob.result(Toy.LAYOUT, window(1), 0, partials, 10).answers().get(0);
+    assertThat(UnsampledJob.isExact(answer)).isTrue();
+    assertThat(answer.rows().get(0).measures()).containsExactly(Bound.exact(sum));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.sample.SamplingRecord;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+
+/** The decisions topic, as it stood when this was made. */
+public final class DecisionsTopicReader implements AutoCloseable {
+
+  /** A record about a window is stamped after its start, but for the skew between brokers. */
+  private static final long SKEW_MS = 120_000;
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Map<TopicPartition, Long> ends;
+
+  public DecisionsTopicReader(KafkaSettings kafka, TopicNames topics) {
+    this(kafka, topics, partition -> true);
+  }
+
+  /** Has the decisions of one shard's mergers, and only some of the sampling records. */
+  public static DecisionsTopicReader ofShard(KafkaSettings kafka, TopicNames topics, int shard) {
+    return new DecisionsTopicReader(kafka, topics, partition -> partition == shard);
+  }
+
+  private DecisionsTopicReader(KafkaSettings kafka, TopicNames topics, IntPredicate wanted) {
+    consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50, "request.timeout.ms", 10_000));
+    List<TopicPartition> partitions =
+        consumer.partitionsFor(topics.decisions()).stream()
+            .filter(info -> wanted.test(info.partition()))
+            .map(info -> new TopicPartition(info.topic(), info.partition()))
+            .toList();
+    consumer.assign(partitions);
+    ends = consumer.endOffsets(partitions);
+  }
+
+  /** The mergers' decisions, by window. */
+  public NavigableMap<Long, List<MergeDecision>> results(long fromMs, long toMs) {
+    NavigableMap<Long, List<MergeDecision>> byWindow = new TreeMap<>();
+    read(
+        fromMs,
+        TopicNames.resultKey(),
+        () -> false,
+        bytes ->
+            MergeDecision.parse(bytes)
+                .filter(decision -> decision.windowMs() >= fromMs && decision.windowMs() < toMs)
+                .ifPresent(
+                    d -> byWindow.computeIfAbsent(d.windowMs(), w -> new ArrayList<>()).add(d)));
+    return byWindow;
+  }
+
+  /**
+   * The sampling records that some decisions rest on, by their partials' id. The decisions come
+   * oldest first.
+   */
+  public Map<Long, SamplingRecord> samplingRecords(List<MergeDecision> decisions) {
+    Set<Long> wanted = new HashSet<>(partialsOf(decisions));
+    Map<Long, SamplingRecord> samplingRecords = new HashMap<>();
+    read(
+        decisions.get(0).windowMs(),
+        TopicNames.samplingRecordKey(),
+        wanted::isEmpty,
+        bytes ->
+            SamplingRecord.parse(bytes)
+                .filter(samplingRecord -> wanted.remove(samplingRecord.header().id()))
+                .ifPresent(
+                    samplingRecord ->
+                        samplingRecords.put(samplingRecord.header().id(), samplingRecord)));
+    return samplingRecords;
+  }
+
+  public static List<Long> partialsOf(List<MergeDecision> decisions) {
+    return decisions.stream().flatMap(decision -> decision.partials().stream()).distinct().toList();
+  }
+
+  private void read(long fromMs, byte[] key, BooleanSupplier enough, Consumer<byte[]> each) {
+    long timeMs = Math.max(SKEW_MS, fromMs) - SKEW_MS;
+    consumer
+        .offsetsForTimes(ends.keySet().stream().collect(Collectors.toMap(p -> p, p -> timeMs)))
+        .forEach((p, found) -> consumer.seek(p, found == null ? ends.get(p) : found.offset()));
+    while (!enough.getAsBoolean()
+        && ends.keySet().stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
+      for (var record : consumer.poll(Duration.ofMillis(100))) {
+        if (Arrays.equals(record.key(), key)) {
+          each.accept(record.value());
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    KafkaSettings.closeNow(consumer);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.engine.node;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.log.KafkaConventions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Where the replicas of a job's topics are best put. Only time depends on it, never an answer. */
+final class TopicReplicaPlacement {
+
+  private static final int MOST_REPLICAS = 3;
+  private static final int TRANSACTION_LOG_ATTEMPTS = 20;
+
+  private final Admin admin;
+  private final TopicNames topics;
+  private final List<Integer> brokers;
+  private final int replicas;
+
+  TopicReplicaPlacement(Admin admin, TopicNames topics, List<Integer> brokers, int inputReplicas) {
+    this.admin = admin;
+    this.topics = topics;
+    this.brokers = brokers;
+    // A cluster that is still starting has more brokers than are live.
+    replicas = Math.min(MOST_REPLICAS, Math.max(brokers.size(), inputReplicas));
+  }
+
+  int replicas() {
+    return replicas;
+  }
+
+  int leastInSync() {
+    return replicas == MOST_REPLICAS ? 2 : 1;
+  }
+
+  /**
+   * A shard's partitions get one leader, so that a result joins its transaction in one step. Three
+   * leaders would each ask the coordinator, which serves one and tells the others to retry.
+   */
+  boolean followsLedger(TopicSpec spec) {
+    return List.of(topics.partials(), topics.plan(), topics.results(), topics.decisions())
+        .contains(spec.name());
+  }
+
+  /** Each partition's replicas; empty if Kafka may choose. */
+  Map<Integer, List<Integer>> homesOf(TopicSpec spec) {
+    Map<Integer, List<Integer>> homes = new HashMap<>();
+    if (spec.name().equals(topics.clock())) {
+      brokers.forEach(broker -> homes.put(homes.size(), List.of(broker)));
+    } else if (spec.name().equals(topics.ledger())) {
+      homes.putAll(coordinatorReplicas(spec.partitions()));
+    } else if (followsLedger(spec)) {
+      partitionsOf(topics.ledger()).forEach(each -> homes.put(each.partition(), replicasOf(each)));
+    }
+    return homes;
+  }
+
+  /**
+   * The replicas of the transaction log's partition for each shard, or none if they are hidden or
+   * too few. A ledger on the same replicas is led by the broker that coordinates its transactions,
+   * so a split between two brokers cannot come between them.
+   */
+  private Map<Integer, List<Integer>> coordinatorReplicas(int shards) {
+    for (int attempt = 0; attempt < TRANSACTION_LOG_ATTEMPTS; attempt++) {
+      try {
+        List<TopicPartitionInfo> log = partitionsOf(TopicNames.TRANSACTION_LOG);
+        Map<Integer, List<Integer>> homes = new HashMap<>();
+        for (int shard = 0; shard < shards; shard++) {
+          int partition =
+              KafkaConventions.transactionLogPartition(topics.transactionalId(shard), log.size());
+          homes.put(shard, replicasOf(log.get(partition)));
+        }
+        return homes.get(0).size() == replicas ? homes : Map.of();
+      } catch (UnknownTopicOrPartitionException notMadeYet) {
+        WorkerThread.rest(50);
+      } catch (ApiException refused) {
+        break;
+      }
+    }
+    return Map.of();
+  }
+
+  private List<TopicPartitionInfo> partitionsOf(String topic) {
+    return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).partitions();
+  }
+
+  private static List<Integer> replicasOf(TopicPartitionInfo partition) {
+    return partition.replicas().stream().map(replica -> replica.id()).toList();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.log.Fetcher;
+import dev.weir.kafka.log.OffsetRequests;
+import dev.weir.query.Decoders;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures how many events a second a node could decode in full, which is the figure to size a
+ * cluster by. Dividing live CPU by live events will not do: a lightly loaded reader spends most of
+ * its CPU on polling and small fetches, so that ratio follows the load. Instead, about once a
+ * minute, this fetches the last few thousand events again in bulk, as a busy reader would, and
+ * times their decoding. See journal/capacity-figure.md.
+ */
+public final class DecodeCapacityProbe implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(DecodeCapacityProbe.class);
+
+  private static final int EVENTS = 10_000;
+  private static final int FEWEST_EVENTS = 2000;
+  private static final int MOST_PARTITIONS = 8;
+  private static final int MOST_STRATA = 20_000;
+
+  /** The first pass meets each stratum for the first time, which few events of a window do. */
+  private static final int PASSES = 3;
+
+  /** The figure is the median of this many measurements. */
+  private static final int MEASUREMENTS = 5;
+
+  private static final long EVERY_MS = 60_000;
+  private static final long FIRST_REST_MS = 2000;
+  private static final long LOOK_MS = 500;
+
+  /** Once it has a figure, a node with less of its CPU idle than this keeps that figure. */
+  private static final double LEAST_IDLE_SHARE = 0.2;
+
+  private final NodeContext context;
+  private final CpuLimit cpu;
+  private final Supplier<Collection<Integer>> partitions;
+  private final BooleanSupplier isQuietMoment;
+  private final Deque<Double> measuredNs = new ArrayDeque<>();
+
+  private volatile double nsPerEvent = Double.POSITIVE_INFINITY;
+  private BrokerClient brokers;
+  private Fetcher fetcher;
+  private int turn;
+  private long restMs = FIRST_REST_MS;
+
+  public DecodeCapacityProbe(
+      NodeContext context,
+      CpuLimit cpu,
+      Supplier<Collection<Integer>> partitions,
+      BooleanSupplier isQuietMoment) {
+    this.context = context;
+    this.cpu = cpu;
+    this.partitions = partitions;
+    this.isQuietMoment = isQuietMoment;
+  }
+
+  /** It is 0 until there have been enough events to time. For any thread. */
+  public double eventsPerSecond() {
+    // A partition is read by one thread.
+    return Math.min(cpu.cpus(), partitions.get().size()) * 1e9 / nsPerEvent;
+  }
+
+  @Override
+  public void step() {
+    List<Integer> held = List.copyOf(partitions.get());
+    boolean isBusy = cpu.idleCores() < LEAST_IDLE_SHARE * cpu.cpus();
+    if (held.isEmpty() || !isQuietMoment.getAsBoolean() || (isBusy && !measuredNs.isEmpty())) {
+      WorkerThread.rest(LOOK_MS);
+      return;
+    }
+    try {
+      measure(held);
+    } catch (KafkaException e) {
+      LOG.debug("Capacity was not measured this time: {}", e.toString());
+      finish();
+    }
+    WorkerThread.rest(restMs);
+    restMs = Math.min(2 * restMs, EVERY_MS);
+  }
+
+  private void measure(List<Integer> held) {
+    if (brokers == null) {
+      brokers = new BrokerClient(context.kafka(), context.layout().job().topic());
+      fetcher = new Fetcher(brokers);
+    }
+    brokers.poll(0);
+    List<FetchedBatch> sample = new ArrayList<>();
+    long fetchNs = 0;
+    for (int i = 0;
+        i < Math.min(MOST_PARTITIONS, held.size()) && events(sample) < EVENTS / 2;
+        i++) {
+      fetchNs += fetchLatest(held.get(Math.floorMod(turn++, held.size())), sample);
+    }
+    if (events(sample) >= FEWEST_EVENTS) {
+      double decodeNs = (double) timeDecoding(sample);
+      LOG.debug(
+          "{} events took {} ns to fetch and {} to decode", events(sample), fetchNs, decodeNs);
+      measuredNs.add(((double) fetchNs + decodeNs) / events(sample));
+      if (measuredNs.size() > MEASUREMENTS) {
+        measuredNs.remove();
+      }
+      nsPerEvent = measuredNs.stream().sorted().toList().get((measuredNs.size() - 1) / 2);
+    }
+  }
+
+  /** Adds a partition's latest batches to the sample, and gives the CPU time of the fetch. */
+  private long fetchLatest(int partition, List<FetchedBatch> sample) {
+    BrokerClient.Leader leader = brokers.leaderOf(partition).orElse(null);
+    if (leader == null) {
+      brokers.exchange(LOOK_MS);
+      return 0;
+    }
+    List<Question> question = List.of(new Question(partition, leader.epoch(), 0));
+    Optional<Long> end =
+        ask(
+            partition,
+            handler -> new OffsetRequests(brokers).ends(leader.node(), question, handler));
+    if (end.isEmpty()) {
+      return 0;
+    }
+    var want =
+        new Want(partition, leader.epoch(), Math.max(0, end.get() - EVENTS), Optional.empty());
+    long beforeNs = cpuNs();
+    Optional<Fetched<FetchedBatch>> fetched =
+        ask(partition, handler -> fetcher.fetch(leader.node(), List.of(want), handler));
+    long tookNs = cpuNs() - beforeNs;
+    for (FetchedBatch batch : fetched.map(Fetched<FetchedBatch>::batches).orElse(List.of())) {
+      if (batch.baseOffset() < end.get()) {
+        sample.add(batch);
+      }
+    }
+    return tookNs;
+  }
+
+  private <T> Optional<T> ask(int partition, Consumer<Consumer<Map<Integer, T>>> request) {
+    List<Map<Integer, T>> answers = new ArrayList<>();
+    request.accept(answers::add);
+    while (answers.isEmpty()) {
+      brokers.exchange(LOOK_MS);
+    }
+    return Optional.ofNullable(answers.get(0).get(partition));
+  }
+
+  /** The CPU time of the fastest pass. */
+  private long timeDecoding(List<FetchedBatch> sample) {
+    CompiledJob layout = context.layout();
+    var setup =
+        new BatchScanner.Setup(layout, Decoders.of(layout.job()), 0, 1, (p, offset, why) -> {});
+    BatchScanner scanner = new BatchScanner(setup);
+    scanner.begin(0, MOST_STRATA, new LatestSamplePlans(layout, 1));
+    long leastNs = Long.MAX_VALUE;
+    for (int pass = 0; pass < PASSES; pass++) {
+      long beforeNs = cpuNs();
+      sample.forEach(batch -> scanner.read(0, batch, true));
+      leastNs = Math.min(leastNs, cpuNs() - beforeNs);
+    }
+    return leastNs;
+  }
+
+  private static int events(List<FetchedBatch> sample) {
+    return sample.stream().mapToInt(FetchedBatch::events).sum();
+  }
+
+  private static long cpuNs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public void finish() {
+    if (brokers != null) {
+      brokers.close();
+      brokers = null;
+    }
+  }
+}

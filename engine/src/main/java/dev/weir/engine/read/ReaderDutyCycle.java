@@ -1,0 +1,64 @@
+package dev.weir.engine.read;
+
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.WorkerThread;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+
+/**
+ * Measures the share of its time that a reader thread spends working and not waiting for the
+ * network. It also holds the reader thread to its part of a {@code --cpus} limit that nothing else
+ * enforces, by sleeping. To the reader that looks like any other slow CPU.
+ */
+final class ReaderDutyCycle {
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** CPU time that was not used lately may be spent at once, as at a close. */
+  private static final double MOST_CREDIT_NS = 100e6;
+
+  private final CpuLimit cpu;
+  private long lapStartNs = System.nanoTime();
+  private long lapStartCpuNs;
+  private long waitedNs;
+  private double creditNs;
+
+  ReaderDutyCycle(CpuLimit cpu) {
+    this.cpu = cpu;
+  }
+
+  /** Runs something that waits for the network. The CPU time that it takes counts as work. */
+  void waitIn(Runnable call) {
+    long offCpuNs = System.nanoTime() - THREADS.getCurrentThreadCpuTime();
+    call.run();
+    waitedNs += System.nanoTime() - THREADS.getCurrentThreadCpuTime() - offCpuNs;
+  }
+
+  /**
+   * Gives the busy share of the time since the last call.
+   *
+   * @param readerThreads how many reader threads share the node's CPU
+   */
+  double lap(int readerThreads) {
+    long spentNs = THREADS.getCurrentThreadCpuTime() - lapStartCpuNs;
+    double cores = Math.min(1, cpu.forReaderThreads() / readerThreads);
+    boolean limits = !cpu.isEnforced() && cores < 1;
+    if (limits) {
+      double earnedNs = cores * (double) (System.nanoTime() - lapStartNs);
+      creditNs = Math.min(MOST_CREDIT_NS * cores, creditNs + earnedNs - (double) spentNs);
+      if (creditNs < 0) {
+        long sleepMs = (long) (-creditNs / cores / 1e6);
+        WorkerThread.rest(sleepMs);
+        creditNs += cores * 1e6 * (double) sleepMs;
+      }
+    }
+    long elapsedNs = System.nanoTime() - lapStartNs;
+    double busyNs =
+        Math.max((double) (elapsedNs - waitedNs), (double) spentNs / (limits ? cores : 1));
+    cpu.spentReading(spentNs);
+    lapStartNs += elapsedNs;
+    lapStartCpuNs += spentNs;
+    waitedNs = 0;
+    return busyNs / (double) Math.max(1, elapsedNs);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Reads stretches of Weir's own topics, and blocks until it has. One thread owns an instance. */
+final class JobTopicRangeReader implements AutoCloseable {
+
+  /** Longer than a merger's transaction can stay open. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A decision is stamped after its window's end, but for the skew between brokers. */
+  private static final long SKEW_MS = 15_000;
+
+  private final Admin admin;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+
+  JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
+    this.admin = admin;
+    consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 20, "request.timeout.ms", 5000));
+  }
+
+  /** The offset after the last record, even if its transaction is still open. */
+  long end(TopicPartition partition) {
+    return offset(partition, OffsetSpec.latest());
+  }
+
+  private long offset(TopicPartition partition, OffsetSpec spec) {
+    return KafkaFutures.await(admin.listOffsets(Map.of(partition, spec)).partitionResult(partition))
+        .offset();
+  }
+
+  /** Hands over the committed records in [from, to), until the receiver says that it has enough. */
+  void read(
+      TopicPartition partition,
+      long from,
+      long to,
+      Predicate<ConsumerRecord<byte[], byte[]>> wantsMore) {
+    consumer.assign(List.of(partition));
+    consumer.seek(partition, from);
+    long reached = from;
+    long progressNs = System.nanoTime();
+    while (reached < to) {
+      for (var record : consumer.poll(Duration.ofMillis(20))) {
+        if (record.offset() >= to || !wantsMore.test(record)) {
+          return;
+        }
+      }
+      long position = consumer.position(partition, PATIENCE);
+      if (position != reached) {
+        reached = position;
+        progressNs = System.nanoTime();
+      } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
+        throw new TimeoutException("Cannot read " + partition + " at offset " + reached);
+      }
+    }
+  }
+
+  /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */
+  PublishedOffsetRanges extents(Job job, JobManifest manifest, long fromMs, long toMs) {
+    PublishedOffsetRanges known =
+        new PublishedOffsetRanges(fromMs, toMs, job.windowLengthMs(), input(job, manifest));
+    long firstMs = Math.max(fromMs - job.windowLengthMs(), manifest.firstWindowMs());
+    long windows = (toMs - firstMs) / job.windowLengthMs();
+    for (int shard = 0; shard < manifest.shards() && windows > 0; shard++) {
+      Set<Long> found = new HashSet<>();
+      readSince(
+          new TopicPartition(new TopicNames(job.namespace()).decisions(), shard),
+          firstMs + job.windowLengthMs(),
+          record -> {
+            if (Arrays.equals(record.key(), TopicNames.resultKey())) {
+              MergeDecision.parse(record.value())
+                  .filter(known::add)
+                  .ifPresent(decision -> found.add(decision.windowMs()));
+            }
+            return found.size() < windows;
+          });
+    }
+    return known;
+  }
+
+  /** Shard 0's results, for those of some windows that have one. */
+  NavigableMap<Long, WindowRecord> results(Job job, NavigableSet<Long> windowsMs) {
+    NavigableMap<Long, WindowRecord> found = new TreeMap<>();
+    if (!windowsMs.isEmpty()) {
+      readSince(
+          new TopicPartition(new TopicNames(job.namespace()).results(), 0),
+          windowsMs.first() + job.windowLengthMs(),
+          record -> {
+            WindowRecord.of(record, job)
+                .filter(result -> windowsMs.contains(result.windowMs()))
+                .ifPresent(result -> found.put(result.windowMs(), result));
+            return found.size() < windowsMs.size();
+          });
+    }
+    return found;
+  }
+
+  /** Reads what a merger may have written about the window that ends at a time, and later ones. */
+  private void readSince(
+      TopicPartition partition,
+      long windowEndMs,
+      Predicate<ConsumerRecord<byte[], byte[]>> wantsMore) {
+    long from = offset(partition, OffsetSpec.forTimestamp(Math.max(0, windowEndMs - SKEW_MS)));
+    if (from >= 0) {
+      read(partition, from, end(partition), wantsMore);
+    }
+  }
+
+  PublishedOffsetRanges.Input input(Job job, JobManifest manifest) {
+    TopicDescription topic = describe(job.topic());
+    String id = topic.topicId().toString();
+    return new PublishedOffsetRanges.Input(id, manifest.isInput(id), topic.partitions().size());
+  }
+
+  TopicDescription describe(String topic) {
+    return KafkaFutures.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+  }
+
+  @Override
+  public void close() {
+    KafkaSettings.closeNow(consumer);
+  }
+}

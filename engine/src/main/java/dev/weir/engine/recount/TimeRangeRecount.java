@@ -1,0 +1,210 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.CompletenessCheckedRead;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.Decoders;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * Makes a bill: adds up one query over a run of whole windows, in this process and on all its
+ * cores. The input is judged as it is for a node's recount.
+ *
+ * <p>A window may have a result and no decision, since the decisions topic is not flushed and can
+ * lose its tail together with the input. The log must then hold as many offsets for that window as
+ * the result had events.
+ */
+public final class TimeRangeRecount {
+
+  /** Says which time cannot be billed, and why. */
+  public static final class Refusal extends SetupException {
+    private static final long serialVersionUID = 1;
+
+    private final UnrecountableReason obstacle;
+
+    private Refusal(UnrecountableReason obstacle, String message) {
+      super(message);
+      this.obstacle = obstacle;
+    }
+
+    public UnrecountableReason obstacle() {
+      return obstacle;
+    }
+  }
+
+  private static final long PATIENCE_MS = 60_000;
+
+  /** It waits for a window that is open now, but not for the future. */
+  private static final long MOST_CLOCK_ERROR_MS = 5000;
+
+  /** How long running nodes are given to publish the last window, and with it any loss. */
+  private static final long PUBLISHING_MS = 2000;
+
+  /** Each has a connection and a few buffers of some megabytes. */
+  private static final int MOST_THREADS = 16;
+
+  private final KafkaSettings kafka;
+  private final JobManifest manifest;
+  private final Job job;
+  private final Query query;
+  private final long fromMs;
+  private final long toMs;
+  private final AtomicInteger nextPartition = new AtomicInteger();
+
+  /** For each window that has a result and no decision, the events that are yet to be found. */
+  private final Map<Long, Long> unfound = new ConcurrentHashMap<>();
+
+  /** For the windows that start in [fromMs, toMs). Both times are starts of windows. */
+  public TimeRangeRecount(
+      KafkaSettings kafka, JobManifest manifest, Job job, Query query, long fromMs, long toMs) {
+    this.kafka = kafka;
+    this.manifest = manifest;
+    this.job = job;
+    this.query = query;
+    this.fromMs = fromMs;
+    this.toMs = toMs;
+  }
+
+  /**
+   * Reads the log, and waits if the last window is still open.
+   *
+   * @throws Refusal if it cannot be sure that the totals are complete
+   */
+  public ExactTotals run() {
+    try (Admin admin = kafka.admin();
+        JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
+      BrokerClock clock =
+          new BrokerClock(
+              kafka, admin, new TopicNames(job.namespace()), job.topic(), job.windowLengthMs());
+      WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
+      try {
+        awaitEnd(clock);
+        return addUp(reader, clock);
+      } finally {
+        ticking.abandon();
+      }
+    } catch (KafkaException e) {
+      throw new SetupException("Cannot read the log: " + e.getMessage(), e);
+    }
+  }
+
+  private void awaitEnd(BrokerClock clock) {
+    clock.awaitFirstReading();
+    if (toMs - job.windowLengthMs() > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
+      throw new SetupException(
+          "--to is in the future: the brokers' time is %s. Give a time that has passed."
+              .formatted(Instant.ofEpochMilli(clock.nowMs())));
+    }
+    while (clock.nowMs() < toMs + PUBLISHING_MS) {
+      WorkerThread.rest(toMs + PUBLISHING_MS - clock.nowMs());
+    }
+  }
+
+  private ExactTotals addUp(JobTopicRangeReader reader, BrokerClock clock) {
+    PublishedOffsetRanges known = reader.extents(job, manifest, fromMs, toMs);
+    refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
+    noteResultsWithoutDecisions(reader, known);
+    ExactTotals totals =
+        IntStream.range(0, Math.min(MOST_THREADS, known.input().partitions()))
+            .parallel()
+            .mapToObj(thread -> readPartitions(known, clock))
+            .reduce(ExactTotals::absorb)
+            .orElseThrow();
+    unfound.values().removeIf(events -> events <= 0);
+    refuse(unfound.keySet().stream().sorted().toList(), UnrecountableReason.INPUT_LOST);
+    if (!reader.input(job, manifest).id().equals(known.input().id())) {
+      refuse(List.of(fromMs, toMs - job.windowLengthMs()), UnrecountableReason.INPUT_LOST);
+    }
+    return totals;
+  }
+
+  private void noteResultsWithoutDecisions(
+      JobTopicRangeReader reader, PublishedOffsetRanges known) {
+    NavigableSet<Long> undecided = new TreeSet<>();
+    for (long w = Math.max(fromMs, manifest.firstWindowMs()); w < toMs; w += job.windowLengthMs()) {
+      if (!known.has(w)) {
+        undecided.add(w);
+      }
+    }
+    NavigableMap<Long, WindowRecord> results = reader.results(job, undecided);
+    // The result cannot say whether what it did not count was lost.
+    refuse(
+        results.values().stream()
+            .filter(result -> !result.isCounted())
+            .map(WindowRecord::windowMs)
+            .toList(),
+        UnrecountableReason.NO_DECISION);
+    results.forEach((windowMs, result) -> unfound.put(windowMs, result.events()));
+  }
+
+  /** Reads partitions until none is left. */
+  private ExactTotals readPartitions(PublishedOffsetRanges known, BrokerClock clock) {
+    ExactTotals totals = new ExactTotals(new CompiledJob(job), query, Decoders.of(job));
+    int partitions = known.input().partitions();
+    try (var input =
+        new RecountInputReader(kafka, job.topic(), clock, manifest::isInput, PATIENCE_MS)) {
+      for (int p = nextPartition.getAndIncrement();
+          p < partitions;
+          p = nextPartition.getAndIncrement()) {
+        int partition = p;
+        var range =
+            new CompletenessCheckedRead.Range(
+                p, fromMs, toMs, job.windowLengthMs(), w -> known.of(w, partition));
+        CompletenessCheckedRead read =
+            new CompletenessCheckedRead(range, (windowMs, batch) -> add(totals, windowMs, batch));
+        input.begin(read);
+        while (!read.isDone()) {
+          input.step();
+        }
+        if (read.obstacle().isPresent()) {
+          nextPartition.set(partitions); // The other threads need not begin any more.
+          refuse(
+              List.of(Math.min(read.windowMs(), toMs - job.windowLengthMs())),
+              read.obstacle().get());
+        }
+      }
+    }
+    return totals;
+  }
+
+  private void add(ExactTotals totals, long windowMs, EventBatch batch) {
+    totals.add(windowMs, batch);
+    unfound.computeIfPresent(windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
+  }
+
+  /** Does nothing if there are no such windows. They come oldest first. */
+  private void refuse(List<Long> windowsMs, UnrecountableReason why) {
+    if (!windowsMs.isEmpty()) {
+      throw new Refusal(
+          why,
+          ("The time from %s to %s cannot be recounted: %s. Leave it out with --from and --to."
+                  + " Later windows may be affected too.")
+              .formatted(
+                  Instant.ofEpochMilli(windowsMs.get(0)),
+                  Instant.ofEpochMilli(windowsMs.get(windowsMs.size() - 1) + job.windowLengthMs()),
+                  why.explanation()));
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.recount.PartitionRecountReport;
+import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.recount.UnsampledJob;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.kafka.TopicNames;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** The coordinator's state for one window in hand: what is wanted, and what has been reported. */
+final class WindowRecountState {
+
+  private final NodeContext context;
+  private final CompiledJob layout;
+  private final JobTopicRangeReader reader;
+  private final long windowMs;
+  private final String inputId;
+  private final long requestId = ThreadLocalRandom.current().nextLong();
+  private final Map<Integer, WindowExtent> wanted = new TreeMap<>();
+
+  /** For each reported partition, the id that marks its partials. */
+  private final Map<Integer, Long> spanIds = new TreeMap<>();
+
+  /** For each shard, an offset that none of its partials is before. */
+  private final long[] partialsFrom;
+
+  /** One that stops every query and shard. */
+  private Optional<UnrecountableReason> obstacle = Optional.empty();
+
+  private boolean anyTooLarge;
+
+  WindowRecountState(
+      NodeContext context, CompiledJob layout, JobTopicRangeReader reader, long windowMs) {
+    this.context = context;
+    this.layout = layout;
+    this.reader = reader;
+    this.windowMs = windowMs;
+    partialsFrom =
+        IntStream.range(0, context.manifest().shards())
+            .mapToLong(shard -> reader.end(partials(shard)))
+            .toArray();
+    Job job = layout.job();
+    PublishedOffsetRanges known =
+        reader.extents(job, context.manifest(), windowMs, windowMs + job.windowLengthMs());
+    inputId = known.input().id();
+    if (!known.has(windowMs)) {
+      obstacle = Optional.of(UnrecountableReason.NO_DECISION);
+    } else if (!known.lostWindows().isEmpty()) {
+      obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
+    } else {
+      IntStream.range(0, known.input().partitions())
+          .forEach(p -> wanted.put(p, known.of(windowMs, p)));
+    }
+  }
+
+  private TopicPartition partials(int shard) {
+    return new TopicPartition(context.topics().recountPartials(), shard);
+  }
+
+  RecountRequest request() {
+    return new RecountRequest(requestId, windowMs, new TreeMap<>(wanted));
+  }
+
+  /** The first report of each partition counts. */
+  void take(PartitionRecountReport report) {
+    if (report.requestId() == requestId && wanted.remove(report.partition()) != null) {
+      spanIds.put(report.partition(), report.spanId());
+      if (report.obstacle().isPresent()) {
+        obstacle = report.obstacle();
+        wanted.clear();
+      }
+    }
+  }
+
+  boolean isReported() {
+    return wanted.isEmpty();
+  }
+
+  /** Why some of the records that it has given are not a recount. */
+  Optional<UnrecountableReason> obstacle() {
+    return anyTooLarge ? Optional.of(UnrecountableReason.TOO_LARGE) : obstacle;
+  }
+
+  /**
+   * A shard's records; empty if its partials or the input have gone, so that it must begin again.
+   */
+  Optional<List<byte[]>> records(int shard) {
+    if (obstacle.isPresent()) {
+      return Optional.of(unrecountable(shard, obstacle.get()));
+    }
+    if (shard == 0 && !reader.input(layout.job(), context.manifest()).id().equals(inputId)) {
+      return Optional.empty();
+    }
+    Map<Long, Partial> byId = new LinkedHashMap<>();
+    if (!load(shard, byId)) {
+      anyTooLarge = true;
+      return Optional.of(unrecountable(shard, UnrecountableReason.TOO_LARGE));
+    }
+    PartialSelection cover = PartialSelection.of(List.copyOf(byId.values()));
+    if (!cover.isFinished(spanIds.size())) {
+      return Optional.empty();
+    }
+    int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
+    WindowSums sums = UnsampledJob.sums(layout, cover.partials(), room);
+    Result result = UnsampledJob.result(layout, windowMs, shard, sums);
+    tellMergers(shard, LargestEvents.of(layout, sums));
+    int shards = context.manifest().shards();
+    List<byte[]> records = new ArrayList<>();
+    for (Result.Answer answer : result.answers()) {
+      if (UnsampledJob.isExact(answer)) {
+        records.addAll(ResultJson.recount(layout.job(), shards, result, answer));
+      } else {
+        anyTooLarge = true;
+        records.add(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
+      }
+    }
+    return Optional.of(records);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
+  private void tellMergers(int shard, LargestEvents largest) {
+    if (!largest.groups().isEmpty()) {
+      String topic = context.topics().partials();
+      context
+          .bulkProducer()
+          .send(
+              new ProducerRecord<>(topic, shard, TopicNames.largestEventsKey(), largest.toBytes()));
+    }
+  }
+
+  /** Reads a shard's partials, unless they would take too much of the heap. */
+  private boolean load(int shard, Map<Long, Partial> byId) {
+    long[] bytesLeft = {Runtime.getRuntime().maxMemory() / 12};
+    reader.read(
+        partials(shard),
+        partialsFrom[shard],
+        reader.end(partials(shard)),
+        record -> {
+          Optional<Partial> partial = Partial.parse(record.value()).filter(this::wasReported);
+          if (partial.isPresent()) {
+            byId.put(partial.get().header().id(), partial.get());
+            bytesLeft[0] -= partial.get().bytes();
+          }
+          return bytesLeft[0] > 0;
+        });
+    return bytesLeft[0] > 0;
+  }
+
+  private boolean wasReported(Partial partial) {
+    Long source = partial.header().source();
+    return partial.spans().stream().anyMatch(span -> source.equals(spanIds.get(span.partition())));
+  }
+
+  private List<byte[]> unrecountable(int shard, UnrecountableReason why) {
+    return layout.job().queries().stream().map(query -> unrecountable(shard, query, why)).toList();
+  }
+
+  private byte[] unrecountable(int shard, Query query, UnrecountableReason why) {
+    return ResultJson.unrecountable(
+        layout.job(), context.manifest().shards(), windowMs, shard, query, why);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.weir.gateway.health;
+
+import dev.weir.core.job.Query;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.gateway.store.WindowCountsByCertainty;
+import dev.weir.gateway.store.WindowResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * A gateway's account of its job. It needs nothing from Kafka at the time of asking, since it is
+ * wanted most when Kafka is in trouble. Thread safe.
+ */
+public final class JobHealth {
+
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  /**
+   * The windows of the last day whose totals are not exact yet.
+   *
+   * @param open those that lack input
+   * @param exactBy when they will all be recounted at the present pace; null if there is none
+   */
+  public record Backlog(int estimated, int open, int recounted, Long exactBy) {}
+
+  private final ResultStore store;
+  private final ClusterState cluster;
+  private final BooleanSupplier current;
+  private final LongSupplier clock;
+
+  public JobHealth(
+      ResultStore store, ClusterState cluster, BooleanSupplier current, LongSupplier clock) {
+    this.store = store;
+    this.cluster = cluster;
+    this.current = current;
+    this.clock = clock;
+  }
+
+  public HealthEvidence evidence() {
+    long nowMs = clock.getAsLong();
+    return new HealthEvidence(
+        nowMs,
+        store.firstWindowMs(),
+        current.getAsBoolean(),
+        cluster.kafka(),
+        cluster.members(nowMs),
+        store.held(firstQuery(), nowMs - ClusterState.TIMELINE_MS).stream()
+            .map(JobHealth::of)
+            .toList(),
+        cluster.deadLetters().recent(nowMs),
+        store.job().queries().stream().anyMatch(this::auditAlarm));
+  }
+
+  public List<Trouble> troubles(HealthEvidence evidence) {
+    return TroubleDetector.of(store.job(), evidence);
+  }
+
+  /** Empty until the gateway has the day's totals. */
+  public Optional<Backlog> backlog() {
+    return latestEndMs(firstQuery())
+        .map(
+            toMs -> {
+              long fromMs = Math.max(store.firstWindowMs(), toMs - DAY_MS);
+              WindowCountsByCertainty counts = store.counts(firstQuery(), fromMs, toMs);
+              return new Backlog(
+                  counts.estimated(),
+                  counts.open(),
+                  counts.recounted(),
+                  store.exactByMs(counts, toMs).orElse(null));
+            });
+  }
+
+  /** All queries are published together, so one stands for them all. */
+  private Query firstQuery() {
+    return store.job().queries().get(0);
+  }
+
+  /** Over the same ranges as the metrics. */
+  private boolean auditAlarm(Query query) {
+    return latestEndMs(query).stream()
+        .flatMap(
+            toMs -> Stream.of(DAY_MS / 24, DAY_MS).map(ms -> store.audit(query, toMs - ms, toMs)))
+        .anyMatch(audit -> audit.overall().alarm());
+  }
+
+  private Optional<Long> latestEndMs(Query query) {
+    try {
+      return store.ready() ? store.latest(query).map(WindowResult::endMs) : Optional.empty();
+    } catch (UnanswerableException stillReading) {
+      return Optional.empty();
+    }
+  }
+
+  private static WindowHealth of(WindowResult window) {
+    return new WindowHealth(
+        window.endMs(),
+        window.committedMs() - window.endMs(),
+        window.late(),
+        window.sum(result -> result.summary().events()),
+        window.sum(result -> result.rows().size()),
+        window.sum(result -> result.rows().size() - result.rows().offTarget()),
+        window.reasons());
+  }
+}

@@ -1,0 +1,362 @@
+package dev.weir.gateway.health;
+
+import static dev.weir.gateway.health.TroubleWording.clock;
+import static dev.weir.gateway.health.TroubleWording.duration;
+import static dev.weir.gateway.health.TroubleWording.list;
+import static dev.weir.gateway.health.TroubleWording.named;
+import static dev.weir.gateway.health.TroubleWording.percent;
+import static dev.weir.gateway.health.TroubleWording.whole;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.gateway.health.Trouble.Cause;
+import dev.weir.gateway.health.Trouble.Severity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * The rules that turn evidence into troubles. Nodes report through Kafka, so while Kafka takes no
+ * writes their silence says nothing about them, and neither does the producers'.
+ */
+public final class TroubleDetector {
+
+  /** After Kafka recovers, nodes and producers get this long to be heard from again. */
+  private static final long RECOVERY_MS = 8000;
+
+  private static final long NO_INPUT_MS = 8000;
+
+  /** After a window with this many events, silence is no ordinary gap between them. */
+  private static final long BUSY_WINDOW_EVENTS = 100;
+
+  private static final long BAD_INPUT_MS = 30_000;
+
+  /** How long a gateway may take to see a result that was on time. */
+  private static final long DELIVERY_MS = 1000;
+
+  private final Job job;
+  private final HealthEvidence evidence;
+  private final long nowMs;
+  private final List<Trouble> troubles = new ArrayList<>();
+
+  private TroubleDetector(Job job, HealthEvidence evidence) {
+    this.job = job;
+    this.evidence = evidence;
+    nowMs = evidence.nowMs();
+  }
+
+  /** The headline comes first: the worst fault, ahead of what it does to results. */
+  public static List<Trouble> of(Job job, HealthEvidence evidence) {
+    return new TroubleDetector(job, evidence).all();
+  }
+
+  private List<Trouble> all() {
+    KafkaState kafka = evidence.kafka();
+    ofBrokers(kafka).ifPresent(troubles::add);
+    checkInputTopic(kafka.input());
+    boolean kafkaWorks = !kafka.unreachable() && nowMs - kafka.lastStuckMs() > RECOVERY_MS;
+    if (kafkaWorks && evidence.current()) {
+      troubles.addAll(NodeTroubleDetector.absences(evidence.nodes(), nowMs));
+      // No node can read a topic that is misconfigured, and that is neither slowness nor overload.
+      if (kafka.input().fault().isEmpty()) {
+        troubles.addAll(NodeTroubleDetector.slowNodes(evidence.nodes()));
+        checkNoInput(kafka.input());
+        checkOverload(kafka.input());
+      }
+    } else if (troubles.isEmpty()) {
+      troubles.add(kafkaWorks ? gatewayBehind() : recovering(kafka));
+    }
+    checkDeadLetters();
+    boolean explained = troubles.stream().anyMatch(TroubleDetector::explainsResults);
+    if (evidence.current()) {
+      checkResults(
+          explained
+              ? "This follows from the trouble above."
+              : "Look at where the window's time went, and at the nodes' recent errors.");
+    }
+    troubles.sort(
+        Comparator.comparing((Trouble each) -> !explainsResults(each))
+            .thenComparing(Trouble::severity)
+            .thenComparing(Trouble::cause));
+    return List.copyOf(troubles);
+  }
+
+  private static boolean explainsResults(Trouble trouble) {
+    return trouble.severity() != Severity.NOTICE
+        && switch (trouble.cause()) {
+          case KAFKA, NODE -> true;
+          case BAD_INPUT -> trouble.severity() == Severity.ALARM;
+          default -> false;
+        };
+  }
+
+  /** What is wrong with the brokers, which can be known when nothing else can. */
+  public static Optional<Trouble> ofBrokers(KafkaState kafka) {
+    if (kafka.unreachable()) {
+      return Optional.of(
+          new Trouble(
+              Cause.KAFKA,
+              Severity.ALARM,
+              "",
+              "Kafka cannot be reached",
+              "No broker answers, so nothing is known about Weir's nodes or results.",
+              "Check the brokers, and the network between them and this machine."));
+    }
+    List<KafkaState.Broker> down = kafka.down();
+    if (down.isEmpty() && kafka.stuck().isEmpty()) {
+      return Optional.empty();
+    }
+    List<Integer> ids = down.stream().map(KafkaState.Broker::id).toList();
+    String what =
+        down.isEmpty()
+            ? "Kafka's replicas are not in sync"
+            : "Kafka %s %s down".formatted(named("broker", ids), ids.size() == 1 ? "is" : "are");
+    String seen =
+        "%d of %d brokers answer."
+                .formatted(kafka.brokers().size() - down.size(), kafka.brokers().size())
+            + down.stream().map(TroubleDetector::whereAndWhen).collect(Collectors.joining());
+    String advice =
+        (down.isEmpty()
+                ? "Look for brokers that are starting or slow."
+                : "Restart %s, or mend the network.".formatted(named("broker", ids)))
+            + " Do not restart Weir's nodes, and do not lower any replication setting.";
+    String subject = ids.stream().map(id -> "broker " + id).collect(Collectors.joining(", "));
+    if (kafka.stuck().isEmpty()) {
+      String effect = " The others have taken over, but one more failure may stop all results.";
+      return Optional.of(
+          new Trouble(Cause.KAFKA, Severity.WARNING, subject, what, seen + effect, advice));
+    }
+    String effect =
+        (" Writes to %s cannot be acknowledged. Weir's nodes report through Kafka, so their"
+                + " silence is not their fault. They publish what is owed once it is back.")
+            .formatted(list(kafka.stuck()));
+    return Optional.of(
+        new Trouble(
+            Cause.KAFKA,
+            Severity.ALARM,
+            subject,
+            what + ", and writes are failing",
+            seen + effect,
+            advice));
+  }
+
+  private static String whereAndWhen(KafkaState.Broker broker) {
+    if (broker.address().isEmpty()) {
+      return "";
+    }
+    String when = broker.heardMs() == 0 ? "" : ", and last answered at " + clock(broker.heardMs());
+    return " Broker %d was at %s%s.".formatted(broker.id(), broker.address(), when);
+  }
+
+  /** The start of a command for one of Kafka's tools. */
+  private String command(String tool) {
+    return evidence.kafka().brokers().stream()
+        .filter(KafkaState.Broker::up)
+        .findFirst()
+        .map(broker -> tool + " --bootstrap-server " + broker.address())
+        .orElse(tool);
+  }
+
+  private static Trouble recovering(KafkaState kafka) {
+    return new Trouble(
+        Cause.KAFKA,
+        Severity.WARNING,
+        "",
+        "Kafka is recovering",
+        "Every broker answers, but some writes were failing until %s."
+            .formatted(clock(kafka.lastStuckMs())),
+        "Wait a few seconds for the nodes to be heard from.");
+  }
+
+  private static Trouble gatewayBehind() {
+    return new Trouble(
+        Cause.NODE,
+        Severity.WARNING,
+        "this gateway",
+        "This gateway is behind the results topic",
+        "Kafka's brokers answer, but what this gateway knows of nodes and results may be old.",
+        "Wait if it has just started. Otherwise ask another gateway, and read this one's log.");
+  }
+
+  private void checkInputTopic(KafkaState.Input input) {
+    if (!input.fault().isEmpty()) {
+      add(
+          Cause.KAFKA,
+          Severity.ALARM,
+          "topic " + job.topic(),
+          "Kafka topic %s is misconfigured".formatted(job.topic()),
+          "Until it is put right, Weir cannot count its events, and windows are missing input.",
+          input.fault());
+    }
+    if (!input.heldBack().isEmpty()) {
+      String where = named("partition", input.heldBack());
+      add(
+          Cause.BAD_INPUT,
+          Severity.ALARM,
+          where,
+          "A producer's open transaction holds back " + where,
+          "Nothing behind it can be read, so windows are missing input until it ends.",
+          "Find the producer with: %s describe-producers --topic %s --partition %d"
+              .formatted(command("kafka-transactions.sh"), job.topic(), input.heldBack().get(0)));
+    }
+  }
+
+  private void checkNoInput(KafkaState.Input input) {
+    long lastMs = input.lastEventMs();
+    if (lastMs == 0 || nowMs - lastMs < NO_INPUT_MS) {
+      return;
+    }
+    boolean wasBusy = evidence.windows().stream().anyMatch(w -> w.events() >= BUSY_WINDOW_EVENTS);
+    add(
+        Cause.NO_INPUT,
+        wasBusy ? Severity.ALARM : Severity.WARNING,
+        "topic " + job.topic(),
+        "No input: nothing is being written to " + job.topic(),
+        (lastMs < 0
+                ? "The topic holds no events."
+                : "Its last event came at %s, %s ago."
+                    .formatted(clock(lastMs), duration(nowMs - lastMs)))
+            + " Kafka takes writes, and windows close empty.",
+        "Check the producers, and their way to Kafka. Weir needs no action.");
+  }
+
+  private void checkDeadLetters() {
+    evidence.deadLetters().stream()
+        .filter(entry -> nowMs - entry.lastMs() <= BAD_INPUT_MS)
+        .limit(3)
+        .forEach(
+            entry -> {
+              DeadLetter letter = entry.latest();
+              add(
+                  Cause.BAD_INPUT,
+                  Severity.WARNING,
+                  fieldIn(letter.reason()),
+                  "A producer has sent malformed events: " + letter.reason(),
+                  "At least %s, the latest %s ago. They add nothing to sums. Other events are not affected."
+                      .formatted(
+                          whole((double) entry.count()),
+                          duration(Math.max(0, nowMs - entry.lastMs()))),
+                  ("Tell the producer's owner. See the latest, and its key, with: %s --topic %s"
+                          + " --partition %d --offset %d --max-messages 1 --formatter-property print.key=true")
+                      .formatted(
+                          command("kafka-console-consumer.sh"),
+                          job.topic(),
+                          letter.partition(),
+                          letter.offset()));
+            });
+  }
+
+  private String fieldIn(String reason) {
+    List<String> words = Arrays.asList(reason.split("[\\s'\":,]+", -1));
+    return job.fields().stream()
+        .map(Field::name)
+        .filter(words::contains)
+        .findFirst()
+        .map(name -> "field " + name)
+        .orElse("");
+  }
+
+  private void checkOverload(KafkaState.Input input) {
+    List<ClusterState.Member> live = evidence.nodes().stream().filter(n -> !n.silent()).toList();
+    double rate = live.stream().mapToDouble(node -> node.status().eventsPerSecond()).sum();
+    double read =
+        live.stream().mapToDouble(node -> node.readShare() * node.status().eventsPerSecond()).sum();
+    Optional<WindowHealth> window = latest();
+    boolean offTarget = window.filter(w -> w.reasons().contains("accuracy")).isPresent();
+    boolean sampling = rate >= 1 && read < 0.99 * rate;
+    if (!sampling && (!offTarget || window.get().reasons().contains("missing_input"))) {
+      return;
+    }
+    StringBuilder detail = new StringBuilder("Input is %s events a second".formatted(whole(rate)));
+    long[] counts = evidence.windows().stream().mapToLong(WindowHealth::events).sorted().toArray();
+    double usual =
+        counts.length == 0
+            ? 0
+            : 1e3 * (double) counts[counts.length / 2] / (double) job.windowLengthMs();
+    if (usual > 0 && rate > 1.5 * usual) {
+      detail.append(", up from about ").append(whole(usual));
+    }
+    detail.append(
+        sampling
+            ? ". To stay on time the nodes decode only a sample, lately about %s."
+                .formatted(percent(read / rate))
+            : ". The nodes sampled the latest window, and have now caught up.");
+    window
+        .filter(w -> w.rows() > 0)
+        .map(w -> percent((double) w.rowsOnTarget() / (double) w.rows()))
+        .ifPresent(
+            share ->
+                detail.append(
+                    " In the latest window %s of groups met the target.".formatted(share)));
+    if (input.busiestShare() > Math.max(0.3, 3.0 / input.partitions())) {
+      detail.append(
+          " Partition %d has %s of the input, and only one core can read it."
+              .formatted(input.busiestPartition(), percent(input.busiestShare())));
+    }
+    boolean alone = troubles.stream().noneMatch(TroubleDetector::explainsResults);
+    add(
+        Cause.OVERLOAD,
+        Severity.NOTICE,
+        "",
+        alone ? "Overloaded, and sampling as designed" : "Sampling to stay on time",
+        detail.toString(),
+        (job.recounts() == Job.Recounts.OFF
+                ? "Nothing now: the bounds allow for it."
+                : "Nothing now: the bounds allow for it, and recounts follow when there is CPU to spare.")
+            + " If it lasts, or the bounds are too wide, add readers.");
+  }
+
+  private void checkResults(String advice) {
+    Optional<WindowHealth> latest = latest();
+    long lastEndMs = latest.map(WindowHealth::windowEnd).orElse(evidence.firstWindowMs());
+    long dueMs = lastEndMs + job.windowLengthMs() + job.deadlineMs();
+    if (nowMs > dueMs + DELIVERY_MS) {
+      String detail =
+          latest.isEmpty()
+              ? "No recent window has been published."
+              : "The next window was due at %s, %s ago."
+                  .formatted(clock(dueMs), duration(nowMs - dueMs));
+      addResults("Results are overdue", detail + " Totals say that they are stale.", advice);
+    } else if (latest.isPresent()) {
+      WindowHealth window = latest.get();
+      String which = "The window that ended at " + clock(window.windowEnd());
+      if (window.reasons().contains("missing_input")) {
+        addResults(
+            "Input is missing", which + " has wider bounds, unless it can be recounted.", advice);
+      }
+      if (window.late()) {
+        addResults(
+            "The latest window was late",
+            which + " took " + duration(window.delayMs()) + ".",
+            advice);
+      }
+    }
+    if (evidence.auditAlarm()) {
+      addResults(
+          "Bounds are failing their audit",
+          "Recent recounts found the truth outside them too often.",
+          "Trust only recounted totals, and add readers so that less is skipped.");
+    }
+  }
+
+  private Optional<WindowHealth> latest() {
+    return evidence.windows().stream().max(Comparator.comparingLong(WindowHealth::windowEnd));
+  }
+
+  private void addResults(String headline, String detail, String advice) {
+    add(Cause.RESULTS, Severity.ALARM, "", headline, detail, advice);
+  }
+
+  private void add(
+      Cause cause,
+      Severity severity,
+      String subject,
+      String headline,
+      String detail,
+      String advice) {
+    troubles.add(new Trouble(cause, severity, subject, headline, detail, advice));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Query;
+import dev.weir.gateway.auth.AccessRights;
+import dev.weir.gateway.store.ResultStore;
+import java.util.Currency;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.server.Request;
+
+/** The paths under /api. openapi.json describes them. */
+record ApiRoutes(
+    ApiDataSource source,
+    SseStreams streams,
+    Optional<DemoButtonProxy> demo,
+    Optional<Currency> currency) {
+
+  private static final int TOTAL_BYTES = 300;
+  private static final Pattern QUERY =
+      Pattern.compile(
+          "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream|dashboard)");
+  private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
+
+  Reply answer(String path, Request request, AccessRights access) {
+    Matcher button = BUTTON.matcher(path);
+    if (button.matches() && demo.isPresent()) {
+      Router.requireMethod(request, "POST");
+      Authenticator.requireOperator(access);
+      return Reply.json(demo.get().press(button.group(1), request));
+    }
+    Matcher question = QUERY.matcher(path);
+    if (question.matches()) {
+      Router.requireMethod(request, "GET");
+      return results(question.group(1), question.group(2), request, access);
+    }
+    if (path.equals("/api/job")) {
+      Router.requireMethod(request, "GET");
+      return Reply.json(
+          JobAndClusterResponses.job(source.store(), access, demo.isPresent(), currency));
+    }
+    if (path.equals("/api/cluster")) {
+      Router.requireMethod(request, "GET");
+      Authenticator.requireOperator(access);
+      return Reply.json(JobAndClusterResponses.cluster(source, new QueryParameters(request)));
+    }
+    throw Router.noSuchPath();
+  }
+
+  private Reply results(String queryName, String question, Request request, AccessRights access) {
+    Query query = query(queryName);
+    QueryParameters params = new QueryParameters(request);
+    ResultStore store = store();
+    ResultsApi results = new ResultsApi(store, params, access, source.clock().getAsLong());
+    return switch (question) {
+      case "latest" -> Reply.of(results.latest(query));
+      case "history" -> Reply.of(results.history(query));
+      case "totals" -> Reply.of(results.totals(query).owningItemsOf(TOTAL_BYTES));
+      case "cumulative" -> Reply.of(results.cumulative(query).owningItemsOf(TOTAL_BYTES));
+      case "audit" -> Reply.of(results.audit(query));
+      case "breakdown" -> Reply.of(results.breakdown(query).owningItemsOf(TOTAL_BYTES));
+      case "dashboard" -> {
+        DashboardSelection view = DashboardSelection.take(store.job(), query, params, access);
+        yield exchange -> streams.subscribe(view, exchange);
+      }
+      default -> {
+        GroupSelection selection = GroupSelection.take(store.job(), query, params, access);
+        yield exchange -> streams.subscribe(selection, exchange);
+      }
+    };
+  }
+
+  private Query query(String name) {
+    var queries = source.store().job().queries();
+    return queries.stream()
+        .filter(query -> query.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ApiError.notFound(
+                    "Choose a query from: " + queries.stream().map(Query::name).toList() + "."));
+  }
+
+  private ResultStore store() {
+    if (!source.current().getAsBoolean()) {
+      throw ApiDataSource.behind();
+    }
+    return source.store();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.auth.AccessRights;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupValues;
+import java.util.Collections;
+import java.util.Optional;
+
+/**
+ * What one tab of the dashboard shows: a value of the query's first group field, among all those
+ * that its token covers, over a period that ends with the latest window.
+ *
+ * @param covered every group that the token may see
+ * @param pick the value, as a group of one field; of none if the query has no group fields
+ */
+record DashboardSelection(GroupSelection covered, GroupValues pick, WindowRange.Asked period) {
+
+  private static final long QUARTER_HOUR_MS = 15 * 60_000;
+
+  static DashboardSelection take(
+      Job job, Query query, QueryParameters params, AccessRights access) {
+    Optional<String> pick = params.one("pick");
+    WindowRange.Asked period = WindowRange.Asked.takeLast(params).orToday();
+    params.rejectRest();
+    GroupSelection covered = GroupSelection.take(job, query, params, access);
+    if (pick.isPresent() == covered.fields().isEmpty()) {
+      throw ApiError.badRequest("Give 'pick' a value of the first group field, if there is one.");
+    }
+    if (pick.isEmpty()) {
+      return new DashboardSelection(covered, new GroupValues(), period);
+    }
+    if (covered.filter().allowedAt(0).filter(own -> !own.contains(pick.get())).isPresent()) {
+      throw ApiError.forbidden("Your token does not cover that. Pick one that it does.");
+    }
+    return new DashboardSelection(
+        covered, new GroupValues(pick.get().isEmpty() ? null : pick.get()), period);
+  }
+
+  /** The rows that its stream carries. */
+  GroupSelection picked() {
+    if (pick.size() == 0) {
+      return covered;
+    }
+    GroupFilter filter = covered.filter().and(0, Collections.singleton(pick.value(0)));
+    return new GroupSelection(covered.query(), covered.fields(), filter, covered.access());
+  }
+
+  /** The token's limits on all but the first field. Most tokens have none, and share their sums. */
+  GroupFilter otherLimits() {
+    GroupFilter limits = GroupFilter.ALL;
+    for (int position = 1; position < covered.fields().size(); position++) {
+      var allowed = covered.filter().allowedAt(position);
+      limits = allowed.isPresent() ? limits.and(position, allowed.get()) : limits;
+    }
+    return limits;
+  }
+
+  /** The period, begun on a quarter of an hour, so that its start seldom moves and is shared. */
+  WindowRange range(Job job, long firstWindowMs, long toMs) {
+    WindowRange asked = period.within(firstWindowMs, toMs, job.windowLengthMs());
+    if (asked.clipped()) {
+      return asked;
+    }
+    // A window that straddles a quarter of an hour belongs to the one in which it starts.
+    long quarters = (asked.fromMs() - job.windowLengthMs()) / QUARTER_HOUR_MS + 1;
+    long lastQuarters = (toMs - job.windowLengthMs()) / QUARTER_HOUR_MS;
+    long startMs = Math.min(quarters, lastQuarters) * QUARTER_HOUR_MS;
+    return new WindowRange(
+        Math.max(firstWindowMs, job.windowOf(startMs + job.windowLengthMs() - 1)), toMs, false);
+  }
+}

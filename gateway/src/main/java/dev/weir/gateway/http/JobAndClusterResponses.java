@@ -1,0 +1,149 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.engine.NodeNote;
+import dev.weir.gateway.auth.AccessRights;
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.health.DeadLetter;
+import dev.weir.gateway.health.DistinctMessageLog;
+import dev.weir.gateway.health.HealthEvidence;
+import dev.weir.gateway.health.JobHealth;
+import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.RecentWindowCloses;
+import dev.weir.gateway.health.Trouble;
+import dev.weir.gateway.health.WindowHealth;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.TotalsRules;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What the job is and how its cluster is doing, as records that are sent as they stand. */
+final class JobAndClusterResponses {
+
+  /** This long after the deadline, every live node has reported a close. */
+  private static final long REPORTS_MS = 1000;
+
+  private JobAndClusterResponses() {}
+
+  record JobView(
+      String namespace,
+      long windowMs,
+      long firstWindow,
+      int shards,
+      boolean operator,
+      boolean demo,
+      String currency,
+      String recounts,
+      List<QueryView> queries) {}
+
+  record QueryView(
+      String name,
+      List<String> groupBy,
+      List<MeasureView> measures,
+      List<String> breakdowns,
+      double target,
+      double confidence,
+      long deadlineMs) {}
+
+  /** {@code field} is the one that is summed, or null. */
+  record MeasureView(String name, String kind, String field, double scale, boolean hasTotal) {}
+
+  record ClusterView(
+      long now,
+      long deadlineMs,
+      boolean auditAlarm,
+      List<Trouble> troubles,
+      List<ClusterState.Member> nodes,
+      List<KafkaState.Broker> brokers,
+      List<ClusterState.Sample> timeline,
+      List<WindowHealth> windows,
+      RecentWindowCloses.Close close,
+      JobHealth.Backlog recounts,
+      List<DistinctMessageLog.Entry<NodeNote>> errors,
+      List<DistinctMessageLog.Entry<DeadLetter>> deadLetters) {}
+
+  static JobView job(
+      ResultStore store, AccessRights access, boolean demo, Optional<Currency> currency) {
+    Job job = store.job();
+    return new JobView(
+        job.namespace(),
+        job.windowLengthMs(),
+        store.firstWindowMs(),
+        store.shards(),
+        access.operator(),
+        demo && access.operator(),
+        currency.map(Currency::getCurrencyCode).orElse(null),
+        job.recounts().name().toLowerCase(Locale.ROOT),
+        job.queries().stream()
+            .filter(query -> GroupSelection.mayRead(job, query, access))
+            .map(query -> query(job, query, access))
+            .toList());
+  }
+
+  private static QueryView query(Job job, Query query, AccessRights access) {
+    List<String> groupBy = GroupSelection.names(job, query);
+    List<Measure> totalled = new TotalsRules(job, query).measures();
+    return new QueryView(
+        query.name(),
+        groupBy,
+        query.measures().stream().map(m -> measure(job, m, totalled.contains(m))).toList(),
+        ResultsApi.breakdowns(job, query, access).stream()
+            .flatMap(other -> GroupSelection.names(job, other).stream())
+            .filter(name -> !groupBy.contains(name))
+            .distinct()
+            .toList(),
+        query.target(),
+        query.confidence(),
+        query.deadlineMs());
+  }
+
+  private static MeasureView measure(Job job, Measure measure, boolean hasTotal) {
+    int field = measure.numerator().field();
+    boolean counts = field == Aggregate.COUNT;
+    return new MeasureView(
+        measure.name(),
+        measure.denominator().isPresent() ? "ratio" : counts ? "count" : "sum",
+        counts ? null : job.fields().get(field).name(),
+        measure.scale(),
+        hasTotal);
+  }
+
+  private static long parseWindowEnd(String text) {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw ApiError.badRequest("Give 'window_end' in milliseconds since 1970.");
+    }
+    return Long.parseLong(text);
+  }
+
+  static ClusterView cluster(ApiDataSource source, QueryParameters params) {
+    Optional<Long> windowEnd = params.one("window_end").map(JobAndClusterResponses::parseWindowEnd);
+    params.rejectRest();
+    JobHealth health = source.health();
+    HealthEvidence evidence = health.evidence();
+    long deadlineMs = source.store().job().deadlineMs();
+    Optional<RecentWindowCloses.Close> close =
+        source
+            .cluster()
+            .closes()
+            .latestBy(windowEnd.orElse(evidence.nowMs() - deadlineMs - REPORTS_MS))
+            .filter(found -> found.windowEnd() == windowEnd.orElse(found.windowEnd()));
+    return new ClusterView(
+        evidence.nowMs(),
+        deadlineMs,
+        evidence.auditAlarm(),
+        health.troubles(evidence),
+        evidence.nodes(),
+        evidence.kafka().brokers(),
+        source.cluster().timeline(),
+        evidence.windows(),
+        close.orElse(null),
+        health.backlog().orElse(null),
+        source.cluster().notes().recent(evidence.nowMs()),
+        evidence.deadLetters());
+  }
+}

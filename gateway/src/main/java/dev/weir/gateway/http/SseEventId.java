@@ -1,0 +1,36 @@
+package dev.weir.gateway.http;
+
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
+import java.util.regex.Pattern;
+
+/** A cursor as a client sees it. It names its job, whose offsets mean nothing in another's log. */
+final class SseEventId {
+
+  private static final Pattern FORM = Pattern.compile("[0-9a-z]+:[-0-9.]+");
+
+  private SseEventId() {}
+
+  static String of(ResultStore store, ResultsCursor cursor) {
+    return prefix(store) + cursor;
+  }
+
+  static ResultsCursor parse(ResultStore store, String id) {
+    String advice = " Send an id from this stream, or none to begin at the latest window.";
+    if (!FORM.matcher(id).matches()) {
+      throw ApiError.badRequest("Last-Event-ID is not an event id." + advice);
+    }
+    if (!id.startsWith(prefix(store))) {
+      throw new ApiError(410, "too_old", "Last-Event-ID comes from another job." + advice);
+    }
+    try {
+      return ResultsCursor.parse(id.substring(prefix(store).length()), store.shards());
+    } catch (IllegalArgumentException e) {
+      throw ApiError.badRequest("Last-Event-ID has been altered." + advice);
+    }
+  }
+
+  private static String prefix(ResultStore store) {
+    return Long.toString(store.firstWindowMs(), Character.MAX_RADIX) + ":";
+  }
+}

@@ -1,0 +1,130 @@
+package dev.weir.gateway.http;
+
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.TotalsRules;
+import dev.weir.gateway.store.WindowResult;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpHeader;
+
+/** All open streams, shared between two {@link SseThread}s. */
+final class SseStreams implements AutoCloseable {
+
+  static final int MOST_SUBSCRIBERS = 5000;
+
+  private final ApiDataSource source;
+  private final DashboardSummaries summaries;
+  private final long patienceMs;
+  private final Counter dropped;
+  private final FairSharePool<SseSubscriber> open;
+  private final List<SseThread> streamThreads;
+
+  SseStreams(
+      ApiDataSource source, Duration patience, RequestWorkers workers, MeterRegistry meters) {
+    summaries = new DashboardSummaries(source.store(), workers);
+    this.source = source;
+    this.patienceMs = patience.toMillis();
+    streamThreads = List.of(new SseThread(source.store()), new SseThread(source.store()));
+    dropped =
+        Counter.builder("weir.gateway.subscribers.dropped")
+            .description("Streams that were cut because the client was too slow")
+            .register(meters);
+    Counter evictions = ConnectionLimiter.evictions(meters, "streams");
+    open =
+        new FairSharePool<>(
+            MOST_SUBSCRIBERS,
+            subscriber -> {
+              evictions.increment();
+              subscriber.evict();
+            });
+    Gauge.builder("weir.gateway.subscribers", open::size)
+        .description("Open streams")
+        .register(meters);
+    streamThreads.forEach(streamThread -> streamThread.sweepWith(this::sweep));
+  }
+
+  /** Begins after the request's Last-Event-ID or, without one, with the latest window. */
+  void subscribe(GroupSelection selection, ResponseChannel exchange) {
+    subscribe(selection, Optional.empty(), exchange);
+  }
+
+  /** The same, with summaries if the query has totals. */
+  void subscribe(DashboardSelection view, ResponseChannel exchange) {
+    boolean totalled =
+        !new TotalsRules(source.store().job(), view.covered().query()).measures().isEmpty();
+    var dashboard = Optional.of(new SseSubscriber.Dashboard(view, summaries));
+    subscribe(view.picked(), dashboard.filter(any -> totalled), exchange);
+  }
+
+  private void subscribe(
+      GroupSelection selection,
+      Optional<SseSubscriber.Dashboard> dashboard,
+      ResponseChannel exchange) {
+    ResultStore store = source.store();
+    String lastId = exchange.response().getRequest().getHeaders().get("Last-Event-ID");
+    ResultStore.Head head;
+    if (lastId == null || lastId.isEmpty()) {
+      head = store.head(selection.query());
+    } else {
+      ResultsCursor cursor = SseEventId.parse(store, lastId);
+      store.requireResumable(selection.query(), cursor);
+      head = new ResultStore.Head(Optional.empty(), cursor);
+    }
+    long latestEndMs =
+        dashboard
+            .flatMap(any -> store.latest(selection.query()))
+            .map(WindowResult::endMs)
+            .orElse(0L);
+    // Equal filters go to one stream thread, where they can share an event's bytes.
+    SseThread streamThread =
+        streamThreads.get(Math.floorMod(selection.filter().hashCode(), streamThreads.size()));
+    SseSubscriber subscriber =
+        new SseSubscriber(store, selection, exchange, streamThread, dashboard);
+    if (!open.offer(exchange.caller(), subscriber)) {
+      throw ApiError.tooMany(
+          "This gateway has all the streams that it takes, and you have your share. Try another.");
+    }
+    exchange.connections().handOver(exchange.connection());
+    exchange.hangUpAfterwards();
+    exchange.response().getHeaders().put(HttpHeader.CONTENT_TYPE, SseSubscriber.CONTENT_TYPE);
+    exchange.response().getHeaders().put("X-Accel-Buffering", "no");
+    streamThread.execute(
+        () -> {
+          streamThread.subscribers.add(subscriber);
+          subscriber.begin(head, latestEndMs);
+        });
+  }
+
+  /** Tells every subscriber that there may be a new window. */
+  void wake() {
+    streamThreads.forEach(SseThread::wake);
+    summaries.forgetUnused();
+  }
+
+  private void sweep(SseThread streamThread) {
+    streamThread.subscribers.stream().filter(SseSubscriber::ended).forEach(open::remove);
+    streamThread.subscribers.removeIf(SseSubscriber::ended);
+    long nowMs = System.currentTimeMillis();
+    boolean current = source.current().getAsBoolean();
+    for (SseSubscriber subscriber : streamThread.subscribers) {
+      if (subscriber.dropIfSlow(nowMs, patienceMs)) {
+        dropped.increment();
+      } else if (current) {
+        subscriber.advance();
+      } else {
+        // Silence would look like a quiet job. Another gateway may be doing better.
+        subscriber.end(ApiDataSource.behind());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    streamThreads.forEach(SseThread::close);
+  }
+}

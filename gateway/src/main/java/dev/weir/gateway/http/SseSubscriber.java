@@ -1,0 +1,245 @@
+package dev.weir.gateway.http;
+
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.UnanswerableException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.thread.Invocable;
+
+/**
+ * One Server-Sent Events stream. It has no queue: it is a cursor into the store, and renders its
+ * next chunk only when the last has been written. Everything here runs on its {@link SseThread}.
+ */
+final class SseSubscriber {
+
+  static final String CONTENT_TYPE = "text/event-stream";
+
+  private static final long PING_MS = 15_000;
+
+  /** What a dashboard's stream has besides windows: a summary after each that is the newest. */
+  record Dashboard(DashboardSelection view, DashboardSummaries summaries) {}
+
+  private final ResultStore store;
+  private final GroupSelection selection;
+  private final ResponseChannel exchange;
+  private final SseThread streamThread;
+  private final Callback afterWrite;
+
+  private final Optional<Dashboard> dashboard;
+
+  private ResultsCursor cursor;
+  private long summarizedToMs;
+
+  /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
+  private DashboardSummary summary;
+
+  /** What is left of the event in hand, if anything. */
+  private ChunkedBody rest;
+
+  private long eventSinceMs;
+  private boolean writing;
+  private boolean ending;
+  private boolean ended;
+
+  SseSubscriber(
+      ResultStore store,
+      GroupSelection selection,
+      ResponseChannel exchange,
+      SseThread streamThread,
+      Optional<Dashboard> dashboard) {
+    this.dashboard = dashboard;
+    this.store = store;
+    this.selection = selection;
+    this.exchange = exchange;
+    this.streamThread = streamThread;
+    // Going to the back of the stream thread after each chunk makes large subscribers take turns.
+    afterWrite =
+        Callback.from(
+            Invocable.InvocationType.NON_BLOCKING,
+            () -> streamThread.execute(this::written),
+            failure -> streamThread.execute(() -> failed(failure)));
+  }
+
+  void begin(ResultStore.Head head, long latestEndMs) {
+    cursor = head.cursor();
+    if (ending) {
+      return;
+    }
+    summarize(latestEndMs);
+    if (head.latest().isPresent()) {
+      send(streamThread.events.of(head.latest().get(), cursor));
+    } else if (!sendNext()) {
+      // An id with no data fires no event, but a client that has it cannot miss the next window.
+      send(text("id: " + SseEventId.of(store, cursor) + "\n\n"));
+    }
+  }
+
+  /** Sends whatever is next, unless the client has yet to take the last. */
+  void advance() {
+    if (writing || ended) {
+      return;
+    }
+    long nowMs = System.currentTimeMillis();
+    if (nowMs >= selection.access().expiresMs()) {
+      end(new ApiError(401, "unauthorized", "Your token has expired. Resume with a new one."));
+      return;
+    }
+    if (sendNext() || sendSummary() || nowMs - eventSinceMs < PING_MS) {
+      return;
+    }
+    if (store.isBehind(cursor)) {
+      end(ApiError.catchingUp("This gateway has not reached that event id. Try another."));
+    } else {
+      send(text(":\n\n"));
+    }
+  }
+
+  /** Sends the next window, or the reason why it never will. False if there is neither yet. */
+  private boolean sendNext() {
+    Optional<RenderedSseEventCache.Event> next;
+    try {
+      next = streamThread.events.after(cursor, selection);
+    } catch (UnanswerableException cause) {
+      end(ApiError.of(cause));
+      return true;
+    }
+    // A window waits for its summary, to share one write, but only until the next sweep.
+    if (next.isPresent() && !summarize(next.get().window.endMs())) {
+      send(next.get());
+    }
+    return next.isPresent();
+  }
+
+  private boolean sendSummary() {
+    if (summary != null) {
+      eventSinceMs = System.currentTimeMillis();
+      write(withSummary(ByteBuffer.allocate(0)));
+    }
+    return writing;
+  }
+
+  private ByteBuffer withSummary(ByteBuffer chunk) {
+    if (summary == null || rest != null) {
+      return chunk;
+    }
+    ByteBuffer event = summary.eventFor(dashboard.orElseThrow().view);
+    summary = null;
+    return ByteBuffer.allocate(chunk.remaining() + event.remaining()).put(chunk).put(event).flip();
+  }
+
+  /** Asks for a summary if this is a dashboard that needs a newer one, and says whether it did. */
+  private boolean summarize(long toMs) {
+    if (dashboard.isEmpty() || toMs <= summarizedToMs) {
+      return false;
+    }
+    summarizedToMs = toMs;
+    summary = null;
+    Consumer<DashboardSummary> take =
+        ready -> {
+          if (toMs == summarizedToMs) {
+            summary = ready;
+            advance();
+          }
+        };
+    var unused =
+        dashboard
+            .get()
+            .summaries
+            .upTo(dashboard.get().view, toMs)
+            .thenAcceptAsync(take, streamThread);
+    return true;
+  }
+
+  /** Tells the client why the stream ends. Does nothing in the middle of an event. */
+  void end(ApiError why) {
+    if (!writing && !ended) {
+      ending = true;
+      send(event("end", why));
+    }
+  }
+
+  /** Cuts the connection if the client has spent too long over one event. True if it did. */
+  boolean dropIfSlow(long nowMs, long patienceMs) {
+    if (ended || !writing || nowMs - eventSinceMs <= patienceMs) {
+      return false;
+    }
+    ConnectionLimiter.cut(exchange.connection());
+    return true;
+  }
+
+  /** Ends the stream at once, to make room for another caller's. Any thread may call it. */
+  void evict() {
+    ConnectionLimiter.cut(exchange.connection());
+    streamThread.execute(
+        () -> end(ApiError.tooMany("Others needed the room."))); // The write fails.
+  }
+
+  boolean ended() {
+    return ended;
+  }
+
+  private void send(RenderedSseEventCache.Event event) {
+    cursor = event.cursor;
+    ByteBuffer chunk = event.shared(selection);
+    if (chunk == null) {
+      chunk = takeChunk(event.render(selection));
+      if (rest == null) {
+        event.share(selection, chunk);
+      }
+    }
+    eventSinceMs = System.currentTimeMillis();
+    write(withSummary(chunk));
+  }
+
+  private void send(ChunkedBody event) {
+    eventSinceMs = System.currentTimeMillis();
+    write(takeChunk(event));
+  }
+
+  private ByteBuffer takeChunk(ChunkedBody body) {
+    ByteBuffer chunk = body.nextChunk();
+    rest = body.finished() ? null : body;
+    return chunk;
+  }
+
+  private void write(ByteBuffer chunk) {
+    writing = true;
+    if (rest == null) {
+      exchange.response().write(false, chunk, afterWrite);
+    } else {
+      exchange.write(false, chunk, rest.heldBytes(), afterWrite);
+    }
+  }
+
+  private void written() {
+    writing = false;
+    if (rest != null) {
+      ByteBuffer chunk = takeChunk(rest);
+      if (rest == null) {
+        exchange.release();
+      }
+      write(chunk);
+    } else if (ending) {
+      ended = true;
+      exchange.done().succeeded();
+    } else {
+      advance();
+    }
+  }
+
+  private void failed(Throwable failure) {
+    ended = true;
+    exchange.done().failed(failure);
+  }
+
+  static ChunkedBody event(String name, ApiError data) {
+    return text("event: " + name + "\ndata: ").then(data::write).then(out -> out.writeRaw("\n\n"));
+  }
+
+  static ChunkedBody text(String text) {
+    return new ChunkedBody(CONTENT_TYPE).then(out -> out.writeRaw(text));
+  }
+}

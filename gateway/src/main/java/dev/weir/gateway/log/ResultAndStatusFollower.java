@@ -1,0 +1,235 @@
+package dev.weir.gateway.log;
+
+import dev.weir.core.sample.EventBatch;
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.store.DaySumsSnapshot;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.FetchedBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a store up with the results topic, and a view of the cluster up with the status topic, on
+ * one thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is
+ * soon ready. It takes the past from a snapshot if there is one, and leaves the rest to a {@link
+ * HistoryBackfill}. Once it has caught up it starts that, the {@link RecountFollower} and the
+ * {@link SnapshotSaver}.
+ */
+final class ResultAndStatusFollower implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ResultAndStatusFollower.class);
+
+  private static final long RECENT_MS = 2 * 60_000;
+
+  /** Long enough to ride out a change of leader. */
+  private static final long STALE_MS = 5000;
+
+  /** For this long after a window, the CPU is left to its subscribers. */
+  private static final long DELIVERY_MS = 600;
+
+  private final KafkaSettings kafka;
+  private final ResultTopicIds origin;
+  private final TopicNames topics;
+  private final ResultStore store;
+  private final ClusterState cluster;
+  private final DoubleSupplier rebuildCpus;
+  private final Runnable onWindow;
+  private final GroupInterner groups = new GroupInterner();
+  private final RetryingThread following = new RetryingThread("weir-results", this::follow);
+
+  private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
+
+  private volatile RetryingThread recounts;
+  private volatile long completeAsOfMs;
+
+  // Owned by the thread, and kept from one attempt to the next.
+  private SnapshotTopic sums;
+  private boolean restored;
+  private Start start;
+  private CommittedResultReader loader;
+  private long[] positions;
+  private long lastWindowAtMs;
+
+  /** Where following began, the time for which that was found, and whether anything is older. */
+  private static final class Start {
+    final long timeMs;
+    final long[] offsets;
+    final boolean hasPast;
+
+    /** A fresh snapshot knows where its newest window is, and nothing before that is needed. */
+    Start(OffsetsByTime results, ResultStore store, boolean restored) {
+      long recentMs = results.newestMs() - RECENT_MS;
+      long[] recent = results.at(recentMs);
+      long summedMs = restored ? store.newestSummedMs() : 0;
+      long[] summed = restored ? store.firstOffsets(summedMs) : recent;
+      boolean fresh =
+          restored && IntStream.range(0, recent.length).allMatch(s -> summed[s] >= recent[s]);
+      timeMs = fresh ? summedMs : recentMs;
+      offsets = fresh ? summed : recent;
+      hasPast = !Arrays.equals(offsets, results.earliest());
+    }
+  }
+
+  /** Calls {@code onWindow} whenever a window has been completed. */
+  ResultAndStatusFollower(
+      KafkaSettings kafka,
+      ResultTopicIds origin,
+      ResultStore store,
+      ClusterState cluster,
+      DoubleSupplier rebuildCpus,
+      Runnable onWindow) {
+    this.kafka = kafka;
+    this.origin = origin;
+    this.topics = new TopicNames(store.job().namespace());
+    this.store = store;
+    this.cluster = cluster;
+    this.rebuildCpus = rebuildCpus;
+    this.onWindow = onWindow;
+  }
+
+  void start() {
+    store.expectRecounts(true);
+    store.readOldRowsFrom(new KafkaRowArchive(kafka, store.job(), store.shards(), groups));
+    following.start();
+  }
+
+  /** Whether the store was lately seen to hold the end of the results topic. */
+  boolean current() {
+    return completeAsOfMs > 0 && TopicTailer.nowMs() - completeAsOfMs < STALE_MS;
+  }
+
+  /** Whether results or recounts were to be read at an offset that their topic does not have. */
+  boolean isOutOfRange() {
+    return following.wasOutOfRange() || (recounts != null && recounts.wasOutOfRange());
+  }
+
+  private void follow() throws InterruptedException {
+    long[] statusPosition;
+    try (Admin admin = kafka.admin()) {
+      if (sums == null) {
+        restore(admin);
+      }
+      if (start == null) {
+        start =
+            new Start(new OffsetsByTime(admin, topics.results(), store.shards()), store, restored);
+        positions = start.offsets.clone();
+        loader = new CommittedResultReader(store.job(), false, groups, positions, this::add);
+      }
+      long sinceMs = System.currentTimeMillis() - ClusterState.TIMELINE_MS;
+      statusPosition = new OffsetsByTime(admin, topics.status(), 1).at(sinceMs);
+    }
+    try (TopicTailer results = new TopicTailer(kafka, topics.results(), positions, loader::take);
+        TopicTailer statuses =
+            new TopicTailer(kafka, topics.status(), statusPosition, this::takeStatuses)) {
+      while (true) {
+        RetryingThread.stopIfClosed();
+        results.poll(shard -> true, TopicTailer.WAIT_MS);
+        if (results.completeAsOfMs() > completeAsOfMs) {
+          if (completeAsOfMs == 0) {
+            caughtUp();
+          }
+          completeAsOfMs = results.completeAsOfMs();
+        }
+        pollStatuses(statuses);
+        if (TopicTailer.nowMs() - lastWindowAtMs > DELIVERY_MS) {
+          store.tidy();
+        }
+      }
+    }
+  }
+
+  private static void pollStatuses(TopicTailer statuses) {
+    try {
+      statuses.poll(partition -> true, 0);
+    } catch (OffsetOutOfRangeException e) {
+      throw new KafkaException("The status topic has lost records", e); // No need to start again.
+    }
+  }
+
+  private void restore(Admin admin) {
+    long beganMs = TopicTailer.nowMs();
+    SnapshotTopic topic = new SnapshotTopic(kafka, origin, store, groups);
+    Optional<DaySumsSnapshot> snapshot = topic.load(admin);
+    snapshot.ifPresent(store::restore);
+    restored = snapshot.isPresent();
+    sums = topic;
+    if (restored) {
+      LOG.info(
+          "Loaded the day's sums from {} in {} ms", topics.sums(), TopicTailer.nowMs() - beganMs);
+    }
+  }
+
+  private void add(List<ShardResult> committed) {
+    boolean completed = false;
+    for (ShardResult result : committed) {
+      completed |= store.add(result);
+    }
+    if (completed) {
+      lastWindowAtMs = TopicTailer.nowMs();
+      onWindow.run();
+    }
+  }
+
+  private void caughtUp() {
+    store.loaded(loader.wholeAfter(), start.hasPast ? start.timeMs : 0);
+    if (!store.summed()) {
+      LOG.info(
+          "No gateway has saved the day's sums lately, so this one must read old results before it"
+              + " is ready. That is quickest with --roles gateway.");
+    }
+    if (start.hasPast) {
+      run(
+          "weir-rebuild",
+          new HistoryBackfill(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
+    }
+    recounts =
+        run("weir-recounts", new RecountFollower(kafka, store, groups, () -> completeAsOfMs));
+    run("weir-saver", new SnapshotSaver(store, sums));
+  }
+
+  private RetryingThread run(String name, RetryingThread.Work work) {
+    RetryingThread thread = new RetryingThread(name, work);
+    others.add(thread);
+    thread.start();
+    return thread;
+  }
+
+  private void takeStatuses(FetchedBatch batch, int partition) {
+    if (batch.events() == 0) {
+      return;
+    }
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
+      int end = at.valueStart() + at.valueLength();
+      byte[] json = Arrays.copyOfRange(at.buffer(), at.valueStart(), end);
+      if (!cluster.offer(json, batch.timestampMs())) {
+        LOG.debug("Skipping offset {} of {}-{}", at.offset(), topics.status(), partition);
+      }
+    }
+  }
+
+  /** Returns once nothing will touch the store again. */
+  void stop() throws InterruptedException {
+    following.stop();
+    for (RetryingThread other : others) {
+      other.stop();
+    }
+  }
+
+  @Override
+  public void close() {
+    following.close();
+    others.forEach(RetryingThread::close);
+  }
+}

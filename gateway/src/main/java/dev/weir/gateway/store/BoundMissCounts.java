@@ -1,0 +1,150 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result.Basis;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.store.CoverageAudit.Slice;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How many bounds of a window were compared with its recount, and how many missed. Immutable.
+ *
+ * <p>Each measure of each row is one bound. One with {@code low == high} counts as exact whatever
+ * its row's basis, so that the exact counts of a sampled row do not flatter its sums. Each sum's
+ * {@code unlisted} is one more bound, on all the groups that have no row.
+ *
+ * <p>They are counted in <em>cells</em>: one for each basis, and then one for each {@link Slice} of
+ * each measure. The slices have only the bounds of rows that are not exact.
+ */
+final class BoundMissCounts {
+
+  private static final List<Basis> BASES = List.of(Basis.values());
+  private static final List<Slice> SLICES = List.of(Slice.values());
+
+  static final BoundMissCounts NONE = new BoundMissCounts(0);
+
+  private final double[] checked;
+  private final double[] missed;
+
+  private BoundMissCounts(int cells) {
+    checked = new double[cells];
+    missed = new double[cells];
+  }
+
+  static int cell(Basis basis) {
+    return BASES.indexOf(basis);
+  }
+
+  static int cell(int measure, Slice slice) {
+    return BASES.size() + measure * SLICES.size() + SLICES.indexOf(slice);
+  }
+
+  static BoundMissCounts of(Query query, ShardResult result, ShardResult recount) {
+    BoundMissCounts checks =
+        new BoundMissCounts(BASES.size() + query.measures().size() * SLICES.size());
+    for (int measure = 0; measure < query.measures().size(); measure++) {
+      checks.compare(query.measures().get(measure), measure, result, recount);
+    }
+    return checks;
+  }
+
+  /** Both have their rows in the order of their groups, so one pass pairs them. */
+  private void compare(Measure measure, int index, ShardResult result, ShardResult recount) {
+    boolean isRatio = measure.denominator().isPresent();
+    ShardRows claims = result.rows();
+    ShardRows truths = recount.rows();
+    double largestUnlisted = 0;
+    int claim = 0;
+    int truth = 0;
+    while (claim < claims.size() || truth < truths.size()) {
+      int order =
+          claim == claims.size() || truth == truths.size()
+              ? (claim == claims.size() ? 1 : -1)
+              : claims.group(claim).compareTo(truths.group(truth));
+      if (order > 0) {
+        largestUnlisted = Math.max(largestUnlisted, truths.bound(truth++, index).orZero().low());
+      } else {
+        Bound actual = order == 0 ? truths.bound(truth++, index) : Bound.UNDEFINED;
+        checkRow(result, claim++, index, isRatio ? actual : actual.orZero(), isRatio);
+      }
+    }
+    if (!isRatio) {
+      Basis basis = result.summary().hasUnseen() ? Basis.EXTRAPOLATED : Basis.SAMPLED;
+      double ceiling = result.summary().eachUnlisted(measure.name());
+      count(cell(ceiling == 0 ? Basis.EXACT : basis), 1, largestUnlisted <= ceiling);
+    }
+  }
+
+  private void checkRow(ShardResult result, int row, int measure, Bound actual, boolean isRatio) {
+    Bound claim = result.rows().bound(row, measure);
+    if (claim.isExact()) {
+      count(cell(Basis.EXACT), 1, actual.isNull() ? claim.isNull() : holds(claim, actual));
+      return;
+    }
+    if (actual.isNull()) {
+      return; // A ratio that turns out to be undefined is neither inside a bound nor outside.
+    }
+    boolean held = holds(claim, actual);
+    count(cell(result.basis(row)), 1, held);
+    if (result.summary().reasons().contains(TotalsRules.MISSING_INPUT)) {
+      count(cell(measure, Slice.UNREAD), result.summary().missesOnlyUnread() ? 1 : 0, held);
+      return;
+    }
+    count(cell(measure, Slice.ROWS), 1, held);
+    if (!isRatio) {
+      count(cell(measure, Slice.AMOUNT), Math.abs(actual.low()), held);
+    }
+    if (result.rows().reasons(row).isEmpty()) {
+      count(cell(measure, Slice.UNFLAGGED), 1, held);
+    }
+  }
+
+  /** A recount is an interval too, where a sum is too large for a double. */
+  private static boolean holds(Bound claim, Bound actual) {
+    Bound promised = claim.orZero();
+    return promised.low() <= actual.high() && actual.low() <= promised.high();
+  }
+
+  private void count(int cell, double weight, boolean held) {
+    checked[cell] += weight;
+    missed[cell] += held ? 0 : weight;
+  }
+
+  double checked(int cell) {
+    return cell < checked.length ? checked[cell] : 0;
+  }
+
+  double missed(int cell) {
+    return cell < missed.length ? missed[cell] : 0;
+  }
+
+  BoundMissCounts plus(BoundMissCounts more) {
+    BoundMissCounts both = new BoundMissCounts(Math.max(checked.length, more.checked.length));
+    Arrays.setAll(both.checked, cell -> checked(cell) + more.checked(cell));
+    Arrays.setAll(both.missed, cell -> missed(cell) + more.missed(cell));
+    return both;
+  }
+
+  int bytes() {
+    return 2 * Double.BYTES * checked.length;
+  }
+
+  void write(WireWriter out) {
+    out.number(checked.length);
+    for (int cell = 0; cell < checked.length; cell++) {
+      out.real(checked[cell]).real(missed[cell]);
+    }
+  }
+
+  static BoundMissCounts read(WireReader in) {
+    BoundMissCounts checks = new BoundMissCounts(in.count());
+    for (int cell = 0; cell < checks.checked.length; cell++) {
+      checks.checked[cell] = in.real();
+      checks.missed[cell] = in.real();
+    }
+    return checks;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.merge.Result.Basis;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The totals of one group, with a bound for each of {@link TotalsRules#measures}.
+ *
+ * @param basis the weakest of its windows', unless every bound is exact
+ * @param pace for each sum and count, a finite figure to pace on: see {@link TotalsRules#withPace}.
+ *     A {@link BreakdownTotals} has none.
+ */
+public record GroupTotal(
+    GroupValues group,
+    List<Bound> bounds,
+    Basis basis,
+    List<String> reasons,
+    Map<String, Double> pace) {
+
+  static final String INVALID_INPUT = "invalid_input";
+
+  /**
+   * Why it is degraded. An invalid event marks its whole window, whichever group sent it, and its
+   * worth is defined, so a total that has such a window is as good as its bounds say.
+   */
+  public List<String> degradedBy() {
+    return reasons.stream().filter(reason -> !reason.equals(INVALID_INPUT)).toList();
+  }
+
+  /** Whether any of its windows had an invalid event, in any group. */
+  public boolean sawInvalidInput() {
+    return reasons.contains(INVALID_INPUT);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.weir.gateway.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The pieces that together cover a range of windows, each window at most once. They are gathered
+ * under the store's lock, and added up outside it. Once handed out it never changes.
+ */
+public final class RangeContributions {
+
+  private final TotalsRules totalling;
+
+  /** Each list has the shards of one window or period. */
+  private final List<List<ShardContribution>> stretches = new ArrayList<>();
+
+  private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
+
+  private long edition;
+
+  RangeContributions(TotalsRules totalling) {
+    this.totalling = totalling;
+  }
+
+  /** Adds the shards of one window or period. */
+  void add(List<? extends ShardContribution> shards) {
+    if (!shards.isEmpty()) {
+      stretches.add(List.copyOf(shards));
+    }
+  }
+
+  void addAll(RangeContributions other) {
+    stretches.addAll(other.stretches);
+    count(other.counts);
+  }
+
+  void drawsOn(QuarterHourSums period) {
+    edition = Math.max(edition, period.edition());
+  }
+
+  /** Two spans of one range and store have the same sums if they have the same edition. */
+  long edition() {
+    return edition;
+  }
+
+  void count(WindowCountsByCertainty more) {
+    counts = counts.plus(more);
+  }
+
+  void countRestAsMissing(int windows) {
+    counts = counts.outOf(windows);
+  }
+
+  public WindowCountsByCertainty counts() {
+    return counts;
+  }
+
+  List<List<ShardContribution>> stretches() {
+    return stretches;
+  }
+
+  /**
+   * Totals over the groups that pass a filter, in no order.
+   *
+   * @param by the positions of the group fields to keep apart; with none there is exactly one total
+   */
+  public List<GroupTotal> totals(GroupFilter filter, int... by) {
+    return running(filter, by).totals();
+  }
+
+  /** The same, in a form to which later spans can be added. */
+  public TotalsAccumulator running(GroupFilter filter, int... by) {
+    TotalsAccumulator running = new TotalsAccumulator(totalling, filter, by);
+    running.add(this);
+    return running;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.weir.gateway.store;
+
+import java.util.Set;
+
+/** One shard's part of a total: a window's rows, or a {@link Rollup} of many windows. */
+interface ShardContribution {
+
+  int[] select(GroupFilter filter);
+
+  GroupValues group(int row);
+
+  /**
+   * Adds a row to some {@link BoundAccumulator}, and raises each peak to the row's busiest window.
+   */
+  void addRow(double[] sums, double[] peaks, int row);
+
+  /** What a total must allow for the groups without a row. */
+  UnlistedAllowance unlisted();
+
+  /** The part of {@link #unlisted} that the total of a row's group alone must allow for. */
+  UnlistedAllowance unlistedBeside(int row);
+
+  /** Every reason for which any of its windows is degraded. */
+  Set<String> reasons();
+
+  /** The certainty that all of its windows share. */
+  Certainty certainty();
+
+  /** Whether any of its windows had events that were never looked at. */
+  boolean hasUnseen();
+
+  /** A single window's rows. */
+  record Single(ShardResult result, Certainty certainty, TotalsRules totalling)
+      implements ShardContribution {
+
+    @Override
+    public int[] select(GroupFilter filter) {
+      return result.rows().select(filter);
+    }
+
+    @Override
+    public GroupValues group(int row) {
+      return result.rows().group(row);
+    }
+
+    @Override
+    public void addRow(double[] sums, double[] peaks, int row) {
+      totalling.addRow(sums, result, row);
+      totalling.raisePeaks(peaks, result.rows(), row);
+    }
+
+    @Override
+    public UnlistedAllowance unlisted() {
+      return totalling.unlisted(result.summary());
+    }
+
+    @Override
+    public UnlistedAllowance unlistedBeside(int row) {
+      return totalling.rowsAllowForUnlisted() ? totalling.noneUnlisted() : unlisted();
+    }
+
+    @Override
+    public Set<String> reasons() {
+      return Set.copyOf(result.summary().reasons());
+    }
+
+    @Override
+    public boolean hasUnseen() {
+      return result.summary().hasUnseen();
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * All that is kept of one query and shard for one {@link QuarterHourSums}: an {@link
+ * WindowIndexEntry} for each window, and a {@link Rollup} for each certainty. It is what gateways
+ * save in Kafka. Immutable.
+ *
+ * <p>A recount never subtracts the result that it replaces, since a worst case of 10^15 cannot be
+ * taken out of a sum of doubles again. The rollup that held the result is added up anew without it.
+ * Keeping certainties apart makes that cheap: the exact windows, which are most, are left alone.
+ */
+public final class ShardQuarterHourSums {
+
+  private static final int VERSION = 3;
+
+  /** Identifies the sums of one query, shard and quarter of an hour. */
+  public record Key(String query, int shard, long periodMs) {}
+
+  /**
+   * Says what one holds. Results and recounts are each added in the order of the log, so two with
+   * the same key and edition are alike, whichever gateways made them.
+   */
+  public record Edition(int results, int recounts, boolean hasSums) {}
+
+  private final TotalsRules totalling;
+  private final Key key;
+
+  /** In order of time. */
+  private final List<WindowIndexEntry> entries;
+
+  /** Empty if they were given up for lack of memory. */
+  private final Map<Certainty, Rollup> rollups;
+
+  ShardQuarterHourSums(TotalsRules totalling, int shard, long periodMs) {
+    this(
+        totalling,
+        new Key(totalling.query().name(), shard, periodMs),
+        List.of(),
+        new EnumMap<>(Certainty.class));
+    for (Certainty certainty : Certainty.values()) {
+      rollups.put(certainty, new Rollup(totalling, certainty));
+    }
+  }
+
+  private ShardQuarterHourSums(
+      TotalsRules totalling,
+      Key key,
+      List<WindowIndexEntry> entries,
+      Map<Certainty, Rollup> rollups) {
+    this.totalling = totalling;
+    this.key = key;
+    this.entries = entries;
+    this.rollups = rollups;
+  }
+
+  public Key key() {
+    return key;
+  }
+
+  public Edition edition() {
+    int recounts = (int) entries.stream().filter(WindowIndexEntry::isRecounted).count();
+    return new Edition(entries.size(), recounts, hasSums());
+  }
+
+  List<WindowIndexEntry> entries() {
+    return entries;
+  }
+
+  Optional<WindowIndexEntry> entry(long startMs) {
+    int index = indexOf(startMs);
+    return index < 0 ? Optional.empty() : Optional.of(entries.get(index));
+  }
+
+  private int indexOf(long startMs) {
+    WindowIndexEntry probe = new WindowIndexEntry(startMs, false, null, null);
+    return Collections.binarySearch(
+        entries, probe, Comparator.comparingLong(WindowIndexEntry::startMs));
+  }
+
+  boolean hasSums() {
+    return !rollups.isEmpty();
+  }
+
+  Rollup rollup(Certainty certainty) {
+    return rollups.get(certainty);
+  }
+
+  ShardQuarterHourSums withoutSums() {
+    return new ShardQuarterHourSums(totalling, key, entries, new EnumMap<>(Certainty.class));
+  }
+
+  /** Adds the result of a window that has no entry yet. */
+  ShardQuarterHourSums plus(ShardResult result) {
+    Certainty certainty = totalling.certainty(result);
+    boolean late = result.late(totalling.query().deadlineMs());
+    List<WindowIndexEntry> more = new ArrayList<>(entries);
+    more.add(
+        -1 - indexOf(result.startMs()),
+        new WindowIndexEntry(result.startMs(), late, result.location(), certainty));
+    Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
+    sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
+    return new ShardQuarterHourSums(totalling, key, more, sums);
+  }
+
+  boolean canUse(ShardResult recount) {
+    return entry(recount.startMs()).filter(entry -> !entry.isRecounted()).isPresent()
+        && !recount.summary().hasUnseen();
+  }
+
+  /** The rows that {@link #recounted} needs: the result, and those in the same rollup. */
+  List<ResultLocation> neededFor(ShardResult recount) {
+    WindowIndexEntry old = entry(recount.startMs()).orElseThrow();
+    return entries.stream()
+        .filter(each -> hasSums() ? each.certainty() == old.certainty() : each.equals(old))
+        .map(WindowIndexEntry::best)
+        .toList();
+  }
+
+  /** Whether these are what one recount makes of some others. */
+  boolean follows(ShardQuarterHourSums earlier) {
+    return entries.size() == earlier.entries.size()
+        && edition().recounts == earlier.edition().recounts + 1;
+  }
+
+  /** Checks a window's result against its recount, and puts the recount in its place. */
+  ShardQuarterHourSums recounted(ShardResult recount, Map<ResultLocation, ShardResult> rows) {
+    int index = indexOf(recount.startMs());
+    WindowIndexEntry old = entries.get(index);
+    Certainty certainty = totalling.certainty(recount);
+    BoundMissCounts checks = BoundMissCounts.of(totalling.query(), rows.get(old.result()), recount);
+    List<WindowIndexEntry> changed = new ArrayList<>(entries);
+    Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
+    if (hasSums()) {
+      List<ShardResult> others =
+          neededFor(recount).stream()
+              .filter(at -> !at.equals(old.result()))
+              .map(rows::get)
+              .toList();
+      sums.put(old.certainty(), new Rollup(totalling, old.certainty()).plus(others));
+      sums.put(certainty, sums.get(certainty).plus(List.of(recount)));
+    }
+    changed.set(
+        index,
+        new WindowIndexEntry(
+            old.startMs(), old.late(), old.result(), certainty, recount.location(), checks));
+    return new ShardQuarterHourSums(totalling, key, changed, sums);
+  }
+
+  long bytes() {
+    long entryBytes =
+        entries.stream().mapToLong(e -> WindowIndexEntry.BYTES + e.checks().bytes()).sum();
+    return entryBytes + rollups.values().stream().mapToLong(Rollup::bytes).sum();
+  }
+
+  public byte[] toBytes() {
+    WireWriter out =
+        new WireWriter().number(VERSION).text(key.query).number(key.shard).number(key.periodMs);
+    out.number(entries.size());
+    entries.forEach(entry -> entry.write(out));
+    out.flag(hasSums());
+    rollups.values().forEach(rollup -> rollup.write(out));
+    return out.seal();
+  }
+
+  /**
+   * Empty unless the bytes are whole, of this version, and about a query of this job.
+   *
+   * @param sharing gives the object that is already in use for a group
+   */
+  public static Optional<ShardQuarterHourSums> parse(
+      byte[] bytes, Job job, UnaryOperator<GroupValues> sharing) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in, job, sharing) : null);
+  }
+
+  private static ShardQuarterHourSums read(
+      WireReader in, Job job, UnaryOperator<GroupValues> sharing) {
+    String name = in.text();
+    Query query = job.queries().stream().filter(q -> q.name().equals(name)).findAny().orElseThrow();
+    ShardQuarterHourSums empty =
+        new ShardQuarterHourSums(new TotalsRules(job, query), in.integer(), in.number());
+    List<WindowIndexEntry> entries = new ArrayList<>();
+    long previousMs = -1;
+    for (int left = in.count(); left > 0; left--) {
+      WindowIndexEntry entry = WindowIndexEntry.read(in, empty.key.shard);
+      if (entry.startMs() <= previousMs
+          || QuarterHourSums.startOf(entry.startMs()) != empty.key.periodMs) {
+        return null;
+      }
+      previousMs = entry.startMs();
+      entries.add(entry);
+    }
+    Map<Certainty, Rollup> sums = new EnumMap<>(Certainty.class);
+    if (in.flag()) {
+      empty.rollups.forEach((certainty, like) -> sums.put(certainty, like.read(in, sharing)));
+    }
+    return new ShardQuarterHourSums(empty.totalling, empty.key, entries, sums);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.merge.Result.Basis;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The rows of one shard's result for one query and window. Immutable. */
+public final class ShardRows {
+
+  // Column 0 indexes the reasons and 1 the bases; then come estimate, low and high for each
+  // measure. If any row states a standard error, one for each measure follows.
+  private static final int FIRST_BOUND = 2;
+  private static final List<Basis> BASES = List.of(Basis.values());
+
+  private final ColumnarTable table;
+  private final int measures;
+
+  private final List<List<String>> reasons;
+  private final long bytes;
+  private final int offTarget;
+
+  private ShardRows(Builder builder) {
+    measures = builder.measures;
+    int width = FIRST_BOUND + (builder.hasErrors ? 4 : 3) * measures;
+    table =
+        ColumnarTable.of(
+            List.copyOf(builder.rows.keySet()),
+            builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).toList());
+    reasons = List.copyOf(builder.reasons);
+    bytes = table.bytes() + builder.newGroupBytes;
+    offTarget = builder.offTarget;
+  }
+
+  public int size() {
+    return table.size();
+  }
+
+  /** How many rows are degraded, other than by invalid events, which may be any group's. */
+  public int offTarget() {
+    return offTarget;
+  }
+
+  public int[] select(GroupFilter filter) {
+    return table.select(filter);
+  }
+
+  public GroupValues group(int row) {
+    return table.group(row);
+  }
+
+  public List<String> reasons(int row) {
+    return reasons.get((int) table.get(row, 0));
+  }
+
+  /** Null if the row did not say. */
+  Basis basis(int row) {
+    int index = (int) table.get(row, 1);
+    return index < 0 ? null : BASES.get(index);
+  }
+
+  boolean isExact(int row) {
+    return IntStream.range(0, measures).allMatch(measure -> bound(row, measure).isExact());
+  }
+
+  public Bound bound(int row, int measure) {
+    int column = FIRST_BOUND + 3 * measure;
+    return new Bound(
+        table.get(row, column), table.get(row, column + 1), table.get(row, column + 2));
+  }
+
+  /** NaN if the row did not say. */
+  double standardError(int row, int measure) {
+    int column = FIRST_BOUND + 3 * measures + measure;
+    return column < table.width() ? table.get(row, column) : Double.NaN;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Collects rows in any order. */
+  public static final class Builder {
+
+    private final SortedMap<GroupValues, double[]> rows = new TreeMap<>();
+    private final List<List<String>> reasons = new ArrayList<>();
+    private long newGroupBytes;
+    private int offTarget;
+    private int measures;
+    private boolean hasErrors;
+
+    /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
+    public Builder add(
+        GroupValues group,
+        List<Bound> bounds,
+        double[] errors,
+        Basis basis,
+        List<String> rowReasons) {
+      if (!reasons.contains(rowReasons)) {
+        reasons.add(List.copyOf(rowReasons));
+      }
+      measures = bounds.size();
+      double[] cells = new double[FIRST_BOUND + 4 * measures];
+      int column = 0;
+      cells[column++] = reasons.indexOf(rowReasons);
+      cells[column++] = basis == null ? -1 : BASES.indexOf(basis);
+      for (Bound bound : bounds) {
+        cells[column++] = bound.estimate();
+        cells[column++] = bound.low();
+        cells[column++] = bound.high();
+      }
+      for (double error : errors) {
+        cells[column++] = error;
+        hasErrors |= !Double.isNaN(error);
+      }
+      rows.put(group, cells);
+      offTarget += rowReasons.stream().allMatch(GroupTotal.INVALID_INPUT::equals) ? 0 : 1;
+      return this;
+    }
+
+    /** Counts a group toward these rows' size, because no earlier result shares it. */
+    public void own(GroupValues group) {
+      newGroupBytes += group.bytes();
+    }
+
+    public ShardRows build() {
+      return new ShardRows(this);
+    }
+  }
+}

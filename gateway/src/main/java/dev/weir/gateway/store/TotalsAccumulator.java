@@ -1,0 +1,177 @@
+package dev.weir.gateway.store;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Adds up spans: each group over time first, and then the groups, as {@link BoundAccumulator}
+ * requires.
+ *
+ * <p>Nothing says which groups went unlisted, so a total that can have several groups must always
+ * allow for them, whatever rows it has. The total of a single group need do so only for the windows
+ * in which that group has no row.
+ *
+ * <p>Not thread safe, but what it hands out is immutable.
+ */
+public final class TotalsAccumulator {
+
+  private final TotalsRules totalling;
+  private final GroupFilter filter;
+  private final int[] by;
+  private final Map<GroupValues, Parts> byGroup = new HashMap<>();
+
+  /** Whether the filter and the kept fields leave each total just one group. */
+  private final boolean isByGroup;
+
+  /** What a total owes to unlisted groups, unless it is that of one group which has had a row. */
+  private UnlistedAllowance unlisted;
+
+  private final Set<String> reasons = new HashSet<>();
+  private boolean hasUnseen;
+  private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
+
+  /** The sums of a group or a total, with those of open windows kept apart for pacing. */
+  private final class Parts {
+    final GroupValues key;
+    final double[] bounded = totalling.zero();
+    final double[] open = totalling.zero();
+    final double[] peaks = totalling.noCeilings();
+    UnlistedAllowance owed = unlisted;
+
+    Parts(GroupValues key) {
+      this.key = key;
+    }
+  }
+
+  TotalsAccumulator(TotalsRules totalling, GroupFilter filter, int[] by) {
+    this.totalling = totalling;
+    this.filter = filter;
+    this.by = by;
+    unlisted = totalling.noneUnlisted();
+    isByGroup =
+        IntStream.range(0, totalling.query().groupBy().size())
+            .filter(position -> IntStream.of(by).noneMatch(kept -> kept == position))
+            .allMatch(position -> filter.allowedAt(position).map(Set::size).orElse(0) == 1);
+  }
+
+  TotalsAccumulator copy() {
+    TotalsAccumulator copy = new TotalsAccumulator(totalling, filter, by);
+    byGroup.forEach(
+        (group, parts) -> {
+          Parts same = copy.partsOf(group);
+          BoundAccumulator.addAll(same.bounded, parts.bounded);
+          BoundAccumulator.addAll(same.open, parts.open);
+          BoundAccumulator.addAll(same.peaks, parts.peaks);
+          same.owed = parts.owed;
+        });
+    copy.unlisted = unlisted;
+    copy.reasons.addAll(reasons);
+    copy.hasUnseen = hasUnseen;
+    copy.counts = counts;
+    return copy;
+  }
+
+  int groups() {
+    return byGroup.size();
+  }
+
+  /** Adds a span of the same query that shares no window with those so far. */
+  public void add(RangeContributions span) {
+    counts = counts.plus(span.counts());
+    span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
+    span.stretches().forEach(this::addUnlisted);
+  }
+
+  private void addRows(ShardContribution piece) {
+    reasons.addAll(piece.reasons());
+    hasUnseen |= piece.hasUnseen();
+    boolean open = piece.certainty() == Certainty.OPEN;
+    for (int row : piece.select(filter)) {
+      Parts parts = partsOf(piece.group(row));
+      piece.addRow(open ? parts.open : parts.bounded, parts.peaks, row);
+    }
+  }
+
+  private Parts partsOf(GroupValues group) {
+    Parts parts = byGroup.get(group);
+    if (parts == null) {
+      parts = new Parts(group.project(by));
+      byGroup.put(group, parts);
+    }
+    return parts;
+  }
+
+  private void addUnlisted(List<ShardContribution> shards) {
+    UnlistedAllowance more = unlistedIn(shards);
+    if (more.isNone()) {
+      return;
+    }
+    unlisted = unlisted.plus(more);
+    if (isByGroup) {
+      Map<GroupValues, UnlistedAllowance> beside = new HashMap<>();
+      for (ShardContribution piece : shards) {
+        for (int row : piece.select(filter)) {
+          beside.put(piece.group(row), piece.unlistedBeside(row));
+        }
+      }
+      byGroup.forEach((group, its) -> its.owed = its.owed.plus(beside.getOrDefault(group, more)));
+    }
+  }
+
+  /**
+   * A skipped range is unseen by every shard alike, but input can go missing for one shard alone. A
+   * single group is in only one shard.
+   */
+  private UnlistedAllowance unlistedIn(List<ShardContribution> shards) {
+    UnlistedAllowance first = shards.get(0).unlisted();
+    boolean alike =
+        shards.stream()
+            .allMatch(
+                piece ->
+                    piece.unlisted().hasCeilingsOf(first)
+                        && !piece.reasons().contains(TotalsRules.MISSING_INPUT));
+    return shards.stream()
+        .map(ShardContribution::unlisted)
+        .reduce(alike || isByGroup ? UnlistedAllowance::max : UnlistedAllowance::plus)
+        .orElseThrow();
+  }
+
+  public WindowCountsByCertainty counts() {
+    return counts;
+  }
+
+  /** In no order. With no fields to keep apart there is exactly one. */
+  public List<GroupTotal> totals() {
+    Map<GroupValues, Parts> byKey = new HashMap<>();
+    if (by.length == 0) {
+      byKey.put(new GroupValues(), new Parts(new GroupValues()));
+    }
+    for (Parts group : byGroup.values()) {
+      Parts total = byKey.computeIfAbsent(group.key, Parts::new);
+      total.owed = isByGroup ? group.owed : unlisted;
+      BoundAccumulator.addGroup(total.bounded, group.bounded);
+      BoundAccumulator.addGroup(total.open, group.open);
+      BoundAccumulator.addAll(total.peaks, group.peaks);
+    }
+    return byKey.values().stream().map(this::finish).toList();
+  }
+
+  /** The total of a key that has had no row. */
+  public GroupTotal withoutRows(GroupValues key) {
+    return finish(new Parts(key));
+  }
+
+  private GroupTotal finish(Parts parts) {
+    double[] sums = parts.bounded.clone();
+    BoundAccumulator.addAll(sums, parts.open);
+    parts.owed.addTo(sums);
+    GroupTotal total = totalling.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
+    double[] bounded = parts.bounded.clone();
+    parts.owed.addAllowancesTo(bounded);
+    return totalling.withPace(total, bounded, parts.open, parts.peaks, counts.open());
+  }
+}

@@ -1,0 +1,54 @@
+package dev.weir.gateway.store;
+
+import java.util.Optional;
+
+/** The store does not hold what an answer needs, and will not answer from less. */
+public final class UnanswerableException extends RuntimeException {
+
+  private static final long serialVersionUID = 1L;
+
+  /** Whether asking again can help. */
+  public enum Why {
+    CATCHING_UP,
+    FORGOTTEN
+  }
+
+  private final Why why;
+  private final transient Runnable read;
+
+  UnanswerableException(Why why, String message) {
+    this(why, message, null);
+  }
+
+  UnanswerableException(Why why, String message, Runnable read) {
+    super(message, null, false, false);
+    this.why = why;
+    this.read = read;
+  }
+
+  public Why why() {
+    return why;
+  }
+
+  /** Whether what is needed can be read from Kafka again. */
+  public boolean needsRead() {
+    return read != null;
+  }
+
+  /**
+   * Reads what is needed, which may take seconds, on the calling thread.
+   *
+   * @return nothing if the question is now worth asking again, and otherwise the reason why not
+   */
+  public Optional<UnanswerableException> read() {
+    if (read == null) {
+      return Optional.of(this);
+    }
+    try {
+      read.run();
+      return Optional.empty();
+    } catch (UnanswerableException refusal) {
+      return Optional.of(refusal);
+    }
+  }
+}

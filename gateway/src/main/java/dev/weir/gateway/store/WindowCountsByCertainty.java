@@ -1,0 +1,47 @@
+package dev.weir.gateway.store;
+
+/**
+ * The windows of a range, by what a total takes from them. The first four add up to all of them.
+ *
+ * @param exact those whose results were exact
+ * @param recounted those that are exact because a recount has replaced the result
+ * @param open those with missing input and no recount yet, {@code missing} included
+ * @param missing those that some shard has not published
+ * @param late those whose results were late, even if they have been recounted since
+ */
+public record WindowCountsByCertainty(
+    int exact, int recounted, int estimated, int open, int missing, int late) {
+
+  static final WindowCountsByCertainty NONE = new WindowCountsByCertainty(0, 0, 0, 0, 0, 0);
+
+  /** One window that every shard has published. */
+  static WindowCountsByCertainty of(Certainty worst, boolean recounted, boolean late) {
+    boolean exact = worst == Certainty.EXACT;
+    return new WindowCountsByCertainty(
+        exact && !recounted ? 1 : 0,
+        exact && recounted ? 1 : 0,
+        worst == Certainty.ESTIMATED ? 1 : 0,
+        worst == Certainty.OPEN ? 1 : 0,
+        0,
+        late ? 1 : 0);
+  }
+
+  public int all() {
+    return exact + recounted + estimated + open;
+  }
+
+  WindowCountsByCertainty plus(WindowCountsByCertainty more) {
+    return new WindowCountsByCertainty(
+        exact + more.exact,
+        recounted + more.recounted,
+        estimated + more.estimated,
+        open + more.open,
+        missing + more.missing,
+        late + more.late);
+  }
+
+  /** Counts the rest of a range of so many windows as missing. */
+  WindowCountsByCertainty outOf(int windows) {
+    return plus(new WindowCountsByCertainty(0, 0, 0, windows - all(), windows - all(), 0));
+  }
+}

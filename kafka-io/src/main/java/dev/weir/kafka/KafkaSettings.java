@@ -1,0 +1,151 @@
+package dev.weir.kafka;
+
+import dev.weir.core.job.SetupException;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * How to reach Kafka, and the one place where clients are made. Settings apply in this order:
+ * Weir's defaults, the user's file, then whatever a caller needs in order to be correct.
+ */
+public final class KafkaSettings {
+
+  /** Kafka's own timeouts would let one frozen broker block a client for half a minute. */
+  private static final Map<String, Object> DEFAULTS =
+      Map.of(
+          "request.timeout.ms", 1500,
+          "socket.connection.setup.timeout.ms", 1000,
+          "socket.connection.setup.timeout.max.ms", 3000,
+          "retry.backoff.ms", 10,
+          "retry.backoff.max.ms", 100,
+          "reconnect.backoff.ms", 20,
+          "reconnect.backoff.max.ms", 300,
+          "metric.reporters", "",
+          "enable.metrics.push", false);
+
+  private final String bootstrap;
+  private final Map<String, Object> fromUser = new HashMap<>();
+
+  public KafkaSettings(String bootstrap, Map<String, ?> fromUser) {
+    this.bootstrap = bootstrap;
+    this.fromUser.putAll(fromUser);
+  }
+
+  /** Reads client properties, such as those for TLS and SASL, from a file that may be null. */
+  public static KafkaSettings load(String bootstrap, Path file) {
+    Map<String, Object> values = new HashMap<>();
+    if (file != null) {
+      Properties properties = new Properties();
+      try (Reader reader = Files.newBufferedReader(file)) {
+        properties.load(reader);
+      } catch (IOException e) {
+        throw new SetupException("Cannot read " + file + ". Check the path in --kafka-config.", e);
+      }
+      properties.stringPropertyNames().forEach(key -> values.put(key, properties.get(key)));
+    }
+    return new KafkaSettings(bootstrap, values);
+  }
+
+  public String bootstrap() {
+    return bootstrap;
+  }
+
+  /** The same cluster, entered at other addresses. */
+  public KafkaSettings at(String otherBootstrap) {
+    return new KafkaSettings(otherBootstrap, fromUser);
+  }
+
+  public Map<String, Object> with(Map<String, ?> required) {
+    Map<String, Object> all = new HashMap<>(DEFAULTS);
+    all.putAll(fromUser);
+    all.put("bootstrap.servers", bootstrap);
+    all.putAll(required);
+    return all;
+  }
+
+  public Admin admin() {
+    try {
+      return Admin.create(
+          with(Map.of("request.timeout.ms", 5000, "default.api.timeout.ms", 15_000)));
+    } catch (KafkaException e) {
+      Throwable reason = e.getCause() == null ? e : e.getCause();
+      throw new SetupException(
+          "Cannot make a Kafka client for %s (%s). Check --bootstrap and --kafka-config."
+              .formatted(bootstrap, reason.getMessage()),
+          e);
+    }
+  }
+
+  /**
+   * The ids of the live brokers.
+   *
+   * @throws TimeoutException if none answers, which waiting may put right
+   * @throws SetupException if one answers with a refusal, which it will not
+   */
+  public List<Integer> liveBrokers(Admin admin, Duration patience) {
+    var options = new DescribeClusterOptions().timeoutMs((int) patience.toMillis());
+    try {
+      Collection<Node> live = KafkaFutures.await(admin.describeCluster(options).nodes());
+      if (!live.isEmpty()) {
+        return live.stream().map(Node::id).toList();
+      }
+    } catch (AuthenticationException refusal) {
+      throw new SetupException(
+          "Cannot authenticate with Kafka at %s (%s). Check the TLS and SASL settings in --kafka-config."
+              .formatted(bootstrap, refusal.getMessage()),
+          refusal);
+    } catch (RetriableException e) {
+      // Kafka's own message names no address, and no remedy.
+    }
+    throw new TimeoutException(
+        "Cannot reach Kafka at %s. Check --bootstrap, and pass --kafka-config if it needs TLS or SASL."
+            .formatted(bootstrap));
+  }
+
+  public KafkaProducer<byte[], byte[]> producer(Map<String, ?> required) {
+    return new KafkaProducer<>(
+        with(required), new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  /** A consumer of committed records that commits no offsets and creates no topics. */
+  public KafkaConsumer<byte[], byte[]> consumer(Map<String, ?> required) {
+    Map<String, Object> all = with(Map.of("isolation.level", "read_committed"));
+    all.put("enable.auto.commit", false);
+    all.put("allow.auto.create.topics", false);
+    all.put("auto.offset.reset", "earliest");
+    all.remove("group.id");
+    all.putAll(required);
+    return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** Closes without waiting for a broker that may be gone. */
+  public static void closeNow(Consumer<?, ?> consumer) {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  @Override
+  public String toString() {
+    return bootstrap; // The rest may hold secrets.
+  }
+}

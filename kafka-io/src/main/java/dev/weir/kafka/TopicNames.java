@@ -1,0 +1,147 @@
+package dev.weir.kafka;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** The names of everything that a job keeps in Kafka. */
+public record TopicNames(String namespace) {
+
+  /** What Weir's own topics accept: room for the largest partial. */
+  public static final int LARGEST_RECORD_BYTES = 16 << 20;
+
+  /** The partition of the rescue topic that has readers' progress. */
+  public static final int RESCUE_PROGRESS = 0;
+
+  /** The partition of the rescue topic that has plans. */
+  public static final int RESCUE_PLANS = 1;
+
+  /** Where Kafka records which transactions are committed. */
+  public static final String TRANSACTION_LOG = "__transaction_state";
+
+  /** The key of a reader's record in the decisions topic. */
+  public static byte[] samplingRecordKey() {
+    return "trail".getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** The key of a merger's record in the decisions topic. */
+  public static byte[] resultKey() {
+    return "result".getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** The key of a merger replica's heartbeat in the partials topic. */
+  public static byte[] heartbeatKey() {
+    return "pulse".getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** The key of a recount's largest events in the partials topic. */
+  public static byte[] largestEventsKey() {
+    return "largest".getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * One partition, kept for ever. Its first well-formed record is the job's {@code JobManifest}.
+   */
+  public String job() {
+    return namespace + ".job";
+  }
+
+  /** Final results, one partition for each shard, stamped with the log's clock. */
+  public String results() {
+    return namespace + ".results";
+  }
+
+  /** Past windows computed again exactly, in the format of results; a partition for each shard. */
+  public String recounts() {
+    return namespace + ".recounts";
+  }
+
+  /** Which windows await a recount; written in the same transaction as each recount. */
+  public String recountLedger() {
+    return namespace + ".recount-ledger";
+  }
+
+  /** Exact sums from readers for the recounts in hand, one partition for each shard. */
+  public String recountPartials() {
+    return namespace + ".recount-partials";
+  }
+
+  /** Sums from readers to mergers, one partition for each shard. */
+  public String partials() {
+    return namespace + ".partials";
+  }
+
+  /** What replay needs: every reader's thresholds, and which partials each result used. */
+  public String decisions() {
+    return namespace + ".decisions";
+  }
+
+  /** Which windows each shard has published; written in the same transaction as the result. */
+  public String ledger() {
+    return namespace + ".ledger";
+  }
+
+  /** Reservoir sizes from mergers to readers, the latest for each shard. */
+  public String plan() {
+    return namespace + ".plan";
+  }
+
+  /** How far each reader has got, and who is to sample what a silent or slow one has left. */
+  public String rescue() {
+    return namespace + ".rescue";
+  }
+
+  /** Each broker leads a partition. Writing to that reads that broker's clock. */
+  public String clock() {
+    return namespace + ".clock";
+  }
+
+  /**
+   * A {@code NodeStatus} as JSON from every node, every two seconds, and its {@code NodeNote}s and
+   * {@code WindowCloseReport}s, keyed by node.
+   */
+  public String status() {
+    return namespace + ".status";
+  }
+
+  /** The partition, offset and reason of invalid events, as JSON, at a bounded rate. */
+  public String deadLetters() {
+    return namespace + ".dead-letters";
+  }
+
+  /** The day's sums, which gateways save so that a new one can start from them. */
+  public String sums() {
+    return namespace + ".sums";
+  }
+
+  /** The topics that nodes make. */
+  public List<String> all() {
+    return List.of(
+        job(),
+        results(),
+        recounts(),
+        recountLedger(),
+        recountPartials(),
+        partials(),
+        decisions(),
+        ledger(),
+        plan(),
+        rescue(),
+        clock(),
+        status(),
+        sums(),
+        deadLetters());
+  }
+
+  /** The consumer group through which nodes share partitions and shards. */
+  public String group() {
+    return namespace + ".nodes";
+  }
+
+  public String recountTransactionalId() {
+    return namespace + ".recounter";
+  }
+
+  public String transactionalId(int shard) {
+    return namespace + ".merger-" + shard;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.weir.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * What one of a job's own topics must be like. Nodes create, check and repair topics from these,
+ * and {@code doctor} judges by them.
+ *
+ * @param partitions the fewest that will do
+ * @param required the settings that answers depend on
+ * @param preferred the settings that it is created with besides, which are the operator's to change
+ */
+public record TopicSpec(
+    String name, int partitions, Map<String, String> required, Map<String, String> preferred) {
+
+  /** With the value 1, each replica has a record on disk before it is acknowledged. */
+  public static final String FLUSH = "flush.messages";
+
+  /** Brokers stamp every topic, since they refuse a producer's stamp that is an hour ahead. */
+  public TopicSpec {
+    required = new TreeMap<>(required);
+    required.put("message.timestamp.type", "LogAppendTime");
+  }
+
+  /** The topics that are needed to agree a manifest. */
+  public static List<TopicSpec> unsharded(TopicNames topics) {
+    return List.of(
+        keptFor(Duration.ofMinutes(10), topics.clock(), 1)
+            .preferring("min.insync.replicas", "1")
+            .preferring("unclean.leader.election.enable", "true"),
+        keptForEver(topics.job()).flushed(),
+        keptFor(Duration.ofHours(1), topics.status(), 1),
+        keptFor(Duration.ofDays(7), topics.deadLetters(), 1));
+  }
+
+  /** The rest, which depend on the manifest. */
+  public static List<TopicSpec> sharded(TopicNames topics, int shards) {
+    return List.of(
+        keptFor(Duration.ofHours(6), topics.partials(), shards),
+        keptFor(Duration.ofMinutes(10), topics.rescue(), 2),
+        keptFor(Duration.ofDays(2), topics.sums(), 2),
+        compacted(topics.plan(), shards),
+        compacted(topics.ledger(), shards).flushed(),
+        keptFor(Duration.ofDays(7), topics.results(), shards).flushed(),
+        keptFor(Duration.ofDays(7), topics.decisions(), shards),
+        keptFor(Duration.ofDays(7), topics.recounts(), shards).flushed(),
+        compacted(topics.recountLedger(), 1),
+        keptFor(Duration.ofHours(1), topics.recountPartials(), shards));
+  }
+
+  public static List<TopicSpec> all(TopicNames topics, int shards) {
+    List<TopicSpec> all = new ArrayList<>(unsharded(topics));
+    all.addAll(sharded(topics, shards));
+    return all;
+  }
+
+  private static TopicSpec keptFor(Duration retention, String name, int partitions) {
+    return new TopicSpec(
+        name,
+        partitions,
+        Map.of("cleanup.policy", "delete"),
+        Map.of(
+            "retention.ms", Long.toString(retention.toMillis()),
+            "retention.bytes", "-1",
+            "segment.ms", Long.toString(retention.toMillis() / 2)));
+  }
+
+  private static TopicSpec keptForEver(String name) {
+    return new TopicSpec(
+        name,
+        1,
+        Map.of("cleanup.policy", "delete", "retention.ms", "-1", "retention.bytes", "-1"),
+        Map.of());
+  }
+
+  private static TopicSpec compacted(String name, int partitions) {
+    return new TopicSpec(
+        name,
+        partitions,
+        Map.of("cleanup.policy", "compact"),
+        Map.of("segment.ms", "600000", "segment.bytes", "16777216"));
+  }
+
+  private TopicSpec flushed() {
+    return preferring(FLUSH, "1");
+  }
+
+  private TopicSpec preferring(String setting, String value) {
+    Map<String, String> more = new TreeMap<>(preferred);
+    more.put(setting, value);
+    return new TopicSpec(name, partitions, required, more);
+  }
+
+  /** Whether its records should survive every broker losing power at once. */
+  public boolean isFlushed() {
+    return preferred.containsKey(FLUSH);
+  }
+
+  /** The required settings that a topic lacks, given the value that it has for each name. */
+  public SortedMap<String, String> unmetBy(UnaryOperator<String> actual) {
+    SortedMap<String, String> unmet = new TreeMap<>(required);
+    unmet.entrySet().removeIf(wanted -> wanted.getValue().equals(actual.apply(wanted.getKey())));
+    return unmet;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.weir.kafka.log;
+
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Reads given offsets of a topic, batch by batch, and blocks until it has. For one thread. */
+public final class BlockingBatchFetcher implements AutoCloseable {
+
+  /** A new leader may show less than it has, for about this long at most. */
+  private static final Duration SHORT_LOG_PATIENCE = Duration.ofSeconds(5);
+
+  private final BrokerClient brokers;
+  private final Fetcher fetcher;
+  private long position;
+  private boolean asking;
+  private boolean atEnd;
+  private long endReachedNs;
+
+  public BlockingBatchFetcher(KafkaSettings kafka, String topic) {
+    brokers = new BrokerClient(kafka, topic);
+    fetcher = new Fetcher(brokers);
+  }
+
+  /**
+   * Hands over each batch that has an offset in [from, to), markers and aborted batches included.
+   *
+   * @param patience how long to go on without progress
+   * @throws OffsetOutOfRangeException if the log no longer holds them
+   */
+  public void read(
+      int partition, long from, long to, Duration patience, Consumer<FetchedBatch> each) {
+    position = from;
+    asking = false;
+    atEnd = false;
+    long reached = from;
+    int updates = brokers.updates();
+    long progressNs = System.nanoTime();
+    while (position < to) {
+      Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
+      if (!asking && leader.isPresent()) {
+        ask(partition, leader.get(), to, each);
+      }
+      brokers.poll(50);
+      // What was known before this call may be older than the partition.
+      if (leader.isEmpty() && brokers.updates() > updates && lacks(partition)) {
+        throw new OffsetOutOfRangeException("The topic no longer has " + where(partition));
+      }
+      if (position > reached) {
+        reached = position;
+        progressNs = System.nanoTime();
+      } else if (!asking && System.nanoTime() - progressNs > patience.toNanos()) {
+        throw new TimeoutException("Cannot read " + where(partition));
+      } else if (!asking) {
+        brokers.poll(10);
+      }
+    }
+  }
+
+  /** A topic that was created again may have fewer partitions. */
+  private boolean lacks(int partition) {
+    int partitions = brokers.partitionsOf(brokers.topic()).size();
+    return partitions > 0 && partition >= partitions;
+  }
+
+  private void ask(
+      int partition, BrokerClient.Leader leader, long to, Consumer<FetchedBatch> each) {
+    asking = true;
+    fetcher.fetch(
+        leader.node(),
+        List.of(new Want(partition, leader.epoch(), position, Optional.empty())),
+        answers -> {
+          asking = false;
+          Fetched<FetchedBatch> fetched = answers.get(partition);
+          if (fetched != null && fetched.outcome() == Outcome.OUT_OF_RANGE) {
+            throw new OffsetOutOfRangeException("The log no longer holds " + where(partition));
+          }
+          noteEnd(
+              partition,
+              fetched != null
+                  && fetched.outcome() == Outcome.READ
+                  && fetched.visibleEnd() <= position);
+          for (FetchedBatch batch : fetched == null ? List.<FetchedBatch>of() : fetched.batches()) {
+            if (batch.baseOffset() < to) {
+              each.accept(batch);
+            }
+            position = batch.nextOffset();
+          }
+        });
+  }
+
+  /** A log that was cut back or created again may end before the offsets that are wanted do. */
+  private void noteEnd(int partition, boolean isAtEnd) {
+    if (!atEnd) {
+      endReachedNs = System.nanoTime();
+    } else if (isAtEnd && System.nanoTime() - endReachedNs > SHORT_LOG_PATIENCE.toNanos()) {
+      throw new OffsetOutOfRangeException("The log ends before " + where(partition));
+    }
+    atEnd = isAtEnd;
+  }
+
+  private String where(int partition) {
+    return brokers.topic() + "-" + partition + " at offset " + position;
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
+  }
+}

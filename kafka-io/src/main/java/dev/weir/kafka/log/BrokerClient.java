@@ -1,0 +1,359 @@
+package dev.weir.kafka.log;
+
+import dev.weir.kafka.KafkaSettings;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientRequest;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Connections to the brokers of one topic, on Kafka's own network client, which brings TLS, SASL,
+ * version negotiation and metadata. {@code KafkaConsumer} sits on the same client, but makes
+ * several objects for each record, which doubles the cost of fetching (journal/fetch-client.md).
+ *
+ * <p>Nothing blocks but {@link #poll}, so a frozen broker holds up no other. One thread owns an
+ * instance; only {@link #wakeUp} is for others.
+ */
+public final class BrokerClient implements AutoCloseable {
+
+  /** About what a socket will buffer, so that the next response can arrive during a scan. */
+  static final int FETCH_BYTES = 4 << 20;
+
+  private static final int REQUEST_TIMEOUT_MS = 5000;
+  private static final long DOUBT_BACKOFF_MS = 150;
+  private static final int MOST_IN_FLIGHT = 10;
+  private static final int SYSTEM_DEFAULT = -1;
+
+  /**
+   * Who leads a partition, as far as is known, and who else could be elected.
+   *
+   * @param topicId differs from before if the topic was deleted and created again
+   */
+  public record Leader(Node node, int epoch, List<Node> inSync, String topicId) {}
+
+  private record Call(
+      AbstractRequest.Builder<?> request, Consumer<Optional<AbstractResponse>> handler) {}
+
+  private final String topic;
+  private final Time time = Time.SYSTEM;
+  private final Metrics metrics = new Metrics();
+  private final FetchBufferPool buffers = new FetchBufferPool();
+  private final Metadata metadata;
+  private final WholeResponseSelector selector;
+  private final NetworkClient client;
+  private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
+  private final Map<Integer, Call> inFlight = new HashMap<>();
+  private final Set<String> topics = new LinkedHashSet<>();
+  private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
+  private final List<ByteBuffer> received = new ArrayList<>();
+  private final Set<Node> askedInDoubt = new HashSet<>();
+  private long doubtedMs;
+  private int leadersVersion = -1;
+
+  public BrokerClient(KafkaSettings kafka, String topic) {
+    this.topic = topic;
+    topics.add(topic);
+    AdminClientConfig config = new AdminClientConfig(kafka.with(Map.of()));
+    LogContext log = new LogContext("[weir-fetch] ");
+    metadata = new RecreationAwareMetadata(topics, log);
+    metadata.bootstrap(
+        ClientUtils.parseAndValidateAddresses(
+            config.getList("bootstrap.servers"), config.getString("client.dns.lookup")));
+    selector =
+        new WholeResponseSelector(
+            config.getLong("connections.max.idle.ms"),
+            metrics,
+            time,
+            ClientUtils.createChannelBuilder(config, time, log),
+            buffers,
+            log);
+    client =
+        new NetworkClient(
+            selector,
+            metadata,
+            "weir-fetch",
+            MOST_IN_FLIGHT,
+            config.getLong("reconnect.backoff.ms"),
+            config.getLong("reconnect.backoff.max.ms"),
+            SYSTEM_DEFAULT,
+            SYSTEM_DEFAULT,
+            config.getInt("request.timeout.ms"),
+            config.getLong("socket.connection.setup.timeout.ms"),
+            config.getLong("socket.connection.setup.timeout.max.ms"),
+            time,
+            true,
+            new ApiVersions(),
+            log,
+            MetadataRecoveryStrategy.REBOOTSTRAP,
+            BootstrapConfiguration.DISABLED,
+            false);
+  }
+
+  /** Sends a broker the cheapest request that it has, and tells the handler whether it answered. */
+  public void ping(Node broker, Consumer<Boolean> handler) {
+    send(
+        broker,
+        new MetadataRequest.Builder(List.of(), false),
+        MetadataResponse.class,
+        answer -> handler.accept(answer.isPresent()));
+  }
+
+  public String topic() {
+    return topic;
+  }
+
+  Uuid topicId(String name) {
+    return metadata.topicIds().getOrDefault(name, Uuid.ZERO_UUID);
+  }
+
+  /** A partition's leader. If none is known, this starts a metadata refresh. */
+  public Optional<Leader> leaderOf(int partition) {
+    return leaderOf(new TopicPartition(topic, partition));
+  }
+
+  /** The same in another topic. That is watched from then on, but a leader is not hunted for. */
+  public Optional<Leader> leaderOf(TopicPartition partition) {
+    if (leadersVersion != metadata.updateVersion()) {
+      leadersVersion = metadata.updateVersion();
+      leaders.clear();
+    }
+    Optional<Leader> leader = leaders.computeIfAbsent(partition, this::lookUp);
+    if (leader.isEmpty() && (partition.topic().equals(topic) || topics.add(partition.topic()))) {
+      refresh();
+    }
+    return leader;
+  }
+
+  /** What is known of a topic, which is watched from then on; nothing if it is being looked for. */
+  public List<PartitionInfo> partitionsOf(String name) {
+    topics.add(name);
+    List<PartitionInfo> known = metadata.fetch().partitionsForTopic(name);
+    if (known.isEmpty()) {
+      refresh();
+    }
+    return known;
+  }
+
+  private Optional<Leader> lookUp(TopicPartition partition) {
+    return metadata
+        .partitionMetadataIfCurrent(partition)
+        .flatMap(
+            found -> {
+              List<Node> inSync =
+                  found.inSyncReplicaIds.stream()
+                      .map(metadata.fetch()::nodeById)
+                      .filter(Objects::nonNull)
+                      .toList();
+              String topicId = topicId(partition.topic()).toString();
+              return found
+                  .leaderId
+                  .map(metadata.fetch()::nodeById)
+                  .filter(inSync::contains)
+                  .map(node -> new Leader(node, found.leaderEpoch.orElse(-1), inSync, topicId));
+            });
+  }
+
+  /** An address for a connection of its own to a broker; Kafka's client keeps one for each id. */
+  public static Node connection(Node broker, int number) {
+    return number == 0
+        ? broker
+        : new Node(broker.id() ^ (number << 28), broker.host(), broker.port());
+  }
+
+  /** A count that rises with each answer to who leads what. */
+  int updates() {
+    return metadata.updateVersion();
+  }
+
+  /** Asks again who leads what. */
+  public void refresh() {
+    metadata.requestUpdate(true);
+  }
+
+  /**
+   * The same, for when the leader itself may not know that it has been replaced. Kafka's client
+   * asks an idle connection if it has one, so this keeps one open to every replica.
+   */
+  public void refreshFromReplicas() {
+    for (PartitionInfo partition : metadata.fetch().partitionsForTopic(topic)) {
+      for (Node replica : partition.replicas()) {
+        if (!replica.isEmpty()) {
+          client.ready(replica, time.milliseconds());
+        }
+      }
+    }
+    refresh();
+  }
+
+  /** Asks one broker who leads, and forgets any leader that it knows to have been replaced. */
+  public void consult(Node broker, Runnable onAnswer) {
+    send(
+        broker,
+        new MetadataRequest.Builder(List.of(topic), false),
+        MetadataResponse.class,
+        response ->
+            response.ifPresent(
+                answer -> {
+                  answer
+                      .topicMetadata()
+                      .forEach(its -> its.partitionMetadata().forEach(this::heed));
+                  leaders.clear();
+                  onAnswer.run();
+                }));
+  }
+
+  /**
+   * Asks some other broker whether this one still leads. A {@link #refresh} may well ask the broker
+   * in doubt, which never answers if it is frozen, and answers wrongly if it was deposed unawares.
+   */
+  public void doubt(Node broker) {
+    long nowMs = time.milliseconds();
+    if (Math.abs(nowMs - doubtedMs) < DOUBT_BACKOFF_MS) {
+      return;
+    }
+    doubtedMs = nowMs;
+    List<Node> others = new ArrayList<>(metadata.fetch().nodes());
+    others.removeIf(
+        other ->
+            askedInDoubt.contains(other)
+                || (other.host().equals(broker.host()) && other.port() == broker.port()));
+    if (!others.isEmpty()) {
+      Node other = others.get(ThreadLocalRandom.current().nextInt(others.size()));
+      askedInDoubt.add(other);
+      send(
+          other,
+          new MetadataRequest.Builder(List.copyOf(topics), false),
+          MetadataResponse.class,
+          response -> {
+            askedInDoubt.remove(other);
+            response
+                .filter(this::namesANewerLeader)
+                .ifPresent(
+                    news ->
+                        metadata.updateWithCurrentRequestVersion(news, false, time.milliseconds()));
+          });
+    }
+  }
+
+  private boolean namesANewerLeader(MetadataResponse response) {
+    return response.topicMetadata().stream()
+        .flatMap(its -> its.partitionMetadata().stream())
+        .anyMatch(
+            told ->
+                told.leaderEpoch.orElse(-1)
+                    > metadata.lastSeenLeaderEpoch(told.topicPartition).orElse(-1));
+  }
+
+  private void heed(MetadataResponse.PartitionMetadata told) {
+    told.leaderEpoch.ifPresent(
+        epoch -> metadata.updateLastSeenEpochIfNewer(told.topicPartition, epoch));
+  }
+
+  /**
+   * Queues a request. A later {@link #poll} calls the handler exactly once, with nothing if it
+   * failed. Each broker answers in the order in which it was asked.
+   */
+  public <T extends AbstractResponse> void send(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      Class<T> type,
+      Consumer<Optional<T>> handler) {
+    waiting
+        .computeIfAbsent(broker, b -> new ArrayDeque<>())
+        .add(new Call(request, response -> handler.accept(response.map(type::cast))));
+  }
+
+  public void poll(long timeoutMs) {
+    exchange(timeoutMs);
+    recycle();
+  }
+
+  /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
+  public void exchange(long timeoutMs) {
+    boolean allSent = sendWaiting();
+    for (ClientResponse response :
+        client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds())) {
+      Call call = inFlight.remove(response.requestHeader().correlationId());
+      if (!response.hasResponse()) {
+        refresh();
+      }
+      if (call != null) {
+        call.handler().accept(Optional.ofNullable(response.responseBody()));
+      }
+    }
+    selector.completedReceives().forEach(receive -> received.add(receive.payload()));
+    selector.clearCompletedReceives();
+  }
+
+  /** Says whether responses may take a little longer, if that saves CPU. */
+  public void beUnhurried(boolean unhurried) {
+    selector.gather(unhurried);
+  }
+
+  /** Reuses the memory of every response so far. */
+  public void recycle() {
+    received.forEach(buffers::release);
+    received.clear();
+  }
+
+  private boolean sendWaiting() {
+    long nowMs = time.milliseconds();
+    for (Node broker : List.copyOf(waiting.keySet())) {
+      ArrayDeque<Call> calls = waiting.get(broker);
+      if (client.connectionFailed(broker) && client.connectionDelay(broker, nowMs) > 0) {
+        refresh();
+        waiting.remove(broker).forEach(call -> call.handler().accept(Optional.empty()));
+      } else if (client.ready(broker, nowMs)) {
+        Call call = calls.remove();
+        ClientRequest request =
+            client.newClientRequest(
+                broker.idString(), call.request(), nowMs, true, REQUEST_TIMEOUT_MS, null);
+        inFlight.put(request.correlationId(), call);
+        client.send(request, nowMs);
+        if (calls.isEmpty()) {
+          waiting.remove(broker);
+        }
+      }
+    }
+    return waiting.isEmpty();
+  }
+
+  public void wakeUp() {
+    client.wakeup();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.weir.kafka.log;
+
+import dev.weir.core.sample.EventBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+
+/** A Kafka record batch as it came off the wire, still compressed. */
+public final class FetchedBatch implements EventBatch {
+
+  private final DefaultRecordBatch header;
+  private final ByteBuffer records;
+  private final boolean visible;
+  private final RecordIterator unpacker;
+
+  FetchedBatch(
+      DefaultRecordBatch header, ByteBuffer records, boolean visible, RecordIterator unpacker) {
+    this.header = header;
+    this.records = records;
+    this.visible = visible;
+    this.unpacker = unpacker;
+  }
+
+  /**
+   * Those of some consecutive batches, fetched uncommitted, that a committed reader is sure to see:
+   * those in no transaction, and those whose commit marker is among them.
+   */
+  public static List<FetchedBatch> settled(List<FetchedBatch> batches) {
+    Deque<FetchedBatch> settled = new ArrayDeque<>();
+    Set<Long> committing = new HashSet<>();
+    for (int i = batches.size() - 1; i >= 0; i--) {
+      FetchedBatch batch = batches.get(i);
+      if (batch.isAbortMarker()) {
+        committing.remove(batch.producerId());
+      } else if (batch.isMarker()) {
+        committing.add(batch.producerId());
+      }
+      if (batch.isMarker() || !batch.isTransactional() || committing.contains(batch.producerId())) {
+        settled.addFirst(batch);
+      }
+    }
+    return List.copyOf(settled);
+  }
+
+  @Override
+  public long baseOffset() {
+    return header.baseOffset();
+  }
+
+  @Override
+  public long nextOffset() {
+    return header.nextOffset();
+  }
+
+  @Override
+  public long timestampMs() {
+    return header.maxTimestamp();
+  }
+
+  @Override
+  public int events() {
+    return visible ? header.countOrNull() : 0;
+  }
+
+  @Override
+  public boolean isSound() {
+    return header.timestampType() == TimestampType.LOG_APPEND_TIME
+        && (isMarker() || header.countOrNull() == nextOffset() - baseOffset());
+  }
+
+  /** Only one batch of a {@link Fetcher} can be open at a time. */
+  @Override
+  public Events open() {
+    return unpacker.open(header, records.duplicate());
+  }
+
+  /** Whether it is the commit or abort marker of a transaction. */
+  public boolean isMarker() {
+    return header.isControlBatch();
+  }
+
+  public boolean isAbortMarker() {
+    return isMarker()
+        && ControlRecordType.parse(header.iterator().next().key()) == ControlRecordType.ABORT;
+  }
+
+  @Override
+  public int bytes() {
+    return header.sizeInBytes();
+  }
+
+  public boolean isTransactional() {
+    return header.isTransactional();
+  }
+
+  public long producerId() {
+    return header.producerId();
+  }
+
+  @Override
+  public int leaderEpoch() {
+    return header.partitionLeaderEpoch();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.weir.kafka.log;
+
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Want;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** Fetches committed input as whole batches, without decompressing them. */
+public final class Fetcher {
+
+  private static final int PARTITION_BYTES = 2 << 20;
+
+  private final BrokerClient brokers;
+  private final String topicName;
+  private final IsolationLevel isolation;
+  private final RecordIterator unpacker = new RecordIterator();
+
+  public Fetcher(BrokerClient brokers) {
+    this(brokers, IsolationLevel.READ_COMMITTED);
+  }
+
+  private Fetcher(BrokerClient brokers, IsolationLevel isolation) {
+    this.brokers = brokers;
+    topicName = brokers.topic();
+    this.isolation = isolation;
+  }
+
+  /** Also fetches open and aborted transactions, which the caller must judge by their markers. */
+  public static Fetcher ofUncommitted(BrokerClient brokers) {
+    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /**
+   * Asks a broker for what it has now, filling the response in the order given. The handler gets
+   * each partition that was answered; none if the request failed.
+   */
+  public void fetch(
+      Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
+    fetch(broker, wants, 0, handler);
+  }
+
+  /** The same, but a broker that has nothing may wait this long for something. */
+  public void fetch(
+      Node broker,
+      List<Want> wants,
+      int waitMs,
+      Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
+    fetch(broker, wants, waitMs, BrokerClient.FETCH_BYTES, handler);
+  }
+
+  /**
+   * Fetches at most one batch, only to learn the outcomes. Of all that a client may ask, only a
+   * fetch is checked against the topic's id and the last epoch.
+   */
+  public void probe(
+      Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
+    fetch(broker, wants, 0, 1, handler);
+  }
+
+  private void fetch(
+      Node broker,
+      List<Want> wants,
+      int waitMs,
+      int maxBytes,
+      Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
+    Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
+    for (Want want : wants) {
+      data.put(
+          new TopicPartition(topicName, want.partition()),
+          new FetchRequest.PartitionData(
+              brokers.topicId(topicName),
+              want.offset(),
+              FetchRequest.INVALID_LOG_START_OFFSET,
+              Math.min(
+                  want.mostBytes(), wants.size() == 1 ? BrokerClient.FETCH_BYTES : PARTITION_BYTES),
+              Optional.of(want.leaderEpoch()),
+              want.lastEpoch()));
+    }
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
+            .isolationLevel(isolation)
+            .setMaxBytes(maxBytes);
+    brokers.send(
+        broker,
+        request,
+        FetchResponse.class,
+        response -> {
+          Map<Integer, Fetched<FetchedBatch>> answers = new HashMap<>();
+          for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
+            topic.partitions().forEach(part -> answers.put(part.partitionIndex(), parse(part)));
+          }
+          handler.accept(answers);
+        });
+  }
+
+  private Fetched<FetchedBatch> parse(FetchResponseData.PartitionData data) {
+    Errors error = Errors.forCode(data.errorCode());
+    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+      throw error.exception("Not authorised to read " + topicName);
+    } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      return Fetched.failed(Outcome.OUT_OF_RANGE);
+    } else if (error != Errors.NONE) {
+      brokers.refresh();
+      return Fetched.failed(Outcome.RETRY);
+    } else if (FetchResponse.isDivergingEpoch(data)) {
+      return new Fetched<>(Outcome.DIVERGED, List.of(), data.divergingEpoch().endOffset(), -1);
+    }
+    return read(data, unpacker);
+  }
+
+  /** Splits a partition's bytes into batches. The last may have been cut short, and is left out. */
+  static Fetched<FetchedBatch> read(FetchResponseData.PartitionData data, RecordIterator unpacker) {
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    Aborts aborts = new Aborts(data.abortedTransactions());
+    ByteBuffer bytes = records.buffer();
+    List<FetchedBatch> batches = new ArrayList<>();
+    int at = bytes.position();
+    try {
+      for (RecordBatch any : records.batches()) {
+        if (!(any instanceof DefaultRecordBatch batch) || !batch.isValid()) {
+          throw new CorruptRecordException();
+        }
+        int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        ByteBuffer body = bytes.slice(at + header, batch.sizeInBytes() - header);
+        batches.add(new FetchedBatch(batch, body, aborts.isVisible(batch), unpacker));
+        at += batch.sizeInBytes();
+      }
+    } catch (CorruptRecordException e) {
+      long until = CorruptBatchSkipper.endOffset(bytes.slice(at, bytes.limit() - at));
+      return new Fetched<>(Outcome.READ, batches, data.lastStableOffset(), until);
+    }
+    return new Fetched<>(Outcome.READ, batches, data.lastStableOffset(), -1);
+  }
+
+  /** Follows the aborted transactions that a response lists, through its batches in order. */
+  private static final class Aborts {
+    private final PriorityQueue<AbortedTransaction> ahead =
+        new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    private final Set<Long> abortedProducers = new HashSet<>();
+
+    Aborts(List<AbortedTransaction> listed) {
+      if (listed != null) {
+        ahead.addAll(listed);
+      }
+    }
+
+    boolean isVisible(DefaultRecordBatch batch) {
+      while (!ahead.isEmpty() && ahead.peek().firstOffset() <= batch.lastOffset()) {
+        abortedProducers.add(ahead.remove().producerId());
+      }
+      if (batch.isControlBatch()) {
+        abortedProducers.remove(batch.producerId());
+        return false;
+      }
+      return !batch.isTransactional() || !abortedProducers.contains(batch.producerId());
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package dev.weir.kafka.log;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.DescribeProducersResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+
+/** Questions to a broker about where things are in the log. Unanswered partitions are left out. */
+public final class OffsetRequests {
+
+  /** A {@link Place} without the log's start, which would take a third request. */
+  private record Reach(long offset, long stampMs, long visibleEnd) {}
+
+  private final BrokerClient brokers;
+  private final String topicName;
+  private final IsolationLevel isolation;
+
+  public OffsetRequests(BrokerClient brokers) {
+    this(brokers, brokers.topic());
+  }
+
+  public OffsetRequests(BrokerClient brokers, String topicName) {
+    this(brokers, topicName, IsolationLevel.READ_COMMITTED);
+  }
+
+  private OffsetRequests(BrokerClient brokers, String topicName, IsolationLevel isolation) {
+    this.brokers = brokers;
+    this.topicName = topicName;
+    this.isolation = isolation;
+  }
+
+  /** Also sees what lies behind an open transaction. */
+  public static OffsetRequests ofUncommitted(BrokerClient brokers) {
+    return new OffsetRequests(brokers, brokers.topic(), IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** The same in another topic. */
+  public static OffsetRequests ofUncommitted(BrokerClient brokers, String topicName) {
+    return new OffsetRequests(brokers, topicName, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** How far each partition can be read. */
+  public void ends(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    list(
+        broker,
+        at(questions, ListOffsetsRequest.LATEST_TIMESTAMP),
+        found ->
+            handler.accept(
+                found.keySet().stream().collect(toMap(p -> p, p -> found.get(p).offset()))));
+  }
+
+  /**
+   * Asks for the visible end and then searches by time. In that order, an empty search proves that
+   * no such record lies before that end.
+   */
+  private void reach(Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
+    Map<Integer, Long> ends = new HashMap<>();
+    ends(broker, questions, ends::putAll);
+    list(
+        broker,
+        questions,
+        found -> {
+          Map<Integer, Reach> reaches = new HashMap<>();
+          ends.forEach(
+              (partition, end) -> {
+                ListOffsetsPartitionResponse first = found.get(partition);
+                if (first != null) {
+                  long offset = first.offset() < 0 ? end : first.offset();
+                  reaches.put(partition, new Reach(offset, first.timestamp(), end));
+                }
+              });
+          handler.accept(reaches);
+        });
+  }
+
+  /**
+   * The same, and then asks for the log's start, so that a deletion during the search is noticed.
+   */
+  public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    Map<Integer, Reach> reaches = new HashMap<>();
+    reach(broker, questions, reaches::putAll);
+    list(
+        broker,
+        at(questions, ListOffsetsRequest.EARLIEST_TIMESTAMP),
+        starts -> {
+          Map<Integer, Place> places = new HashMap<>();
+          starts.forEach(
+              (partition, start) -> {
+                Reach reach = reaches.get(partition);
+                if (reach != null) {
+                  places.put(
+                      partition,
+                      new Place(
+                          reach.offset(), reach.stampMs(), start.offset(), reach.visibleEnd()));
+                }
+              });
+          handler.accept(places);
+        });
+  }
+
+  private static List<Question> at(List<Question> questions, long timeMs) {
+    return questions.stream()
+        .map(q -> new Question(q.partition(), q.leaderEpoch(), timeMs))
+        .toList();
+  }
+
+  private void list(
+      Node broker,
+      List<Question> questions,
+      Consumer<Map<Integer, ListOffsetsPartitionResponse>> handler) {
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(topicName);
+    for (Question question : questions) {
+      topic
+          .partitions()
+          .add(
+              new ListOffsetsPartition()
+                  .setPartitionIndex(question.partition())
+                  .setCurrentLeaderEpoch(question.leaderEpoch())
+                  .setTimestamp(question.timeMs()));
+    }
+    brokers.send(
+        broker,
+        ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(List.of(topic)),
+        ListOffsetsResponse.class,
+        response -> {
+          Map<Integer, ListOffsetsPartitionResponse> offsets = new HashMap<>();
+          for (var answered : response.map(ListOffsetsResponse::topics).orElse(List.of())) {
+            for (var part : answered.partitions()) {
+              if (part.errorCode() == Errors.NONE.code()) {
+                offsets.put(part.partitionIndex(), part);
+              } else {
+                brokers.refresh();
+              }
+            }
+          }
+          handler.accept(offsets);
+        });
+  }
+
+  /**
+   * Asks a replica where the current leader epoch ends. For the leader that is the very end of its
+   * log, with every record that it has stamped so far, even those still replicating; another
+   * replica gives {@link InputLog#FOLLOWER}.
+   *
+   * <p>A broker stamps a batch and extends the log under one lock, and may stall in between, say to
+   * roll a segment. The epoch's end is read without that lock. Listing a partition's producers
+   * takes it, so that request goes first, only to wait out any append that has begun.
+   */
+  public void logEnds(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    DescribeProducersRequest.Builder barrier =
+        new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
+    barrier
+        .addTopic(topicName)
+        .setPartitionIndexes(questions.stream().map(Question::partition).toList());
+    Set<Integer> waitedOut = new HashSet<>();
+    brokers.send(
+        broker,
+        barrier,
+        DescribeProducersResponse.class,
+        response -> {
+          for (var topic : response.map(r -> r.data().topics()).orElse(List.of())) {
+            topic.partitions().stream()
+                .filter(part -> part.errorCode() == Errors.NONE.code())
+                .forEach(part -> waitedOut.add(part.partitionIndex()));
+          }
+        });
+    epochEnds(
+        broker,
+        questions,
+        ends -> {
+          ends.entrySet()
+              .removeIf(
+                  end -> end.getValue() != InputLog.FOLLOWER && !waitedOut.contains(end.getKey()));
+          handler.accept(ends);
+        });
+  }
+
+  private void epochEnds(
+      Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    List<OffsetForLeaderPartition> partitions = new ArrayList<>();
+    for (Question question : questions) {
+      partitions.add(
+          new OffsetForLeaderPartition()
+              .setPartition(question.partition())
+              .setCurrentLeaderEpoch(question.leaderEpoch())
+              .setLeaderEpoch(question.leaderEpoch()));
+    }
+    OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
+    topics.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(partitions));
+    brokers.send(
+        broker,
+        OffsetsForLeaderEpochRequest.Builder.forConsumer(topics),
+        OffsetsForLeaderEpochResponse.class,
+        response -> {
+          Map<Integer, Long> ends = new HashMap<>();
+          response.ifPresent(
+              r ->
+                  r.data()
+                      .topics()
+                      .forEach(
+                          topic -> {
+                            for (var part : topic.partitions()) {
+                              if (part.errorCode() == Errors.NONE.code() && part.endOffset() >= 0) {
+                                ends.put(part.partition(), part.endOffset());
+                              } else if (part.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()) {
+                                ends.put(part.partition(), InputLog.FOLLOWER);
+                              }
+                            }
+                          }));
+          handler.accept(ends);
+        });
+  }
+}

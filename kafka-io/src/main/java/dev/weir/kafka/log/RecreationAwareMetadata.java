@@ -1,0 +1,63 @@
+package dev.weir.kafka.log;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Kafka's metadata for some topics, which forgets all about one that is deleted and created again.
+ * Kafka's own forgets the leader epochs of only those partitions that the new topic has at first.
+ * It would take any that is added later for a stale copy of the old one, and never list it.
+ */
+final class RecreationAwareMetadata extends Metadata {
+
+  private static final long AGE_MS = 10_000;
+  private static final long BACKOFF_MS = 100;
+
+  private final Collection<String> topics;
+  private final Map<String, Uuid> ids = new HashMap<>();
+  private final Set<String> replaced = new HashSet<>();
+
+  /** Asks about whatever {@code topics} holds at the time, and never has one created. */
+  RecreationAwareMetadata(Collection<String> topics, LogContext log) {
+    super(BACKOFF_MS, BACKOFF_MS, AGE_MS, log, new ClusterResourceListeners());
+    this.topics = topics;
+  }
+
+  @Override
+  protected MetadataRequest.Builder newMetadataRequestBuilder() {
+    return new MetadataRequest.Builder(List.copyOf(topics), false);
+  }
+
+  @Override
+  public synchronized void update(
+      int requestVersion, MetadataResponse response, boolean isPartial, long nowMs) {
+    for (MetadataResponse.TopicMetadata topic : response.topicMetadata()) {
+      Uuid id = topic.topicId();
+      Uuid before = Uuid.ZERO_UUID.equals(id) ? null : ids.put(topic.topic(), id);
+      if (before != null && !before.equals(id)) {
+        replaced.add(topic.topic());
+      }
+    }
+    if (!replaced.isEmpty()) {
+      super.update(requestVersion, response, isPartial, nowMs);
+      replaced.clear();
+    }
+    super.update(requestVersion, response, isPartial, nowMs);
+  }
+
+  /** An update drops everything that is known of a topic that is not retained. */
+  @Override
+  protected boolean retainTopic(String topic, boolean isInternal, long nowMs) {
+    return !replaced.contains(topic);
+  }
+}

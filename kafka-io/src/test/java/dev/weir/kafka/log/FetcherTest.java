@@ -1,0 +1,382 @@
+package dev.weir.kafka.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.sample.EventBatch;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4FrameOutputStream;
+import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
+import net.jpountz.lz4.LZ4FrameOutputStream.FLG;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Weir's own walk over a response's bytes, against what Kafka's classes write and read. */
+class FetcherTest {
+
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private static final Compression LZ4 = Compression.lz4().build();
+
+  // Places in a batch's header.
+  private static final int LENGTH_AT = 8;
+  private static final int MAGIC_AT = 16;
+  private static final int CRC_AT = 17;
+  private static final int ATTRIBUTES_AT = 21;
+  private static final int RECORDS_AT = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
+  private record Seen(long offset, ByteBuffer key, ByteBuffer value) {}
+
+  private final Random random = new Random(1);
+  private final RecordIterator unpacker = new RecordIterator();
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void everyCodecGivesTheRecordsThatKafkaReads(CompressionType codec) {
+    List<MemoryRecords> log = new ArrayList<>();
+    long offset = 1L << 40;
+    for (int count : new int[] {1, 2000, 3, 500}) {
+      log.add(MemoryRecords.withRecords(offset, Compression.of(codec).build(), awkward(count)));
+      offset += count;
+    }
+
+    assertThat(walk(fetch(log))).isEqualTo(kafkasReading(log));
+  }
+
+  @ParameterizedTest
+  @EnumSource(BLOCKSIZE.class)
+  void lz4FramesOfOtherClientsAreReadWhateverTheirOptions(BLOCKSIZE size) throws IOException {
+    MemoryRecords plain = MemoryRecords.withRecords(Compression.NONE, awkward(1000));
+
+    assertThat(walk(fetch(List.of(reframed(plain, size)))))
+        .isEqualTo(kafkasReading(List.of(plain)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(BLOCKSIZE.class)
+  void walkingAnLz4BatchAllocatesNeitherForItsRecordsNorANewBuffer(BLOCKSIZE size)
+      throws IOException {
+    MemoryRecords records =
+        reframed(MemoryRecords.withRecords(Compression.NONE, awkward(3000)), size);
+    FetchedBatch batch = fetch(List.of(records)).batches().get(0);
+    count(batch);
+
+    long before = THREADS.getCurrentThreadAllocatedBytes();
+    int events = count(batch);
+    long bytes = THREADS.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(events).isEqualTo(3000);
+    assertThat(bytes).isLessThan(16L * events);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LZ4", "ZSTD"})
+  void aRecordTooLongToHoldKeepsItsKeyAndSparesItsNeighbours(CompressionType codec) {
+    byte[] key = "key".getBytes(UTF_8);
+    SimpleRecord small = new SimpleRecord(key, key);
+    SimpleRecord huge = new SimpleRecord(key, new byte[3 * RecordIterator.LONGEST_RECORD]);
+    FetchedBatch batch =
+        fetch(
+                List.of(
+                    MemoryRecords.withRecords(
+                        Compression.of(codec).build(), small, huge, small, huge)))
+            .batches()
+            .get(0);
+
+    ByteBuffer whole = ByteBuffer.wrap(key);
+    ByteBuffer none = ByteBuffer.allocate(0);
+    assertThat(walk(batch))
+        .containsExactly(
+            new Seen(0, whole, whole),
+            new Seen(1, whole, none),
+            new Seen(2, whole, whole),
+            new Seen(3, whole, none));
+    assertThat(unpacker.buffer().length).isLessThan(2 * RecordIterator.LONGEST_RECORD);
+  }
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void aBatchLeftHalfReadDoesNotSpoilTheNext(CompressionType codec) {
+    List<MemoryRecords> log =
+        List.of(MemoryRecords.withRecords(Compression.of(codec).build(), awkward(2000)));
+    fetch(log).batches().get(0).open().next();
+
+    assertThat(walk(fetch(log))).isEqualTo(kafkasReading(log));
+  }
+
+  @Test
+  void eachRecordGivesItsProducersTimestampHoweverFarFromTheOthers() {
+    long[] times = {1_800_000_000_000L, 0, Long.MAX_VALUE, -1, 1_800_000_000_064L, 5};
+    SimpleRecord[] records = new SimpleRecord[300];
+    for (int i = 0; i < records.length; i++) {
+      byte[] key = i % 7 == 0 ? null : new byte[i];
+      records[i] = new SimpleRecord(times[i % times.length], key, new byte[i * i]);
+    }
+
+    EventBatch.Events at =
+        fetch(List.of(MemoryRecords.withRecords(LZ4, records))).batches().get(0).open();
+    for (SimpleRecord record : records) {
+      assertThat(at.next()).isTrue();
+      at.keysAhead(new int[8], new int[8]);
+      assertThat(at.timestampMs()).isEqualTo(record.timestamp());
+    }
+  }
+
+  @Test
+  void lookingAheadShowsTheComingKeysAndLeavesTheWalkWhereItWas() {
+    FetchedBatch batch =
+        fetch(List.of(MemoryRecords.withRecords(LZ4, awkward(2000)))).batches().get(0);
+    List<Seen> records = walk(batch);
+    int[] starts = new int[8];
+    int[] lengths = new int[8];
+    int shown = 0;
+
+    EventBatch.Events at = batch.open();
+    for (int i = 0; at.next(); i++) {
+      int ahead = at.keysAhead(starts, lengths);
+      for (int k = 0; k < ahead; k++, shown++) {
+        assertThat(copy(at.buffer(), starts[k], lengths[k]))
+            .isEqualTo(records.get(i + 1 + k).key());
+      }
+      assertThat(copy(at.buffer(), at.valueStart(), at.valueLength()))
+          .isEqualTo(records.get(i).value());
+    }
+    assertThat(shown).isGreaterThan(records.size());
+  }
+
+  @Test
+  void aValueThatEndsWithTheBufferIsStillFollowedByPadding() throws IOException {
+    SimpleRecord record = new SimpleRecord(new byte[unpacker.buffer().length - 16]);
+    MemoryRecords plain = MemoryRecords.withRecords(Compression.NONE, record);
+
+    assertThat(walk(fetch(List.of(reframed(plain, BLOCKSIZE.SIZE_256KB))))).hasSize(1);
+  }
+
+  @Test
+  void aBatchCanBeOpenedAgainAfterAnotherWasLeftHalfRead() {
+    List<MemoryRecords> log =
+        List.of(
+            MemoryRecords.withRecords(0L, LZ4, awkward(500)),
+            MemoryRecords.withRecords(500L, Compression.gzip().build(), awkward(500)));
+    Fetched<FetchedBatch> fetched = fetch(log);
+    fetched.batches().forEach(batch -> batch.open().next());
+
+    assertThat(walk(fetched)).isEqualTo(kafkasReading(log));
+  }
+
+  @Test
+  void abortedBatchesAndMarkersHoldOffsetsButNoEvents() {
+    List<MemoryRecords> log =
+        List.of(
+            transactional(10, 1), // Its transaction began before the fetch did.
+            transactional(12, 2),
+            MemoryRecords.withRecords(14L, LZ4, awkward(2)),
+            marker(16, 1, ControlRecordType.ABORT),
+            transactional(17, 1),
+            marker(19, 2, ControlRecordType.COMMIT),
+            transactional(20, 2),
+            marker(22, 1, ControlRecordType.COMMIT),
+            transactional(23, 1));
+
+    Fetched<FetchedBatch> fetched = read(bytes(log), aborted(1, 23), aborted(2, 20), aborted(1, 4));
+
+    assertThat(fetched.batches())
+        .extracting(FetchedBatch::events)
+        .containsExactly(0, 2, 2, 0, 2, 0, 0, 0, 0);
+    assertThat(fetched.batches())
+        .extracting(FetchedBatch::nextOffset)
+        .containsExactly(12L, 14L, 16L, 17L, 19L, 20L, 22L, 23L, 25L);
+  }
+
+  @Test
+  void aBatchCutShortByTheFetchSizeIsLeftForTheNextFetch() {
+    List<MemoryRecords> log = List.of(transactional(0, 1), transactional(2, 1));
+    for (int extra = 0; extra < Math.min(200, log.get(1).sizeInBytes()); extra++) {
+      Fetched<FetchedBatch> fetched = read(bytes(log).limit(log.get(0).sizeInBytes() + extra));
+
+      assertThat(fetched.batches()).hasSize(1);
+      assertThat(fetched.endsInCorruption()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {LENGTH_AT, MAGIC_AT, CRC_AT, RECORDS_AT})
+  void aCorruptBatchIsReportedAndThoseBeforeItAreRead(int damagedAt) {
+    List<MemoryRecords> log =
+        List.of(transactional(0, 1), transactional(2, 1), transactional(4, 1));
+    ByteBuffer bytes = bytes(log);
+    int at = log.get(0).sizeInBytes() + damagedAt;
+    bytes.put(at, (byte) ~bytes.get(at));
+
+    Fetched<FetchedBatch> fetched = read(bytes);
+
+    assertThat(walk(fetched)).isEqualTo(kafkasReading(log.subList(0, 1)));
+    assertThat(fetched.corruptUntil()).isEqualTo(4);
+  }
+
+  @Test
+  void aHeaderThatIsWipedOutIsSkippedToTheNextGoodBatchAtOnce() {
+    List<MemoryRecords> log =
+        List.of(transactional(0, 1), transactional(2, 1), transactional(900, 1));
+    ByteBuffer bytes = bytes(log);
+    bytes.put(log.get(0).sizeInBytes(), new byte[RECORDS_AT]);
+
+    assertThat(read(bytes).corruptUntil()).isEqualTo(900);
+  }
+
+  @Test
+  void aCorruptBatchAtTheEndIsSkippedByItsOwnWord() {
+    ByteBuffer bytes = bytes(List.of(transactional(70, 1)));
+    bytes.put(MAGIC_AT, (byte) 9);
+
+    assertThat(read(bytes).corruptUntil()).isEqualTo(72);
+  }
+
+  /** With and without keys, values and headers; a few that are long and will not compress. */
+  private SimpleRecord[] awkward(int count) {
+    SimpleRecord[] records = new SimpleRecord[count];
+    for (int i = 0; i < count; i++) {
+      Header[] headers = new Header[random.nextInt(3)];
+      Arrays.setAll(headers, h -> new RecordHeader("header", field(20)));
+      long timestamp = random.nextLong(1L << random.nextInt(60));
+      records[i] =
+          new SimpleRecord(timestamp, field(40), field(i % 250 == 2 ? 400_000 : 600), headers);
+    }
+    return records;
+  }
+
+  private byte[] field(int longest) {
+    byte[] bytes = new byte[random.nextInt(6) == 0 ? 0 : random.nextInt(longest)];
+    Arrays.fill(bytes, (byte) random.nextInt());
+    if (random.nextBoolean()) {
+      random.nextBytes(bytes);
+    }
+    return random.nextInt(6) == 0 ? null : bytes;
+  }
+
+  private MemoryRecords transactional(long offset, long producer) {
+    return MemoryRecords.withTransactionalRecords(
+        offset, LZ4, producer, (short) 0, 0, 0, awkward(2));
+  }
+
+  private static MemoryRecords marker(long offset, long producer, ControlRecordType type) {
+    return MemoryRecords.withEndTransactionMarker(
+        offset, 0, 0, producer, (short) 0, new EndTransactionMarker(type, 0));
+  }
+
+  private static AbortedTransaction aborted(long producer, long firstOffset) {
+    return new AbortedTransaction().setProducerId(producer).setFirstOffset(firstOffset);
+  }
+
+  /** Compresses a plain batch with every option that Kafka's Java producer never uses. */
+  private static MemoryRecords reframed(MemoryRecords plain, BLOCKSIZE size) throws IOException {
+    byte[] batch = Utils.toArray(plain.buffer());
+    int length = batch.length - RECORDS_AT;
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(batch, 0, RECORDS_AT);
+    try (var frame =
+        new LZ4FrameOutputStream(
+            out,
+            size,
+            length,
+            FLG.Bits.BLOCK_INDEPENDENCE,
+            FLG.Bits.BLOCK_CHECKSUM,
+            FLG.Bits.CONTENT_SIZE,
+            FLG.Bits.CONTENT_CHECKSUM)) {
+      frame.write(batch, RECORDS_AT, length);
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(out.toByteArray());
+    bytes.putInt(LENGTH_AT, bytes.limit() - LENGTH_AT - Integer.BYTES);
+    bytes.putShort(ATTRIBUTES_AT, CompressionType.LZ4.id);
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.duplicate().position(ATTRIBUTES_AT));
+    return MemoryRecords.readableRecords(bytes.putInt(CRC_AT, (int) crc.getValue()));
+  }
+
+  /** Off the heap, as a response is. */
+  private static ByteBuffer bytes(List<MemoryRecords> log) {
+    ByteBuffer bytes =
+        ByteBuffer.allocateDirect(log.stream().mapToInt(MemoryRecords::sizeInBytes).sum());
+    log.forEach(records -> bytes.put(records.buffer()));
+    return bytes.flip();
+  }
+
+  private Fetched<FetchedBatch> fetch(List<MemoryRecords> log) {
+    return read(bytes(log));
+  }
+
+  private Fetched<FetchedBatch> read(ByteBuffer bytes, AbortedTransaction... aborted) {
+    PartitionData data = new PartitionData().setRecords(MemoryRecords.readableRecords(bytes));
+    return Fetcher.read(data.setAbortedTransactions(List.of(aborted)), unpacker);
+  }
+
+  private static int count(FetchedBatch batch) {
+    int events = 0;
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
+      events++;
+    }
+    return events;
+  }
+
+  private static List<Seen> walk(Fetched<FetchedBatch> fetched) {
+    return fetched.batches().stream().flatMap(batch -> walk(batch).stream()).toList();
+  }
+
+  private static List<Seen> walk(FetchedBatch batch) {
+    List<Seen> seen = new ArrayList<>();
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
+      seen.add(
+          new Seen(
+              at.offset(),
+              copy(at.buffer(), at.keyStart(), at.keyLength()),
+              copy(at.buffer(), at.valueStart(), at.valueLength())));
+    }
+    return seen;
+  }
+
+  private static ByteBuffer copy(byte[] buffer, int start, int length) {
+    assertThat(buffer.length - start - length)
+        .as("padding")
+        .isGreaterThanOrEqualTo(Decoder.PADDING);
+    return ByteBuffer.wrap(Arrays.copyOfRange(buffer, start, start + length));
+  }
+
+  private static List<Seen> kafkasReading(List<MemoryRecords> log) {
+    UnaryOperator<ByteBuffer> orEmpty = bytes -> bytes == null ? ByteBuffer.allocate(0) : bytes;
+    List<Seen> seen = new ArrayList<>();
+    for (MemoryRecords records : log) {
+      records
+          .records()
+          .forEach(
+              r ->
+                  seen.add(new Seen(r.offset(), orEmpty.apply(r.key()), orEmpty.apply(r.value()))));
+    }
+    return seen;
+  }
+}

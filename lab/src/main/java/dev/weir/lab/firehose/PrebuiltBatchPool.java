@@ -1,0 +1,81 @@
+package dev.weir.lab.firehose;
+
+import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.Traffic;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The batches from which one partition's are drawn. With hashed keys each partition has its own;
+ * otherwise all have the same.
+ *
+ * @param share the partition's share of all events
+ * @param runBatches how many consecutive batches are drawn together, to keep a run of one group
+ *     whole
+ */
+record PrebuiltBatchPool(List<PrebuiltBatch> batches, double share, int runBatches) {
+
+  /** The pools of some partitions. One to which no key is hashed has none. */
+  static Map<Integer, PrebuiltBatchPool> forPartitions(
+      Collection<Integer> partitions, LoadOptions load) {
+    Traffic traffic = load.traffic();
+    long events = (long) load.pool * load.batch;
+    int runBatches = (load.run + load.batch - 1) / load.batch;
+    Map<Integer, PrebuiltBatchPool> pools = new TreeMap<>();
+    if (load.keys != KeyPartitioning.HASHED) {
+      List<PrebuiltBatch> shared = pack(LongStream.range(0, events).toArray(), traffic, load);
+      partitions.forEach(
+          p -> pools.put(p, new PrebuiltBatchPool(shared, 1.0 / load.partitions, runBatches)));
+      return pools;
+    }
+    Map<Integer, LongStream.Builder> numbers = new TreeMap<>();
+    partitions.forEach(partition -> numbers.put(partition, LongStream.builder()));
+    AdEvent event = new AdEvent();
+    long seen = 0;
+    for (long taken = 0; taken < events && seen < events * load.partitions; seen++) {
+      traffic.describe(seen, seen / load.run, 0, event);
+      if (numbers.containsKey(event.partition())) {
+        numbers.get(event.partition()).add(seen);
+        taken++;
+      }
+    }
+    for (int partition : partitions) {
+      long[] own = numbers.get(partition).build().toArray();
+      if (own.length > 0) {
+        double share = (double) own.length / (double) seen;
+        pools.put(partition, new PrebuiltBatchPool(pack(own, traffic, load), share, runBatches));
+      }
+    }
+    return pools;
+  }
+
+  private static List<PrebuiltBatch> pack(long[] numbers, Traffic traffic, LoadOptions load) {
+    return IntStream.range(0, (numbers.length + load.batch - 1) / load.batch)
+        .parallel()
+        .mapToObj(
+            index -> {
+              List<AdEvent> events = new ArrayList<>();
+              int end = Math.min(numbers.length, (index + 1) * load.batch);
+              for (int i = index * load.batch; i < end; i++) {
+                AdEvent event = new AdEvent();
+                traffic.describe(numbers[i], numbers[i] / load.run, 0, event);
+                events.add(event);
+              }
+              return new PrebuiltBatch(events, new EventWriter(traffic));
+            })
+        .toList();
+  }
+
+  /** The batches to send next. Every batch is equally likely to be among them. */
+  List<PrebuiltBatch> draw(RandomGenerator random) {
+    int from = runBatches * random.nextInt((batches.size() + runBatches - 1) / runBatches);
+    return batches.subList(from, Math.min(batches.size(), from + runBatches));
+  }
+}

@@ -1,0 +1,144 @@
+package dev.weir.lab.firehose;
+
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import dev.weir.tools.verify.audit.ResultParser;
+import dev.weir.tools.verify.audit.ResultRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Compares the results of pacing jobs with the pumps' truth, window by window, from the window in
+ * which it is made. One thread owns an instance.
+ */
+public final class ResultJudge implements AutoCloseable {
+
+  /** A window is judged this long after its end, whatever has not come. */
+  public static final long PATIENCE_MS = 40_000;
+
+  /** So long after a close, parsing would take CPU from the results that are being timed. */
+  private static final long QUIET_MS = 2500;
+
+  /** One job's results. */
+  private static final class Results {
+    final String job;
+    final TopicFollower follower;
+    final Map<Long, PublishedWindow> pending = new HashMap<>();
+    final Set<Long> judgedWhole = new HashSet<>();
+    final Set<String> strays = new LinkedHashSet<>();
+
+    Results(String job, TopicFollower follower) {
+      this.job = job;
+      this.follower = follower;
+    }
+
+    PublishedWindow answer(long windowMs) {
+      return pending.computeIfAbsent(windowMs, start -> new PublishedWindow());
+    }
+  }
+
+  private final int pumps;
+  private final ResultParser parser = new ResultParser(JobFile.parse(JobFile.defaultText()));
+  private final TopicFollower truthFollower;
+  private final List<Results> jobs = new ArrayList<>();
+  private final NavigableMap<Long, AckedWindowSums> truths = new TreeMap<>();
+  private long nextWindowMs;
+  private boolean finished;
+
+  /**
+   * Starts to listen.
+   *
+   * @param namespaces those of the jobs, which must all read the topic
+   */
+  public ResultJudge(KafkaSettings kafka, String topic, List<String> namespaces, int pumps) {
+    this.pumps = pumps;
+    nextWindowMs = AckedWindowSums.windowOf(System.currentTimeMillis());
+    truthFollower = new TopicFollower(kafka, AckedWindowSums.topicFor(topic), nextWindowMs);
+    for (String job : namespaces) {
+      jobs.add(
+          new Results(job, new TopicFollower(kafka, new TopicNames(job).results(), nextWindowMs)));
+    }
+  }
+
+  /** The windows that can be judged now and were not before, in order. Call it often. */
+  public List<WindowReport> poll() {
+    long nowMs = System.currentTimeMillis();
+    List<WindowReport> reports = new ArrayList<>();
+    if (nowMs % AckedWindowSums.WINDOW_MS < QUIET_MS) {
+      return reports;
+    }
+    truthFollower.drain(arrival -> hear(AckedWindowSums.parse(arrival.value())));
+    jobs.forEach(results -> results.follower.drain(arrival -> hear(results, arrival)));
+    while (!truths.isEmpty() && isReady(truths.firstEntry().getValue(), nowMs)) {
+      AckedWindowSums truth = truths.pollFirstEntry().getValue();
+      nextWindowMs = truth.windowMs() + AckedWindowSums.WINDOW_MS;
+      finished |= truth.last();
+      jobs.forEach(results -> reports.add(judge(results, truth)));
+    }
+    return reports;
+  }
+
+  /** Whether the last window of the load has been judged. */
+  public boolean isFinished() {
+    return finished;
+  }
+
+  /** Broken promises that are in no report: malformed records, and repeats that came after one. */
+  public List<String> strays(String job) {
+    return jobs.stream()
+        .filter(results -> results.job.equals(job))
+        .flatMap(results -> results.strays.stream())
+        .toList();
+  }
+
+  private void hear(AckedWindowSums truth) {
+    if (truth.windowMs() >= nextWindowMs) {
+      truths.merge(truth.windowMs(), truth, AckedWindowSums::plus);
+    }
+  }
+
+  private void hear(Results results, TopicFollower.Arrival arrival) {
+    ResultRecord result = parser.parse(arrival.value());
+    if (result instanceof ResultRecord.Malformed malformed) {
+      results.strays.add(results.job + " published a malformed record: " + malformed.problem());
+    } else if (result instanceof ResultRecord.WellFormed record) {
+      long windowMs = record.heading().windowStartMs();
+      if (results.judgedWhole.contains(windowMs)) {
+        results.strays.add(
+            "%s added to its result for the window that ends at %tT"
+                .formatted(results.job, windowMs + AckedWindowSums.WINDOW_MS));
+      } else if (windowMs >= nextWindowMs) {
+        results.answer(windowMs).add(record, arrival.atMs());
+      }
+    }
+  }
+
+  private boolean isReady(AckedWindowSums truth, long nowMs) {
+    return nowMs > truth.windowMs() + AckedWindowSums.WINDOW_MS + PATIENCE_MS
+        || (truth.pumps() >= pumps
+            && jobs.stream().allMatch(results -> results.answer(truth.windowMs()).isWhole()));
+  }
+
+  private WindowReport judge(Results results, AckedWindowSums truth) {
+    PublishedWindow answer = results.answer(truth.windowMs());
+    results.pending.keySet().removeIf(windowMs -> windowMs < nextWindowMs);
+    if (answer.isWhole()) {
+      results.judgedWhole.add(truth.windowMs());
+    }
+    return answer.judge(results.job, truth, truth.unsure() || truth.pumps() != pumps);
+  }
+
+  @Override
+  public void close() {
+    truthFollower.close();
+    jobs.forEach(results -> results.follower.close());
+  }
+}

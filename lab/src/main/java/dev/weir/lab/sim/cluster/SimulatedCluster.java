@@ -1,0 +1,275 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.core.control.SamplePlan;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.Result;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Reader;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.Partial;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.SimulatedJobs;
+import dev.weir.lab.sim.network.Network;
+import dev.weir.tools.traffic.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The whole simulated system, which advances ten milliseconds at a step. In a step, nodes first
+ * work, each by itself, and then send, one after another; so a run is the same on any number of
+ * threads. Public times count from the start of the run.
+ */
+public final class SimulatedCluster {
+
+  /** A reader as it sees itself, with how far behind it really is and the CPU that it has used. */
+  public record Reading(Reader.Stats stats, double lagS, long cpuNs) {}
+
+  public static final long STEP_MS = 10;
+
+  private static final double RATE_WORTH_MORE_THREADS = 2e6;
+
+  private final SimulationConfig blueprint;
+  private final CompiledJob layout;
+  private final SplittableRandom random;
+  private final Network network;
+  private final List<SimulatedBroker> brokers;
+  private final List<SimulatedPartition> partitions;
+  private final List<SimulatedShardTopics> shards;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final RescueTopic rescueTopic;
+  private final SimulatedConsumerGroup group = new SimulatedConsumerGroup(this);
+  private final Invariants invariants = new Invariants(this);
+  private final RunRecorder witness;
+  private final NavigableMap<Long, List<Runnable>> agenda = new TreeMap<>();
+  private long nowMs = SimulatedJobs.START_MS;
+  private int nodesStarted;
+
+  // How many of the next records faults will spoil.
+  int batchesToRepeat;
+  int partialsToRepeat;
+  int partialsToCorrupt;
+
+  public SimulatedCluster(SimulationConfig blueprint) {
+    this.blueprint = blueprint;
+    layout = new CompiledJob(blueprint.job());
+    random = new SplittableRandom(blueprint.seed());
+    witness = new RunRecorder(blueprint.job(), blueprint.shards());
+    network = new Network(blueprint.hardware(), nowMs, STEP_MS, blueprint.seed());
+    brokers =
+        IntStream.range(0, blueprint.hardware().brokers())
+            .mapToObj(id -> new SimulatedBroker(id, network.addBroker()))
+            .toList();
+    rescueTopic = new RescueTopic(broker(2));
+    partitions =
+        IntStream.range(0, blueprint.partitions())
+            .mapToObj(p -> new SimulatedPartition(List.of(broker(p), broker(p + 1), broker(p + 2))))
+            .toList();
+    shards =
+        IntStream.range(0, blueprint.shards())
+            .mapToObj(s -> new SimulatedShardTopics(broker(s + 1)))
+            .toList();
+    blueprint.machines().forEach(this::start);
+  }
+
+  /** Throws if an invariant breaks, and names the seed. */
+  public void runUntil(long elapsedMs) {
+    try {
+      while (elapsedMs() < elapsedMs) {
+        step();
+      }
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(
+          "Seed %d failed after %d ms. %s".formatted(blueprint.seed(), elapsedMs(), e.getMessage()),
+          e);
+    }
+  }
+
+  private void step() {
+    produce();
+    nowMs += STEP_MS;
+    while (!agenda.isEmpty() && agenda.firstKey() <= nowMs) {
+      agenda.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+    brokers.forEach(broker -> broker.advance(nowMs));
+    partitions.forEach(partition -> partition.step(nowMs, witness::appended));
+    network.beginStep(nowMs);
+    boolean heavy =
+        blueprint.producers().traffic().load().eventsPerSecond() > RATE_WORTH_MORE_THREADS;
+    (heavy ? nodes.parallelStream() : nodes.stream()).forEach(node -> node.work(nowMs));
+    nodes.forEach(node -> node.send(nowMs));
+    group.step();
+    nodes.forEach(
+        node -> node.replicas().forEach(each -> invariants.held(each.replica().bytesHeld())));
+  }
+
+  private void produce() {
+    long[][] batches = blueprint.producers().batches(elapsedMs(), elapsedMs() + STEP_MS);
+    boolean aborted = blueprint.producers().traffic().isAborted(elapsedMs());
+    for (int p = 0; p < batches.length; p++) {
+      partitions.get(p).produce(batches[p], aborted);
+      if (batchesToRepeat > 0 && batches[p].length > 0) {
+        batchesToRepeat--;
+        partitions.get(p).produce(batches[p], aborted);
+        mark(NotableEvent.BATCH_REPEATED);
+      }
+    }
+  }
+
+  public long elapsedMs() {
+    return nowMs - SimulatedJobs.START_MS;
+  }
+
+  /** Each reader that has partitions. */
+  public List<Reading> readers() {
+    return nodes.stream()
+        .map(SimulatedNode::readerThread)
+        .filter(readerThread -> !readerThread.reader().partitions().isEmpty())
+        .map(
+            readerThread ->
+                new Reading(
+                    readerThread.reader().stats(),
+                    readerThread.lagMs(nowMs) / 1e3,
+                    readerThread.cpuNs()))
+        .toList();
+  }
+
+  /** What a client and the log have seen. */
+  public RunRecorder witness() {
+    return witness;
+  }
+
+  void after(long delayMs, Runnable action) {
+    agenda.computeIfAbsent(nowMs + delayMs, ms -> new ArrayList<>()).add(action);
+  }
+
+  SimulatedNode start(MachineSpec machine) {
+    String name = "node-" + (10_000 + nodesStarted++);
+    SimulatedNode node = new SimulatedNode(this, name, machine, network.addNode(), random.split());
+    nodes.add(node);
+    return node;
+  }
+
+  /** Says whether it was alive. */
+  boolean kill(SimulatedNode node) {
+    network.remove(node.link());
+    return nodes.remove(node);
+  }
+
+  void saveSamplingRecord(BatchScanner.Output output) {
+    invariants.saved(output.samplingRecord());
+    witness.sampled(output.samplingRecord());
+  }
+
+  void savePartial(int shard, Partial partial, byte[] bytes) {
+    invariants.saved(shard, partial);
+    witness.sent(partial, bytes.length);
+    byte[] stored = bytes;
+    if (partialsToCorrupt > 0) {
+      partialsToCorrupt--;
+      stored = bytes.clone();
+      stored[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      mark(NotableEvent.PARTIAL_CORRUPT);
+    }
+    shards.get(shard).append(stored);
+    if (partialsToRepeat > 0) {
+      partialsToRepeat--;
+      after(random.nextLong(3000), () -> savePartial(shard, partial, bytes));
+    }
+  }
+
+  /** What producers are sending now, in all. */
+  double inputBytesPerSecond() {
+    Traffic traffic = blueprint.producers().traffic();
+    return PackedBatch.BYTES_PER_OFFSET
+        * traffic.load().eventsPerSecond()
+        * Math.max(1, traffic.bursts().factorAt(elapsedMs()));
+  }
+
+  /** The share of the input so far that went to the partitions which a broker leads. */
+  double inputShareOf(SimulatedBroker broker) {
+    double all = (double) partitions.stream().mapToLong(SimulatedPartition::end).sum();
+    return partitions.stream()
+            .filter(p -> p.leader() == broker)
+            .mapToLong(SimulatedPartition::end)
+            .sum()
+        / Math.max(1, all);
+  }
+
+  void commit(int partition, SimulatedConsumerGroup.Commit commit) {
+    group.commit(partition, commit);
+    Checkpoint checkpoint = commit.checkpoint();
+    if (!blueprint.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
+      // A rescuer may be reading the same offsets.
+      after(
+          blueprint.job().deadlineMs(),
+          () -> partition(partition).forgetBefore(checkpoint.offset()));
+    }
+  }
+
+  void published(Result result, MergeDecision decision, long appendedMs, long visibleMs) {
+    invariants.published(result, decision);
+    witness.received(result, decision, appendedMs, visibleMs);
+  }
+
+  void announce(int shard, SamplePlan plan) {
+    byte[] bytes = plan.toBytes();
+    witness.planned(bytes.length);
+    shard(shard)
+        .announce(SamplePlan.parse(bytes).orElseThrow(), nowMs + STEP_MS + blueprint.planDelayMs());
+  }
+
+  BatchScanner.Setup scanning(Decoder decoder) {
+    return new BatchScanner.Setup(
+        layout, decoder, blueprint.seed(), shards.size(), (p, o, why) -> {});
+  }
+
+  void mark(NotableEvent mark) {
+    witness.mark(mark);
+  }
+
+  long nowMs() {
+    return nowMs;
+  }
+
+  SimulationConfig blueprint() {
+    return blueprint;
+  }
+
+  CompiledJob layout() {
+    return layout;
+  }
+
+  SimulatedConsumerGroup group() {
+    return group;
+  }
+
+  RescueTopic rescueTopic() {
+    return rescueTopic;
+  }
+
+  List<SimulatedNode> nodes() {
+    return nodes;
+  }
+
+  SimulatedBroker broker(int number) {
+    return brokers.get(number % brokers.size());
+  }
+
+  SimulatedBroker coordinator() {
+    return broker(0);
+  }
+
+  SimulatedPartition partition(int number) {
+    return partitions.get(number);
+  }
+
+  SimulatedShardTopics shard(int number) {
+    return shards.get(number);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.weir.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.Job;
+import dev.weir.query.format.FullEventReader;
+import dev.weir.query.message.InvalidReasons;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+
+/**
+ * Adds a job's computed fields to each event that another decoder has decoded. A peek computes
+ * nothing, so a shed event never pays for an expression. One thread owns an instance.
+ */
+final class ComputedFieldsDecoder implements Decoder, FullEventReader {
+
+  private final Decoder members;
+  private final List<Field> fields;
+  private final int first;
+  private final int[] inputs;
+
+  // By field.
+  private final FieldComputation[] computations;
+  private final Object[] values;
+  private final String[] failures;
+  private final byte[][] texts;
+
+  /** The field that made the last event invalid, or -1 if it was not a computed one. */
+  private int failed = -1;
+
+  ComputedFieldsDecoder(Job job, Decoder members) {
+    this.members = members;
+    fields = job.fields();
+    first = job.members().size();
+    computations =
+        fields.stream()
+            .map(field -> field.computation().orElse(null))
+            .toArray(FieldComputation[]::new);
+    inputs =
+        Arrays.stream(computations, first, computations.length)
+            .flatMap(computation -> computation.formula().inputs().stream())
+            .mapToInt(Integer::intValue)
+            .filter(field -> field < first)
+            .distinct()
+            .toArray();
+    values = new Object[fields.size()];
+    failures = new String[fields.size()];
+    texts = new byte[fields.size()][PADDING];
+  }
+
+  @Override
+  public boolean readKey(byte[] buffer, int start, int length, Event into) {
+    return members.readKey(buffer, start, length, into);
+  }
+
+  @Override
+  public void peekSizes(byte[] buffer, int start, int length, Event into) {
+    members.peekSizes(buffer, start, length, into);
+  }
+
+  @Override
+  public boolean peek(byte[] buffer, int start, int length, Event into) {
+    return members.peek(buffer, start, length, into);
+  }
+
+  @Override
+  public String decode(byte[] buffer, int start, int length, Event into) {
+    failed = -1;
+    String problem = members.decode(buffer, start, length, into);
+    if (problem != null) {
+      return problem;
+    }
+    for (int field : inputs) {
+      values[field] = into.isNumber(field) ? (Object) into.number(field) : into.text(field);
+    }
+    for (int field = first; field < values.length; field++) {
+      failures[field] = compute(field);
+      store(field, into);
+    }
+    for (int field = first; field < values.length; field++) {
+      if (failures[field] != null && computations[field].needed().test(into)) {
+        failed = field;
+        return InvalidReasons.uncomputable(fields.get(field));
+      }
+    }
+    return null;
+  }
+
+  /** Sets a field's value, and says why if it is only a stand-in. */
+  private String compute(int index) {
+    Field field = fields.get(index);
+    String failure;
+    try {
+      Object value = computations[index].formula().evaluate(values);
+      boolean legal =
+          value instanceof Long units
+              ? units >= field.min() && units <= field.max()
+              : value != null || field.optional();
+      if (legal) {
+        values[index] = value;
+        return null;
+      }
+      failure = value == null ? "it has no value" : "its value is out of range";
+    } catch (RuntimeException e) {
+      failure = e.getMessage() == null ? e.getClass().getSimpleName() : e.getMessage();
+    }
+    values[index] = field.optional() ? null : field.isText() ? "" : (Object) field.min();
+    return failure;
+  }
+
+  private void store(int field, Event into) {
+    if (values[field] instanceof String text) {
+      byte[] bytes = text.getBytes(UTF_8);
+      if (texts[field].length < bytes.length + PADDING) {
+        texts[field] = new byte[2 * bytes.length + PADDING];
+      }
+      System.arraycopy(bytes, 0, texts[field], 0, bytes.length);
+      into.setText(field, texts[field], 0, bytes.length);
+    } else if (values[field] instanceof Long units) {
+      into.setNumber(field, units);
+    } else {
+      into.setNull(field);
+    }
+  }
+
+  /** For a computed field, its inputs and what went wrong. */
+  @Override
+  public String illegalValue() {
+    if (failed < 0) {
+      return members.illegalValue();
+    }
+    StringJoiner found = new StringJoiner(", ");
+    for (int input : computations[failed].formula().inputs()) {
+      Field read = fields.get(input);
+      found.add(read.name() + " = " + read.literal(Objects.toString(values[input], null)));
+    }
+    return InvalidReasons.value(found.toString())
+        + " ("
+        + InvalidReasons.value(failures[failed])
+        + ")";
+  }
+}

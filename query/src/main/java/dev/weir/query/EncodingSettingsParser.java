@@ -1,0 +1,88 @@
+package dev.weir.query;
+
+import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
+import dev.weir.query.binary.RecordReaders;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads the settings of a job file that say how its events are written. */
+final class EncodingSettingsParser {
+
+  static final String SCHEMA = "schema";
+  static final String SCHEMA_FILE = "schema_file";
+
+  private EncodingSettingsParser() {}
+
+  static Encoding read(JobFileSetting file, List<Field> members) {
+    Encoding.Kind kind =
+        file.find("format").map(EncodingSettingsParser::kind).orElse(Encoding.Kind.JSON);
+    Optional<JobFileSetting> schema = file.find(SCHEMA);
+    Optional<JobFileSetting> registry = file.find("registry");
+    Optional<JobFileSetting> message = file.find("message");
+    if (kind == Encoding.Kind.JSON) {
+      Optional<JobFileSetting> needless =
+          Stream.of(schema, registry, message).flatMap(Optional::stream).findFirst();
+      if (needless.isPresent()) {
+        throw needless.get().wrong("JSON is read without one. Remove it, or set `format`.");
+      }
+      return Encoding.JSON;
+    }
+    if (schema.isPresent() == registry.isPresent()) {
+      throw file.wrong("this format needs just one of `schema_file`, `schema` and `registry`.");
+    }
+    if (message.isPresent() && (kind != Encoding.Kind.PROTOBUF || registry.isPresent())) {
+      throw message.get().wrong("it is only for Protobuf without a registry. Remove it.");
+    }
+    Encoding encoding =
+        new Encoding(
+            kind,
+            schema.map(JobFileSetting::text),
+            message.map(JobFileSetting::text),
+            registry.map(EncodingSettingsParser::address));
+    schema.ifPresent(setting -> check(setting, encoding, members));
+    return encoding;
+  }
+
+  private static Encoding.Kind kind(JobFileSetting format) {
+    return switch (format.text()) {
+      case "json" -> Encoding.Kind.JSON;
+      case "avro" -> Encoding.Kind.AVRO;
+      case "protobuf" -> Encoding.Kind.PROTOBUF;
+      default -> throw format.wrong("use json, avro or protobuf.");
+    };
+  }
+
+  private static void check(JobFileSetting schema, Encoding encoding, List<Field> members) {
+    try {
+      RecordReaders.of(encoding, members);
+    } catch (RuntimeException e) {
+      throw schema.wrong("%s", String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
+    }
+  }
+
+  private static String address(JobFileSetting registry) {
+    URI address;
+    try {
+      address = new URI(registry.text());
+    } catch (URISyntaxException e) {
+      throw notAnAddress(registry);
+    }
+    String authority = address.getRawAuthority();
+    if (authority == null || !List.of("http", "https").contains("" + address.getScheme())) {
+      throw notAnAddress(registry);
+    }
+    if (authority.contains("@")) {
+      throw registry.wrong(
+          "a job file is kept in a topic, so give the login in WEIR_REGISTRY_LOGIN instead.");
+    }
+    return registry.text();
+  }
+
+  private static RuntimeException notAnAddress(JobFileSetting registry) {
+    return registry.wrong("give an address such as http://localhost:8081.");
+  }
+}

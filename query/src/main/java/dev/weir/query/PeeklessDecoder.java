@@ -1,0 +1,66 @@
+package dev.weir.query;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import dev.weir.query.format.FullEventReader;
+import dev.weir.query.json.FieldReader;
+import dev.weir.query.json.KeyReader;
+import java.util.List;
+
+/**
+ * A decoder whose peek is a full decode. Its sizes are the true values, but shedding a decode saves
+ * nothing, so under overload it relies on skipping ranges. One thread owns an instance.
+ */
+final class PeeklessDecoder implements Decoder {
+
+  private final Job job;
+  private final FullEventReader values;
+  private final int[] summed;
+
+  /** Null if the job reads no keys. */
+  private final KeyReader keys;
+
+  PeeklessDecoder(Job job, FullEventReader values) {
+    this.job = job;
+    this.values = values;
+    summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
+    List<FieldReader> parts =
+        job.strata().stream().map(i -> new FieldReader(i, job.fields().get(i))).toList();
+    keys = job.keySeparator().map(separator -> new KeyReader(parts, separator)).orElse(null);
+  }
+
+  @Override
+  public boolean readKey(byte[] buffer, int start, int length, Event into) {
+    return keys != null && length > 0 && keys.read(buffer, start, start + length, into);
+  }
+
+  @Override
+  public void peekSizes(byte[] buffer, int start, int length, Event into) {
+    setSizes(job.peek() && summed.length > 0 && decode(buffer, start, length, into) == null, into);
+  }
+
+  @Override
+  public boolean peek(byte[] buffer, int start, int length, Event into) {
+    boolean valid = decode(buffer, start, length, into) == null;
+    setSizes(valid, into);
+    return valid;
+  }
+
+  private void setSizes(boolean valid, Event into) {
+    for (int field : summed) {
+      long value = valid ? into.number(field) : 0;
+      into.setNumber(field, job.peek() ? value : job.fields().get(field).max());
+    }
+  }
+
+  @Override
+  public String decode(byte[] buffer, int start, int length, Event into) {
+    return values.decode(buffer, start, length, into);
+  }
+
+  @Override
+  public String illegalValue() {
+    return values.illegalValue();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
+import dev.weir.query.message.SpellingSuggestions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a job's SQL can see: its topic, with its declared fields as columns, and its lookup tables.
+ * It also collects the fields that the job's queries compute from those.
+ */
+public final class SqlTableSchema {
+
+  /** The reserved name of the log's clock: the time at which a broker saved an event. */
+  public static final String LOG_TIME = "log_time";
+
+  private final String topic;
+  private final List<Field> declared;
+  private final List<Field> fields;
+  private final List<LookupTable> tables;
+
+  public SqlTableSchema(String topic, List<Field> declared) {
+    this(topic, declared, List.of());
+  }
+
+  public SqlTableSchema(String topic, List<Field> declared, List<LookupTable> tables) {
+    this.tables = tables;
+    this.topic = topic;
+    this.declared = List.copyOf(declared);
+    fields = new ArrayList<>(declared);
+  }
+
+  String topic() {
+    return topic;
+  }
+
+  List<LookupTable> tables() {
+    return tables;
+  }
+
+  /** The fields so far, under names that differ even where two tables share a column's name. */
+  List<Field> uniquelyNamed() {
+    return IntStream.range(0, fields.size())
+        .mapToObj(i -> i < declared.size() ? fields.get(i) : fields.get(i).named("#" + i))
+        .toList();
+  }
+
+  /** The declared fields, and then those that the queries so far compute. */
+  public List<Field> fields() {
+    return List.copyOf(fields);
+  }
+
+  /** The names of the declared fields. */
+  public List<String> names() {
+    return declared.stream().map(Field::name).toList();
+  }
+
+  /** What to tell someone who used a name that is not declared. */
+  public String noSuchField(String name) {
+    return "no field '"
+        + name
+        + "' is declared under `fields`. "
+        + SpellingSuggestions.hint(name, names());
+  }
+
+  /** Adds a computed field, unless one has the same formula, and gives its index. */
+  int add(Field computed) {
+    FieldComputation wanted = computed.computation().orElseThrow();
+    for (int index = declared.size(); index < fields.size(); index++) {
+      FieldComputation known = fields.get(index).computation().orElseThrow();
+      if (known.formula().equals(wanted.formula())) {
+        Condition either = new Condition.Any(List.of(known.needed(), wanted.needed()));
+        fields.set(
+            index, fields.get(index).computedBy(new FieldComputation(known.formula(), either)));
+        return index;
+      }
+    }
+    fields.add(computed);
+    return fields.size() - 1;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.weir.tools.traffic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.apache.kafka.common.utils.Utils;
+
+/** Each stratum's key, and the partition to which a stock producer would hash it. */
+final class StratumKeys {
+
+  private static final int STRATA_PER_CAMPAIGN = 2 * AdEvent.REGIONS.size();
+
+  private final BaseLoad load;
+  private final byte[][] keys;
+  private final int[] partitions;
+
+  StratumKeys(BaseLoad load) {
+    this.load = load;
+    keys = new byte[load.campaigns() * STRATA_PER_CAMPAIGN][];
+    partitions = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = spell(i / STRATA_PER_CAMPAIGN, i % STRATA_PER_CAMPAIGN / 2, i % 2 == 1);
+      partitions[i] = hash(keys[i]);
+    }
+  }
+
+  byte[] of(AdEvent event) {
+    return isLasting(event) ? keys[slot(event)] : spell(event.campaign, event.region, event.click);
+  }
+
+  int partitionOf(AdEvent event) {
+    return isLasting(event) ? partitions[slot(event)] : hash(of(event));
+  }
+
+  private boolean isLasting(AdEvent event) {
+    return event.campaign < load.campaigns();
+  }
+
+  private int hash(byte[] key) {
+    return Utils.toPositive(Utils.murmur2(key)) % load.partitions();
+  }
+
+  private static int slot(AdEvent event) {
+    return (int) event.campaign * STRATA_PER_CAMPAIGN + 2 * event.region + (event.click ? 1 : 0);
+  }
+
+  private static byte[] spell(long campaign, int region, boolean click) {
+    String type = click ? "click" : "impression";
+    return (AdEvent.campaignId(campaign) + '|' + AdEvent.REGIONS.get(region) + '|' + type)
+        .getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,274 @@
+package dev.weir.tools.verify;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.tools.common.WorkShare;
+import dev.weir.tools.generate.AckedRange;
+import dev.weir.tools.verify.truth.AckOutcomeCounts;
+import dev.weir.tools.verify.truth.AckedEventsByWindow;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.PartitionCensus;
+import dev.weir.tools.verify.truth.WindowRange;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
+
+/**
+ * A job's input topic, read in full with stock consumers. Each reads one partition for one run of
+ * windows, so that a few partitions, or a hot one, still keep every thread busy.
+ */
+final class InputTopicReader {
+
+  /** Longer than a stock producer's transaction can stay open. */
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(90);
+
+  private static final int TASKS_PER_THREAD = 4;
+  private static final long PROGRESS_S = 10;
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Map<String, Object> BULK_READ =
+      Map.of(
+          "auto.offset.reset", "none",
+          "receive.buffer.bytes", -1,
+          "fetch.max.wait.ms", 50,
+          "request.timeout.ms", 15_000);
+
+  /**
+   * The offsets of one partition to read, for a run of windows. They come from a search by time,
+   * which a producer's stamp can end early, so reading may have to go on up to {@code logEnd}.
+   */
+  private record Task(
+      TopicPartition partition,
+      WindowRange span,
+      long start,
+      long end,
+      long logEnd,
+      List<AckedRange> acked) {}
+
+  private final KafkaSettings kafka;
+  private final Job job;
+  private final List<TopicPartition> partitions;
+
+  InputTopicReader(KafkaSettings kafka, Job job) {
+    this.kafka = kafka;
+    this.job = job;
+    try (var consumer = kafka.consumer(BULK_READ)) {
+      partitions =
+          IntStream.range(0, consumer.partitionsFor(job.topic()).size())
+              .mapToObj(partition -> new TopicPartition(job.topic(), partition))
+              .toList();
+    }
+    if (partitions.isEmpty()) {
+      throw new SetupException(
+          "There is no input topic '" + job.topic() + "'. Check --bootstrap and --job.");
+    }
+  }
+
+  int partitionCount() {
+    return partitions.size();
+  }
+
+  OptionalLong firstStampMs() throws InterruptedException {
+    return stamps(OffsetSpec.forTimestamp(0)).min();
+  }
+
+  OptionalLong lastStampMs() throws InterruptedException {
+    return stamps(OffsetSpec.maxTimestamp()).max();
+  }
+
+  /**
+   * Reads a span of windows, and every acknowledged offset, in one share of the partitions.
+   *
+   * @param progress hears every few seconds what share has been read
+   */
+  InputCensus census(
+      WindowRange span,
+      WorkShare part,
+      List<AckedRange> acked,
+      int threads,
+      DoubleConsumer progress)
+      throws InterruptedException {
+    ExecutorService pool = Executors.newFixedThreadPool(threads);
+    ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
+    try {
+      int runs = TASKS_PER_THREAD * threads * part.count() / partitions.size();
+      List<WindowRange> spans = span.split(runs, job.windowLengthMs());
+      List<Task> tasks = tasks(spans, part, acked);
+      Queue<Future<InputCensus>> pending = new ArrayDeque<>();
+      double offsets = (double) tasks.stream().mapToLong(task -> task.end() - task.start()).sum();
+      AtomicLong done = new AtomicLong();
+      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, done))));
+      var unused =
+          ticker.scheduleAtFixedRate(
+              () -> progress.accept(Math.min(1, done.get() / offsets)),
+              PROGRESS_S,
+              PROGRESS_S,
+              TimeUnit.SECONDS);
+      Map<WindowRange, InputCensus> bySpan = new LinkedHashMap<>();
+      spans.forEach(run -> bySpan.put(run, InputCensus.of(run, new TreeMap<>())));
+      while (!pending.isEmpty()) {
+        InputCensus next = pending.remove().get();
+        bySpan.merge(next.span(), next, InputCensus::merge);
+      }
+      return withAcks(
+          bySpan.values().stream().reduce(InputCensus::followedBy).orElseThrow(), part, acked);
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
+    } finally {
+      pool.shutdownNow();
+      ticker.shutdownNow();
+    }
+  }
+
+  private InputCensus withAcks(InputCensus census, WorkShare part, List<AckedRange> acked) {
+    List<AckedRange> own =
+        acked.stream().filter(range -> range.partition() % part.count() == part.index()).toList();
+    new AckedEventsByWindow(job, census.span(), census.windows()).addAll(own);
+    long inVanishedPartitions =
+        own.stream()
+            .filter(range -> range.partition() >= partitions.size())
+            .mapToLong(AckedRange::events)
+            .sum();
+    return census.plus(new AckOutcomeCounts(0, inVanishedPartitions, 0));
+  }
+
+  /** The longest come first, so that a hot partition does not start last. */
+  private List<Task> tasks(List<WindowRange> spans, WorkShare part, List<AckedRange> acked)
+      throws InterruptedException {
+    var ends = list(OffsetSpec.latest());
+    var firsts = list(OffsetSpec.forTimestamp(spans.get(0).fromMs()));
+    var unclaimed = acked.stream().collect(groupingBy(AckedRange::partition));
+    List<Task> tasks = new ArrayList<>();
+    for (WindowRange span : spans) {
+      boolean isLast = span.equals(spans.get(spans.size() - 1));
+      var nexts = list(OffsetSpec.forTimestamp(span.toMs()));
+      for (int i = part.index(); i < partitions.size(); i += part.count()) {
+        TopicPartition partition = partitions.get(i);
+        long next = nexts.get(partition).offset();
+        var isOwn =
+            unclaimed.getOrDefault(i, List.of()).stream()
+                .collect(partitioningBy(range -> isLast || next < 0 || range.start() < next));
+        unclaimed.put(i, isOwn.get(false));
+        long logEnd = ends.get(partition).offset();
+        long start = firsts.get(partition).offset() < 0 ? logEnd : firsts.get(partition).offset();
+        // One record beyond the span shows which window any deleted records ran up to.
+        long end = next < 0 ? logEnd : next + 1;
+        for (AckedRange range : isOwn.get(true)) {
+          start = Math.min(start, range.start());
+          end = Math.max(end, Math.min(range.end(), logEnd));
+        }
+        tasks.add(new Task(partition, span, start, end, logEnd, isOwn.get(true)));
+      }
+      firsts = nexts;
+    }
+    tasks.sort(Comparator.comparingLong(task -> task.start() - task.end()));
+    return tasks;
+  }
+
+  private InputCensus read(Task task, AtomicLong done) {
+    TopicPartition partition = task.partition();
+    try (var consumer = kafka.consumer(BULK_READ)) {
+      consumer.assign(List.of(partition));
+      // The record before the span shows whether a run of producers' stamps reaches into it.
+      long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
+      long start = task.start() > logStart ? task.start() - 1 : task.start();
+      PartitionCensus census =
+          new PartitionCensus(job, partition.partition(), task.span(), start, task.acked());
+      if (start == task.start()) {
+        seek(consumer, partition, start, census);
+      } else {
+        consumer.seek(partition, start);
+      }
+      Instant progressed = Instant.now();
+      for (long position;
+          (position = consumer.position(partition))
+              < (census.isPastSpan() ? task.end() : task.logEnd()); ) {
+        poll(consumer, partition, census);
+        if (consumer.position(partition) > position) {
+          done.addAndGet(consumer.position(partition) - position);
+          progressed = Instant.now();
+        } else if (Instant.now().isAfter(progressed.plus(STALL_LIMIT))) {
+          throw new SetupException(
+              "Cannot read %s past offset %d. Check its leader, and for a hanging transaction."
+                  .formatted(partition, position));
+        }
+      }
+      return census.finish(consumer.position(partition));
+    }
+  }
+
+  private static void poll(
+      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, PartitionCensus census) {
+    try {
+      for (var record : consumer.poll(POLL)) {
+        if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
+          census.accept(record.offset(), record.timestamp(), record.key(), record.value());
+        } else {
+          census.acceptUnstamped(record.offset(), record.key(), record.value());
+        }
+      }
+    } catch (OffsetOutOfRangeException overtakenByRetention) {
+      seek(consumer, partition, consumer.position(partition), census);
+    }
+  }
+
+  private static void seek(
+      KafkaConsumer<byte[], byte[]> consumer,
+      TopicPartition partition,
+      long offset,
+      PartitionCensus census) {
+    long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
+    if (logStart > 0 && logStart >= offset) {
+      census.deletedBefore(logStart);
+    }
+    consumer.seek(partition, Math.max(logStart, offset));
+  }
+
+  private LongStream stamps(OffsetSpec spec) throws InterruptedException {
+    return list(spec).values().stream()
+        .mapToLong(ListOffsetsResultInfo::timestamp)
+        .filter(stamp -> stamp >= 0);
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec)
+      throws InterruptedException {
+    try (Admin admin = kafka.admin()) {
+      var specs = partitions.stream().collect(toMap(partition -> partition, partition -> spec));
+      return admin.listOffsets(specs).all().get();
+    } catch (ExecutionException e) {
+      throw new SetupException(
+          "Cannot list the offsets of %s (%s). Check that every partition has a leader."
+              .formatted(job.topic(), e.getCause().getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.weir.tools.verify;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.tools.verify.audit.ResultDelivery;
+import dev.weir.tools.verify.audit.ResultParser;
+import dev.weir.tools.verify.audit.ResultRecord;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * A results topic, read with a stock consumer, along with when each record was committed.
+ *
+ * <p>A consumer never sees a commit marker, but the marker takes up an offset and has a stamp. So a
+ * run of consecutive offsets that ends in a gap is one transaction, and a search by time finds its
+ * marker. That assumes one writer to a partition at a time, as there is in Weir.
+ */
+final class ResultTopicReader implements AutoCloseable {
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(60);
+
+  private record Appended(ResultRecord result, long offset, long stampMs) {}
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final ResultParser parser;
+  private final Consumer<ConsumerRecord<byte[], byte[]>> copy;
+  private final List<TopicPartition> partitions;
+  private final long[] positions;
+  private long transactions;
+  private long intactFromMs = Long.MIN_VALUE;
+
+  /** {@code copy} gets each record as it was written. */
+  ResultTopicReader(
+      KafkaSettings kafka, Job job, String topic, Consumer<ConsumerRecord<byte[], byte[]>> copy) {
+    this.copy = copy;
+    consumer =
+        kafka.consumer(
+            Map.of(
+                "fetch.max.wait.ms", 10, "max.poll.records", 5_000, "request.timeout.ms", 15_000));
+    parser = new ResultParser(job);
+    partitions =
+        consumer.partitionsFor(topic).stream()
+            .map(info -> new TopicPartition(topic, info.partition()))
+            .toList();
+    positions = new long[partitions.size()];
+    if (partitions.isEmpty()) {
+      consumer.close();
+      throw new SetupException(
+          "There is no results topic '" + topic + "'. Run the job first, or check --results.");
+    }
+  }
+
+  static boolean exists(KafkaSettings kafka, String topic) {
+    try (var consumer = kafka.consumer(Map.of())) {
+      return !consumer.partitionsFor(topic).isEmpty();
+    }
+  }
+
+  /** Passes on whatever has been committed since the last call. */
+  void catchUp(Consumer<ResultDelivery> sink) {
+    Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
+    Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+    for (TopicPartition partition : partitions) {
+      int index = partition.partition();
+      long start = Math.max(positions[index], starts.get(partition));
+      List<Appended> records = read(partition, start, ends.get(partition));
+      if (start > positions[index] && !records.isEmpty()) {
+        noteDeletionBefore(records.get(0).result());
+      }
+      positions[index] = Math.max(start, ends.get(partition));
+      deliver(partition, records, positions[index], sink);
+    }
+  }
+
+  /** Retention may have deleted results of the windows that start before this. */
+  long intactFromMs() {
+    return intactFromMs;
+  }
+
+  @Override
+  public void close() {
+    consumer.close();
+  }
+
+  private List<Appended> read(TopicPartition partition, long start, long end) {
+    List<Appended> records = new ArrayList<>();
+    consumer.assign(List.of(partition));
+    consumer.seek(partition, start);
+    Instant progressed = Instant.now();
+    while (consumer.position(partition) < end) {
+      for (var record : consumer.poll(POLL)) {
+        progressed = Instant.now();
+        if (record.offset() < end) {
+          copy.accept(record);
+          records.add(
+              new Appended(parser.parse(record.value()), record.offset(), record.timestamp()));
+        }
+      }
+      if (Instant.now().isAfter(progressed.plus(STALL_LIMIT))) {
+        throw new SetupException("Cannot read " + partition + ". Check that it has a leader.");
+      }
+    }
+    return records;
+  }
+
+  private void noteDeletionBefore(ResultRecord first) {
+    if (first instanceof ResultRecord.WellFormed result) {
+      intactFromMs = Math.max(intactFromMs, result.heading().windowEndMs());
+    }
+  }
+
+  private void deliver(
+      TopicPartition partition, List<Appended> records, long end, Consumer<ResultDelivery> sink) {
+    int first = 0;
+    for (int i = 0; i < records.size(); i++) {
+      long next = i + 1 < records.size() ? records.get(i + 1).offset() : end;
+      if (next > records.get(i).offset() + 1) {
+        long committedMs = commitTime(partition, records.get(i));
+        transactions++;
+        for (Appended record : records.subList(first, i + 1)) {
+          sink.accept(
+              new ResultDelivery(record.result(), transactions, record.stampMs(), committedMs));
+        }
+        first = i + 1;
+      }
+    }
+    // No marker follows these, so each became visible by itself.
+    for (Appended record : records.subList(first, records.size())) {
+      sink.accept(
+          new ResultDelivery(record.result(), ++transactions, record.stampMs(), record.stampMs()));
+    }
+  }
+
+  private long commitTime(TopicPartition partition, Appended last) {
+    OffsetAndTimestamp later =
+        consumer.offsetsForTimes(Map.of(partition, last.stampMs() + 1)).get(partition);
+    boolean isMarker = later != null && later.offset() == last.offset() + 1;
+    return isMarker ? later.timestamp() : last.stampMs();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.weir.tools.verify.audit;
+
+import dev.weir.core.job.Query;
+import dev.weir.tools.verify.audit.ResultRecord.Heading;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How often bounds that are not exact hold the truth, in every slice that must hold by itself: by
+ * query and measure, for each basis, and for flagged and unflagged answers apart. Open bounds have
+ * a slice of their own, since they would flatter any other.
+ */
+final class BoundCoverage {
+
+  /** The chance that an audit of honest results fails, over all slices together. */
+  private static final double FALSE_ALARM = 1e-4;
+
+  private static final String ALL = "all";
+
+  private record Slice(String query, String measure, String answers) {}
+
+  private final Map<Slice, MissRateCheck> slices = new HashMap<>();
+
+  void add(Row row, int measure, boolean missed) {
+    Heading heading = row.heading();
+    String name = heading.query().measures().get(measure).name();
+    boolean independent = isIndependent(row);
+    for (String answers : kinds(row, row.measures().get(measure))) {
+      rate(heading.query(), name, answers).add(heading.windowStartMs(), missed, independent);
+      // The measures of one row rise and fall together.
+      rate(heading.query(), ALL, answers).add(heading.windowStartMs(), missed, false);
+    }
+  }
+
+  /** A window's unlisted bounds are one promise, about all of its groups at once. */
+  void addUnlisted(Query query, long windowStartMs, boolean missed) {
+    rate(query, ALL, "unlisted").add(windowStartMs, missed, true);
+  }
+
+  List<AuditReport.Slice> judge(BreachTally findings) {
+    List<AuditReport.Slice> all = new ArrayList<>();
+    slices.forEach(
+        (slice, rate) -> all.add(rate.report(slice.query(), slice.measure(), slice.answers())));
+    all.sort(Comparator.comparing(AuditReport.Slice::name));
+    for (AuditReport.Slice slice : all) {
+      if (slice.pValue() < FALSE_ALARM / all.size()) {
+        findings.add(ContractBreach.COVERAGE, slice.shortfall());
+      }
+    }
+    return all;
+  }
+
+  private static List<String> kinds(Row row, Bound bound) {
+    if (bound.isOpen()) {
+      return List.of("open");
+    }
+    List<String> kinds = new ArrayList<>(List.of(ALL));
+    kinds.add(row.heading().degraded() ? "flagged" : "unflagged");
+    if (row.heading().reasons().contains(DegradedReasons.MISSING_INPUT)) {
+      kinds.add(DegradedReasons.MISSING_INPUT);
+    }
+    if (row.basis() != Basis.UNSTATED) {
+      kinds.add(row.basis().word());
+    }
+    return kinds;
+  }
+
+  /**
+   * Whether a row's luck is its own. Groups share draws when blocks are skipped. A row then says
+   * that it is extrapolated or, if it states no basis, is flagged and has no exact measure.
+   */
+  private static boolean isIndependent(Row row) {
+    return row.basis() != Basis.EXTRAPOLATED
+        && (!row.heading().degraded() || row.measures().stream().anyMatch(Bound::isExact));
+  }
+
+  private MissRateCheck rate(Query query, String measure, String answers) {
+    return slices.computeIfAbsent(
+        new Slice(query.name(), measure, answers), slice -> new MissRateCheck(query.confidence()));
+  }
+}

@@ -1,0 +1,14 @@
+package dev.weir.tools.verify.audit;
+
+import java.util.Set;
+
+/** Why a result may be degraded, as the contract spells it. */
+final class DegradedReasons {
+
+  static final String ACCURACY = "accuracy";
+  static final String MISSING_INPUT = "missing_input";
+  static final String INVALID_INPUT = "invalid_input";
+  static final Set<String> ALL = Set.of(ACCURACY, MISSING_INPUT, INVALID_INPUT);
+
+  private DegradedReasons() {}
+}

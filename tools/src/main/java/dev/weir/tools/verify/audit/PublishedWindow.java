@@ -1,0 +1,112 @@
+package dev.weir.tools.verify.audit;
+
+import dev.weir.core.job.Query;
+import dev.weir.tools.verify.audit.ResultRecord.Closing;
+import dev.weir.tools.verify.audit.ResultRecord.Row;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Everything that was published for one window of one query, sorted by shard but not judged. */
+final class PublishedWindow {
+
+  /** What was published for one shard. */
+  static final class Shard {
+    final int number;
+    final List<Row> rows = new ArrayList<>();
+    final List<Closing> closings = new ArrayList<>();
+    final List<ResultDelivery> deliveries = new ArrayList<>();
+
+    private Shard(int number) {
+      this.number = number;
+    }
+
+    long committedMs() {
+      return deliveries.stream().mapToLong(ResultDelivery::committedMs).max().orElseThrow();
+    }
+
+    boolean isMarkedLate() {
+      return closings.stream().anyMatch(closing -> closing.heading().late());
+    }
+  }
+
+  private final Query query;
+  private final long startMs;
+  private final long endMs;
+  private final Map<Integer, Shard> shards = new TreeMap<>();
+
+  PublishedWindow(Query query, long startMs, long endMs) {
+    this.query = query;
+    this.startMs = startMs;
+    this.endMs = endMs;
+  }
+
+  void add(ResultRecord.WellFormed result, ResultDelivery delivery) {
+    Shard shard = shards.computeIfAbsent(result.heading().shard(), Shard::new);
+    shard.deliveries.add(delivery);
+    if (result instanceof Row row) {
+      shard.rows.add(row);
+    } else {
+      shard.closings.add((Closing) result);
+    }
+  }
+
+  Query query() {
+    return query;
+  }
+
+  long startMs() {
+    return startMs;
+  }
+
+  long endMs() {
+    return endMs;
+  }
+
+  long deadlineMs() {
+    return endMs + query.deadlineMs();
+  }
+
+  Collection<Shard> shards() {
+    return shards.values();
+  }
+
+  List<Closing> closings() {
+    return shards().stream().flatMap(shard -> shard.closings.stream()).toList();
+  }
+
+  /** How many shards the first window record says there are, or 1 if there is none. */
+  int shardCount() {
+    return closings().stream().mapToInt(Closing::shards).findFirst().orElse(1);
+  }
+
+  boolean isClosed(int shard) {
+    return shards.containsKey(shard) && !shards.get(shard).closings.isEmpty();
+  }
+
+  boolean isComplete() {
+    for (int shard = Math.max(0, shardCount() - 1); shard >= 0; shard--) {
+      if (!isClosed(shard)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean admitsMissingInput() {
+    return closings().stream().anyMatch(Closing::missesInput);
+  }
+
+  boolean isOnTime(Shard shard) {
+    return isClosed(shard.number) && !shard.isMarkedLate() && shard.committedMs() <= deadlineMs();
+  }
+
+  /** Says where something was found. */
+  String at(String what) {
+    return "%s, window %d (%s): %s"
+        .formatted(query.name(), startMs, Instant.ofEpochMilli(startMs), what);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.weir.tools.verify.audit;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.http.CsvFormat;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.WindowRange;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Judges what {@code weir recount} prints for each query, character for character. */
+public final class RecountCommandAudit {
+
+  /** What the command wrote to its standard output and its standard error. */
+  public record Printed(boolean succeeded, String csv, String complaint) {}
+
+  /** Causes of a refusal that can have come about since the census. */
+  private static final List<String> EXCUSES =
+      List.of("retention has deleted", "Cannot read the log");
+
+  private final Job job;
+  private final InputCensus census;
+  private final BiFunction<Query, WindowRange, Printed> command;
+
+  public RecountCommandAudit(
+      Job job, InputCensus census, BiFunction<Query, WindowRange, Printed> command) {
+    this.job = job;
+    this.census = census;
+    this.command = command;
+  }
+
+  /** Adds to a report the verdicts on bills for the windows that it has checked. */
+  public AuditReport addTo(AuditReport report) {
+    BreachTally findings = new BreachTally();
+    List<AuditReport.Bill> bills = new ArrayList<>();
+    for (Query query : job.queries()) {
+      List<AuditReport.Window> run = lastRun(query, report);
+      if (!run.isEmpty()) {
+        bills.add(judge(query, run, findings));
+      }
+    }
+    return report.with(bills, findings.violations());
+  }
+
+  /** The last unbroken run of checked windows whose truth is known. */
+  private List<AuditReport.Window> lastRun(Query query, AuditReport report) {
+    List<AuditReport.Window> run = new ArrayList<>();
+    for (AuditReport.Window window : report.windows()) {
+      long startMs = window.windowStart();
+      if (window.query().equals(query.name()) && !census.window(startMs).mayHoldUnplaced()) {
+        if (!run.isEmpty()
+            && run.get(run.size() - 1).windowStart() + job.windowLengthMs() < startMs) {
+          run.clear();
+        }
+        run.add(window);
+      }
+    }
+    return run;
+  }
+
+  private AuditReport.Bill judge(Query query, List<AuditReport.Window> run, BreachTally findings) {
+    long fromMs = run.get(0).windowStart();
+    WindowRange span = new WindowRange(fromMs, fromMs + run.size() * job.windowLengthMs());
+    Printed printed = command.apply(query, span);
+    if (!printed.succeeded()) {
+      boolean excused =
+          run.stream().anyMatch(window -> window.reasons().contains(DegradedReasons.MISSING_INPUT))
+              || EXCUSES.stream().anyMatch(printed.complaint()::contains);
+      if (!excused) {
+        findings.add(ContractBreach.REFUSED_BILL, query.name() + ": " + printed.complaint());
+      }
+      return new AuditReport.Bill(query.name(), run.size(), 0, printed.complaint());
+    }
+    Map<List<String>, ExactGroupTotals> truth = census.total(query, span);
+    Map<String, Integer> surplus = new TreeMap<>();
+    printed.csv().lines().skip(1).forEach(line -> surplus.merge(line, 1, Integer::sum));
+    truth.forEach(
+        (group, totals) ->
+            lines(query, span, group, totals)
+                .forEach(line -> surplus.merge(line, -1, Integer::sum)));
+    surplus.values().removeIf(count -> count == 0);
+    surplus.forEach(
+        (line, count) ->
+            findings.add(
+                ContractBreach.WRONG_BILL,
+                query.name() + (count > 0 ? " has " : " lacks ") + line));
+    return new AuditReport.Bill(query.name(), run.size(), truth.size(), null);
+  }
+
+  /** A group's record, which is one line unless a name has a line break. */
+  private Stream<String> lines(
+      Query query, WindowRange span, List<String> group, ExactGroupTotals totals) {
+    StringJoiner record = new StringJoiner(",");
+    record.add(Instant.ofEpochMilli(span.fromMs()) + "," + Instant.ofEpochMilli(span.toMs()));
+    for (int i = 0; i < group.size(); i++) {
+      record.add(CsvFormat.cell(job.fields().get(query.groupBy().get(i)), group.get(i)));
+    }
+    for (int i = 0; i < query.measures().size(); i++) {
+      record.add(
+          totals.decimal(query, i).map(sum -> sum.stripTrailingZeros().toPlainString()).orElse(""));
+    }
+    return record.toString().lines();
+  }
+}

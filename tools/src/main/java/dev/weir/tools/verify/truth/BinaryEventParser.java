@@ -1,0 +1,168 @@
+package dev.weir.tools.verify.truth;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.Message;
+import dev.weir.core.job.Encoding;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.avro.Conversions;
+import org.apache.avro.Schema;
+import org.apache.avro.data.TimeConversions;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericEnumSymbol;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.util.Utf8;
+
+/** Reads whole Avro and Protobuf events into nested maps, with those libraries' generic readers. */
+final class BinaryEventParser {
+
+  private static final int HEADER_BYTES = 5;
+  private static final GenericData AVRO = new GenericData();
+
+  static {
+    AVRO.setFastReaderEnabled(false);
+    List.of(
+            new Conversions.DecimalConversion(),
+            new TimeConversions.TimestampMillisConversion(),
+            new TimeConversions.TimestampMicrosConversion(),
+            new TimeConversions.TimestampNanosConversion(),
+            new TimeConversions.LocalTimestampMillisConversion(),
+            new TimeConversions.LocalTimestampMicrosConversion(),
+            new TimeConversions.LocalTimestampNanosConversion())
+        .forEach(AVRO::addLogicalTypeConversion);
+  }
+
+  private final Encoding encoding;
+  private final JobSchemas schemas;
+
+  BinaryEventParser(Encoding encoding) {
+    this.encoding = encoding;
+    schemas = new JobSchemas(encoding);
+  }
+
+  /** The event, or null if it is ill-formed. */
+  Object parse(byte[] value) {
+    boolean framed = encoding.registry().isPresent();
+    if (value == null
+        || value.length == 0
+        || (framed && (value.length < HEADER_BYTES || value[0] != 0))) {
+      return null;
+    }
+    Optional<Object> schema =
+        framed ? schemas.withId(ByteBuffer.wrap(value).getInt(1)) : schemas.own();
+    int start = framed ? HEADER_BYTES : 0;
+    BinaryDecoder in = DecoderFactory.get().binaryDecoder(value, start, value.length - start, null);
+    try {
+      if (schema.orElse(null) instanceof FileDescriptor file) {
+        Descriptor type = framed ? indexed(file, in) : named(file);
+        return ofMessage(DynamicMessage.parseFrom(type, in.inputStream().readAllBytes()));
+      }
+      if (schema.orElse(null) instanceof Schema type) {
+        Object record = new GenericDatumReader<>(type, type, AVRO).read(null, in);
+        return in.isEnd() ? ofAvro(record) : null;
+      }
+      return null;
+    } catch (IOException | RuntimeException | StackOverflowError | OutOfMemoryError illFormed) {
+      return null; // Avro's reader believes the lengths in an event.
+    }
+  }
+
+  /** The indexes are zigzag numbers, as Avro's are. */
+  private static Descriptor indexed(FileDescriptor file, BinaryDecoder in) throws IOException {
+    int count = in.readInt();
+    Descriptor type = file.getMessageTypes().get(count == 0 ? 0 : in.readInt());
+    while (--count > 0) {
+      type = type.getNestedTypes().get(in.readInt());
+    }
+    return type;
+  }
+
+  private Descriptor named(FileDescriptor file) {
+    return encoding
+        .message()
+        .map(name -> file.findMessageTypeByName(name.substring(name.lastIndexOf('.') + 1)))
+        .orElse(file.getMessageTypes().get(0));
+  }
+
+  private static Object ofAvro(Object value) {
+    if (value instanceof GenericRecord record) {
+      Map<String, Object> members = new HashMap<>();
+      record
+          .getSchema()
+          .getFields()
+          .forEach(f -> members.put(f.name(), ofAvro(record.get(f.pos()))));
+      return members;
+    }
+    if (value instanceof Utf8 text) {
+      return new Utf8(text.toString()).equals(text) ? text.toString() : List.of();
+    }
+    if (value instanceof LocalDateTime time) {
+      return time.toInstant(ZoneOffset.UTC);
+    }
+    if (value instanceof Map) {
+      return List.of(); // A path does not lead into a map.
+    }
+    return value instanceof GenericEnumSymbol || value instanceof String
+        ? value.toString()
+        : ofNumber(value);
+  }
+
+  private static Object ofNumber(Object value) {
+    if (value instanceof Float || value instanceof Double) {
+      return Double.isFinite(((Number) value).doubleValue())
+          ? new BigDecimal(value.toString())
+          : List.of();
+    }
+    return value instanceof Integer whole ? (Object) whole.longValue() : value;
+  }
+
+  private static Object ofMessage(Message message) {
+    Map<String, Object> members = new HashMap<>();
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      Object value = message.getField(field);
+      boolean absent = field.hasPresence() ? !message.hasField(field) : value.equals("");
+      members.put(field.getName(), absent ? null : ofField(field, value));
+    }
+    String type = message.getDescriptorForType().getFullName();
+    if (type.equals("google.protobuf.Timestamp")) {
+      try {
+        return Instant.ofEpochSecond((Long) members.get("seconds"), (Long) members.get("nanos"));
+      } catch (DateTimeException | ArithmeticException noSuchTime) {
+        return members;
+      }
+    }
+    boolean wraps = type.matches("google\\.protobuf\\.(?!List)\\w+Value");
+    return wraps ? Optional.ofNullable(members.get("value")).orElse("") : members;
+  }
+
+  private static Object ofField(FieldDescriptor field, Object value) {
+    if (value instanceof Message message) {
+      return ofMessage(message);
+    }
+    if (value instanceof EnumValueDescriptor choice) {
+      return choice.getIndex() < 0 ? "" + choice.getNumber() : choice.getName();
+    }
+    if (value instanceof Number whole && field.getType().name().matches("(UINT|FIXED)\\d+")) {
+      int bits = whole instanceof Integer ? Integer.SIZE : Long.SIZE;
+      return BigInteger.valueOf(whole.longValue()).mod(BigInteger.TWO.pow(bits));
+    }
+    return ofNumber(value);
+  }
+}

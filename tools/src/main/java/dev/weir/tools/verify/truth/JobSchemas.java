@@ -1,0 +1,144 @@
+package dev.weir.tools.verify.truth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.squareup.wire.schema.CoreLoader;
+import com.squareup.wire.schema.ErrorCollector;
+import com.squareup.wire.schema.Linker;
+import com.squareup.wire.schema.Loader;
+import com.squareup.wire.schema.Location;
+import com.squareup.wire.schema.ProtoFile;
+import com.squareup.wire.schema.internal.SchemaEncoder;
+import com.squareup.wire.schema.internal.parser.ProtoParser;
+import dev.weir.core.job.Encoding;
+import dev.weir.core.job.SetupException;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.avro.Schema;
+
+/** A job's schemas, each an Avro {@link Schema} or a Protobuf {@link FileDescriptor}. */
+final class JobSchemas {
+
+  private static final int OWN = -1;
+  private static final int TIMEOUT_MS = 30_000;
+  private static final String MAIN = "the-event.proto";
+
+  private final Encoding encoding;
+  private final Map<Integer, Optional<Object>> byId = new HashMap<>();
+
+  JobSchemas(Encoding encoding) {
+    this.encoding = encoding;
+  }
+
+  /** The one in the job file. */
+  Optional<Object> own() {
+    return byId.computeIfAbsent(
+        OWN, unused -> parse(Map.of(MAIN, encoding.schema().orElseThrow())));
+  }
+
+  /** Empty if the registry has none that is usable. */
+  Optional<Object> withId(int id) {
+    return id < 0 ? Optional.empty() : byId.computeIfAbsent(id, this::fetch);
+  }
+
+  private Optional<Object> fetch(int id) {
+    JsonNode found = get("/schemas/ids/" + id);
+    if (!found.has("schema")
+        || !found.path("schemaType").asText("AVRO").equals(encoding.kind().name())) {
+      return Optional.empty();
+    }
+    Map<String, String> texts = new LinkedHashMap<>();
+    collect(MAIN, found, texts);
+    return parse(texts);
+  }
+
+  private void collect(String name, JsonNode schema, Map<String, String> texts) {
+    for (JsonNode reference : schema.path("references")) {
+      String subject =
+          URLEncoder.encode(reference.path("subject").asText(), UTF_8).replace("+", "%20");
+      String path =
+          "/subjects/%s/versions/%s?deleted=true".formatted(subject, reference.path("version"));
+      collect(reference.path("name").asText(), get(path), texts);
+    }
+    texts.putIfAbsent(name, schema.path("schema").asText());
+  }
+
+  private JsonNode get(String path) {
+    String address = encoding.registry().orElseThrow().replaceAll("/+$", "") + path;
+    try {
+      var request = (HttpURLConnection) URI.create(address).toURL().openConnection();
+      request.setConnectTimeout(TIMEOUT_MS);
+      request.setReadTimeout(TIMEOUT_MS);
+      Optional.ofNullable(System.getenv("WEIR_REGISTRY_LOGIN"))
+          .map(login -> Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
+          .ifPresent(login -> request.setRequestProperty("Authorization", "Basic " + login));
+      ObjectMapper json = new ObjectMapper();
+      return request.getResponseCode() == 404
+          ? json.missingNode()
+          : json.readTree(request.getInputStream());
+    } catch (IOException e) {
+      throw new SetupException("The schema registry does not answer " + address + ".", e);
+    }
+  }
+
+  /** The last text is the schema, and it refers to the others. */
+  private Optional<Object> parse(Map<String, String> texts) {
+    try {
+      if (encoding.kind() == Encoding.Kind.AVRO) {
+        Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
+        Schema last = null;
+        for (String text : texts.values()) {
+          last = parser.parse(text);
+        }
+        return Optional.ofNullable(last);
+      }
+      Loader files = new Texts(texts);
+      return Optional.of(
+          describe(
+              new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN))),
+              MAIN));
+    } catch (IOException | DescriptorValidationException | RuntimeException illFormed) {
+      return Optional.empty();
+    }
+  }
+
+  private static FileDescriptor describe(com.squareup.wire.schema.Schema linked, String path)
+      throws IOException, DescriptorValidationException {
+    var file =
+        FileDescriptorProto.parseFrom(
+            new SchemaEncoder(linked).encode(linked.protoFile(path)).toByteArray());
+    FileDescriptor[] imports = new FileDescriptor[file.getDependencyCount()];
+    for (int i = 0; i < imports.length; i++) {
+      imports[i] = describe(linked, file.getDependency(i));
+    }
+    return FileDescriptor.buildFrom(file, imports);
+  }
+
+  private record Texts(Map<String, String> byPath) implements Loader {
+    @Override
+    public ProtoFile load(String path) {
+      return byPath.containsKey(path)
+          ? ProtoFile.Companion.get(
+              ProtoParser.Companion.parse(Location.get(path), byPath.get(path)))
+          : CoreLoader.INSTANCE.load(path);
+    }
+
+    @Override
+    public Loader withErrors(ErrorCollector errors) {
+      return this;
+    }
+  }
+}
