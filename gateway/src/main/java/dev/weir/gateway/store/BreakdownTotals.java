@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import java.util.HashMap;

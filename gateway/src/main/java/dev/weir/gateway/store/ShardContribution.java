@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.BoundAccumulator;
 import java.util.Set;
 
 /** One shard's part of a total: a window's rows, or a {@link Rollup} of many windows. */

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.BoundAccumulator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
@@ -88,7 +89,7 @@ public final class TotalsRules {
       BoundAccumulator.add(
           sums,
           slot,
-          term(result.rows(), row, slot),
+          term(result.rows(), row, slot).inCore(),
           exact ? BoundAccumulator.Kind.EXACT : kind,
           z * error);
     }
@@ -101,22 +102,13 @@ public final class TotalsRules {
     }
   }
 
-  /**
-   * Whether a row's error is luck alone, and whose. Groups share the luck of a skipped block. A
-   * sampled row that is off target may rest on too few decodes to be unbiased, except in a
-   * breakdown, whose estimator is unbiased at any size.
-   */
   private BoundAccumulator.Kind kind(ShardResult result, int row) {
     WindowRecord window = result.summary();
     List<String> reasons = result.rows().reasons(row);
     boolean luckAlone = reasons.isEmpty() || reasons.equals(List.of(ACCURACY));
-    if (window.eventsUnopened() > 0) {
-      return luckAlone && !breakdown
-          ? BoundAccumulator.Kind.SHARED
-          : BoundAccumulator.Kind.WORST_CASE;
-    }
-    boolean independent = breakdown ? luckAlone : reasons.isEmpty() && window.listsEveryGroup();
-    return independent ? BoundAccumulator.Kind.INDEPENDENT : BoundAccumulator.Kind.WORST_CASE;
+    boolean onTarget = reasons.isEmpty() && window.listsEveryGroup();
+    return BoundAccumulator.Kind.ofRow(
+        breakdown, window.eventsUnopened() > 0, !luckAlone, onTarget);
   }
 
   /** A breakdown's row allows for what its own group's sample missed, but not for other groups'. */
@@ -239,7 +231,8 @@ public final class TotalsRules {
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
   private Bound sum(double[] sums, int slot) {
-    return BoundAccumulator.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50);
+    return Bound.of(
+        BoundAccumulator.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50));
   }
 
   private Bound term(ShardRows rows, int row, int slot) {

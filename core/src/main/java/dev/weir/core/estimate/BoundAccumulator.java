@@ -1,9 +1,10 @@
-package dev.weir.gateway.store;
+package dev.weir.core.estimate;
 
 import java.util.Arrays;
 
 /**
- * Adds up bounds, for a fixed number of measures at once. This is the rule for totals.
+ * Adds up bounds, for a fixed number of measures at once. This is the rule for totals, and for
+ * windows that are composed of panes.
  *
  * <p>A term's arms are its distances from its estimate to its low and its high. There are four
  * kinds of term:
@@ -31,7 +32,7 @@ import java.util.Arrays;
  * term. Everything held here is itself a sum, so sums of sums are sums. journal/gateway-totals.md
  * has the measured coverage of this rule and of its rivals.
  */
-final class BoundAccumulator {
+public final class BoundAccumulator {
 
   private static final double BIAS_SHARE = 0.1;
 
@@ -55,16 +56,34 @@ final class BoundAccumulator {
   private static final int PHANTOMS_ABOVE = 11;
   private static final int WIDTH = 12;
 
-  enum Kind {
+  /** How a term's error combines with those of others. */
+  public enum Kind {
     EXACT,
     WORST_CASE,
     INDEPENDENT,
-    SHARED
+    SHARED;
+
+    /**
+     * Whether an inexact row's error is luck alone, and whose. Groups share the luck of a skipped
+     * block. A sampled row that is off target may rest on too few decodes to be unbiased, except in
+     * a breakdown, whose estimator is unbiased at any size.
+     *
+     * @param skipped whether ranges of its window were skipped
+     * @param troubled whether it is flagged for its input
+     * @param onTarget whether it is not flagged at all, and its window lists every group
+     */
+    public static Kind ofRow(
+        boolean breakdown, boolean skipped, boolean troubled, boolean onTarget) {
+      if (skipped) {
+        return troubled || breakdown ? WORST_CASE : SHARED;
+      }
+      return (breakdown ? !troubled : onTarget) ? INDEPENDENT : WORST_CASE;
+    }
   }
 
   private BoundAccumulator() {}
 
-  static double[] zero(int measures) {
+  public static double[] zero(int measures) {
     return new double[WIDTH * measures];
   }
 
@@ -73,11 +92,11 @@ final class BoundAccumulator {
    *
    * @param ofVariance the arm that a shared term's standard error alone would give, or NaN
    */
-  static void add(double[] sums, int measure, Bound term, Kind kind, double ofVariance) {
+  public static void add(double[] sums, int measure, Bound term, Kind kind, double ofVariance) {
     int at = WIDTH * measure;
     if (Double.isNaN(term.estimate())) {
       sums[at + NULLS]++;
-      addCeiling(sums, measure, term.orZero().high());
+      addCeiling(sums, measure, Double.isNaN(term.low()) ? 0 : term.high());
       return;
     }
     sums[at + VALUES]++;
@@ -103,27 +122,27 @@ final class BoundAccumulator {
   }
 
   /** Allows for an amount that may or may not be there. */
-  static void addCeiling(double[] sums, int measure, double ceiling) {
+  public static void addCeiling(double[] sums, int measure, double ceiling) {
     sums[WIDTH * measure + ABOVE] += ceiling;
     sums[WIDTH * measure + WORST_ABOVE] += ceiling;
     sums[WIDTH * measure + INEXACT] += ceiling > 0 ? 1 : 0;
   }
 
   /** Allows for an amount that only bad luck could hide. It is one more phantom. */
-  static void addAllowance(double[] sums, int measure, double allowance) {
+  public static void addAllowance(double[] sums, int measure, double allowance) {
     sums[WIDTH * measure + ABOVE] += allowance;
     sums[WIDTH * measure + PHANTOMS_ABOVE] += square(square(allowance));
     sums[WIDTH * measure + INEXACT] += allowance > 0 ? 1 : 0;
   }
 
-  static void addAll(double[] sums, double[] more) {
+  public static void addAll(double[] sums, double[] more) {
     for (int i = 0; i < sums.length; i++) {
       sums[i] += more[i];
     }
   }
 
   /** Adds one group's sums over time to those of other groups. */
-  static void addGroup(double[] sums, double[] group) {
+  public static void addGroup(double[] sums, double[] group) {
     for (int i = 0; i < sums.length; i++) {
       sums[i] =
           switch (i % WIDTH) {
@@ -143,11 +162,11 @@ final class BoundAccumulator {
     return Math.sqrt(Math.sqrt(value));
   }
 
-  static double estimate(double[] sums, int measure) {
+  public static double estimate(double[] sums, int measure) {
     return sums[WIDTH * measure + ESTIMATE];
   }
 
-  static double[] least(double[] some, double[] others) {
+  public static double[] least(double[] some, double[] others) {
     double[] least = new double[some.length];
     Arrays.setAll(least, i -> Math.min(some[i], others[i]));
     return least;
@@ -158,7 +177,7 @@ final class BoundAccumulator {
    *
    * @param exactBelow the size from which the terms, or their sum, may have been rounded
    */
-  static Bound bound(double[] sums, int measure, double exactBelow) {
+  public static Bound bound(double[] sums, int measure, double exactBelow) {
     int at = WIDTH * measure;
     double estimate = sums[at + ESTIMATE];
     double spread = Math.sqrt(sums[at + SQUARES] + sums[at + SHARED_SQUARES]);
@@ -183,7 +202,7 @@ final class BoundAccumulator {
    * Drops the digits that depend on the order of addition, which differs between gateways. The
    * truth is a whole number, and rounding to the nearest never carries a bound across one.
    */
-  static double tidy(double value) {
+  public static double tidy(double value) {
     return value >= 1e6 ? Math.rint(value) : Math.rint(value * 1000) / 1000;
   }
 }
