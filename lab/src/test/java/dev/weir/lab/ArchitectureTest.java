@@ -2,6 +2,7 @@ package dev.weir.lab;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -15,6 +16,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.utils.Bytes;
 import org.junit.jupiter.api.Test;
 
 /** The layout's rules. This lives in the lab because only the lab can see every module. */
@@ -33,7 +35,10 @@ class ArchitectureTest {
     "org.apache.kafka.common",
     "org.apache.kafka.common.config",
     "org.apache.kafka.common.errors",
-    "org.apache.kafka.common.serialization"
+    "org.apache.kafka.common.header",
+    "org.apache.kafka.common.record",
+    "org.apache.kafka.common.serialization",
+    "org.apache.kafka.streams.."
   };
 
   private static final JavaClasses WEIR =
@@ -75,15 +80,17 @@ class ArchitectureTest {
         .check(WEIR);
   }
 
-  /** The generator and the lab are exempt: they write batches themselves, and no node runs them. */
   @Test
   void onlyOneModuleUsesKafkasNonPublicClasses() {
     noClasses()
         .that()
-        .resideOutsideOfPackages(packages("kafka"), "dev.weir.tools.generate", "dev.weir.lab..")
+        .resideOutsideOfPackage(packages("kafka"))
         .should()
         .dependOnClassesThat(
-            resideInAPackage("org.apache.kafka..").and(resideOutsideOfPackages(KAFKA_PUBLIC_API)))
+            resideInAPackage("org.apache.kafka..")
+                .and(resideOutsideOfPackages(KAFKA_PUBLIC_API))
+                // Its package is not public, but Kafka Streams' public API uses it.
+                .and(DescribedPredicate.not(type(Bytes.class))))
         .check(WEIR);
   }
 

@@ -3,7 +3,7 @@ package dev.weir.kafka.log;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.utils.Utils;
 
-/** Two rules of Kafka's that its public API does not offer. */
+/** Rules that Kafka's clients and brokers follow, but that its public API does not offer. */
 public final class KafkaConventions {
 
   private KafkaConventions() {}
@@ -11,6 +11,11 @@ public final class KafkaConventions {
   /** A broker's address in the form of {@code bootstrap.servers}. */
   public static String address(Node broker) {
     return Utils.formatAddress(broker.host(), broker.port());
+  }
+
+  /** The partition to which a stock producer sends a record with this key. */
+  public static int partitionOfKey(byte[] key, int partitions) {
+    return Utils.toPositive(Utils.murmur2(key)) % partitions;
   }
 
   /** The partition of the transaction log whose leader coordinates a transactional id. */

@@ -1,5 +1,6 @@
 package dev.weir.lab.firehose;
 
+import dev.weir.kafka.produce.ProduceConnection;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.SplittableRandom;

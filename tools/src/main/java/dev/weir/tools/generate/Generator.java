@@ -152,7 +152,7 @@ public final class Generator implements AutoCloseable {
           kafka.producer(settings), options.topic(), transactional, keepsReceipts);
     }
     int partitions = options.traffic().load().partitions();
-    return new NetworkClientSink(settings, options.topic(), partitions, keepsReceipts);
+    return new BatchProducerSink(settings, options.topic(), partitions, keepsReceipts);
   }
 
   private Map<String, Object> producerSettings(KafkaSettings kafka) {

@@ -2,7 +2,7 @@ package dev.weir.tools.traffic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.apache.kafka.common.utils.Utils;
+import dev.weir.kafka.log.KafkaConventions;
 
 /** Each stratum's key, and the partition to which a stock producer would hash it. */
 final class StratumKeys {
@@ -36,7 +36,7 @@ final class StratumKeys {
   }
 
   private int hash(byte[] key) {
-    return Utils.toPositive(Utils.murmur2(key)) % load.partitions();
+    return KafkaConventions.partitionOfKey(key, load.partitions());
   }
 
   private static int slot(AdEvent event) {

@@ -1,4 +1,4 @@
-package dev.weir.lab.firehose;
+package dev.weir.kafka.produce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,16 +9,21 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * A plaintext connection that sends ready-made batches to one partition, one at a time, with {@code
  * acks=all}. Kafka's producer cannot send a batch that it did not build.
  */
-final class ProduceConnection implements Closeable {
+public final class ProduceConnection implements Closeable {
 
   /** The last but one before fields could be tagged, so a request's layout is fixed. */
   private static final short VERSION = 7;
@@ -34,7 +39,7 @@ final class ProduceConnection implements Closeable {
   /** A request up to its records. Only its own size and theirs change. */
   private final ByteBuffer head;
 
-  ProduceConnection(Node leader, TopicPartition partition) throws IOException {
+  public ProduceConnection(Node leader, TopicPartition partition) throws IOException {
     try {
       channel.socket().connect(new InetSocketAddress(leader.host(), leader.port()), TIMEOUT_MS);
       channel.socket().setTcpNoDelay(true);
@@ -56,8 +61,18 @@ final class ProduceConnection implements Closeable {
     head.putInt(0).flip(); // The size of the records.
   }
 
+  /**
+   * Packs records into one lz4 batch, outside the heap so that a socket takes it without a copy.
+   */
+  public static ByteBuffer pack(List<byte[]> keys, List<byte[]> values, long timestampMs) {
+    SimpleRecord[] records = new SimpleRecord[values.size()];
+    Arrays.setAll(records, i -> new SimpleRecord(timestampMs, keys.get(i), values.get(i)));
+    ByteBuffer packed = MemoryRecords.withRecords(Compression.lz4().build(), records).buffer();
+    return ByteBuffer.allocateDirect(packed.remaining()).put(packed).flip();
+  }
+
   /** Sends a batch, and gives the time with which the broker stamped it. */
-  long send(ByteBuffer records) throws IOException {
+  public long send(ByteBuffer records) throws IOException {
     head.rewind().putInt(0, head.limit() - Integer.BYTES + records.remaining());
     head.putInt(head.limit() - Integer.BYTES, records.remaining());
     ByteBuffer[] request = {head, records};

@@ -1,4 +1,4 @@
-package dev.weir.tools.generate;
+package dev.weir.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

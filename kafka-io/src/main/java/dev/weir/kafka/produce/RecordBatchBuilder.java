@@ -1,4 +1,4 @@
-package dev.weir.tools.generate;
+package dev.weir.kafka.produce;
 
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
@@ -23,7 +23,7 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  */
 final class RecordBatchBuilder {
 
-  /** A sealed batch, and the {@link AckedRange#checksum} of its records. */
+  /** A sealed batch, and the checksum of its records. */
   record Batch(MemoryRecords records, int count, long checksum) {}
 
   /** Attributes, the time since the batch's own, and the count of headers: a zero byte each. */
@@ -32,6 +32,7 @@ final class RecordBatchBuilder {
   private static final int LONGEST_VARINT = 5;
 
   private final InitProducerIdResponseData identity;
+  private final BatchProducer.Checksum checksumRule;
   private final Compression compression;
   private final long lingerMs;
   private final int batchBytes;
@@ -43,14 +44,18 @@ final class RecordBatchBuilder {
   private int sequence;
   private double compressionRatio = 1;
 
-  RecordBatchBuilder(ProducerConfig config, InitProducerIdResponseData identity) {
+  RecordBatchBuilder(
+      ProducerConfig config,
+      InitProducerIdResponseData identity,
+      BatchProducer.Checksum checksumRule) {
+    this.checksumRule = checksumRule;
     this.identity = identity;
     compression = Compression.of(config.getString(ProducerConfig.COMPRESSION_TYPE_CONFIG)).build();
     lingerMs = config.getLong(ProducerConfig.LINGER_MS_CONFIG);
     batchBytes = config.getInt(ProducerConfig.BATCH_SIZE_CONFIG);
   }
 
-  void add(byte[] key, byte[] value, int digest, long nowMs) {
+  void add(byte[] key, byte[] value, long nowMs) {
     if (count == 0) {
       openedMs = nowMs;
     }
@@ -63,7 +68,7 @@ final class RecordBatchBuilder {
     write(key, out);
     write(value, out);
     out.put((byte) 0);
-    checksum = AckedRange.fold(checksum, digest);
+    checksum = checksumRule.add(checksum, key, value);
   }
 
   boolean isFull() {

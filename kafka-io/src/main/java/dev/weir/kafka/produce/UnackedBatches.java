@@ -1,4 +1,4 @@
-package dev.weir.tools.generate;
+package dev.weir.kafka.produce;
 
 import java.util.ArrayList;
 import java.util.List;

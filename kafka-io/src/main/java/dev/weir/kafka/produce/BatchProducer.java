@@ -1,11 +1,12 @@
-package dev.weir.tools.generate;
+package dev.weir.kafka.produce;
 
-import dev.weir.tools.generate.RecordBatchBuilder.Batch;
+import dev.weir.kafka.produce.RecordBatchBuilder.Batch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -36,13 +37,22 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Sends whole batches on the sender thread's own thread, through Kafka's own network client.
+ * Sends whole batches on the caller's thread, through Kafka's network client. One thread uses an
+ * instance at a time.
  *
  * <p>The log cannot tell it from a stock idempotent producer with {@code acks=all}. It leaves out
  * the future, the callback and the hand-over between threads that a stock one spends on every
  * record; {@code journal/generator.md} has the gain.
  */
-final class NetworkClientSink implements EventSink {
+public final class BatchProducer implements AutoCloseable {
+
+  /** Adds one record to the checksum of its batch, which begins at 0. */
+  public interface Checksum {
+    long add(long checksum, byte[] key, byte[] value);
+  }
+
+  /** The offsets [start, end) that the log gave a batch, and the broker's stamp on it. */
+  public record Ack(int partition, long start, long end, long checksum, long stampMs) {}
 
   private static final short ALL_REPLICAS = -1;
   private static final int MOST_REQUESTS_IN_FLIGHT = 5;
@@ -50,14 +60,15 @@ final class NetworkClientSink implements EventSink {
   private static final long METADATA_AGE_MS = 60_000;
 
   private record Partition(
-      TopicPartition id, RecordBatchBuilder batcher, UnackedBatches<Batch> outbox) {}
+      TopicPartition id, RecordBatchBuilder builder, UnackedBatches<Batch> unacked) {}
 
   /** A batch in a request. A refusal is final only if no older batch could be the cause. */
   private record Attempt(Batch batch, boolean oldest) {}
 
   private final String topic;
   private final int partitionCount;
-  private final boolean keepsReceipts;
+  private final Checksum checksum;
+  private final Consumer<Ack> onAck;
   private final ProducerConfig config;
   private final long mostQueuedBytes;
   private final int timeoutMs;
@@ -65,18 +76,22 @@ final class NetworkClientSink implements EventSink {
   private final ProducerMetadata metadata;
   private final NetworkClient client;
   private final List<Partition> partitions = new ArrayList<>();
-  private final List<AckedRange> receipts = new ArrayList<>();
 
   private InitProducerIdResponseData identity;
   private RuntimeException failure;
   private long nowMs = System.currentTimeMillis();
   private long queuedBytes;
 
-  NetworkClientSink(
-      Map<String, Object> settings, String topic, int partitionCount, boolean keepsReceipts) {
+  public BatchProducer(
+      Map<String, Object> settings,
+      String topic,
+      int partitionCount,
+      Checksum checksum,
+      Consumer<Ack> onAck) {
     this.topic = topic;
     this.partitionCount = partitionCount;
-    this.keepsReceipts = keepsReceipts;
+    this.checksum = checksum;
+    this.onAck = onAck;
     Map<String, Object> complete = new HashMap<>(settings);
     complete.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
     complete.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
@@ -112,7 +127,7 @@ final class NetworkClientSink implements EventSink {
             null);
   }
 
-  @Override
+  /** Gets a producer id and the topic's metadata. Call it before the first send. */
   public void connect() {
     while (identity == null || !metadata.topicIds().containsKey(topic)) {
       Node any = client.leastLoadedNode(nowMs).node();
@@ -128,15 +143,16 @@ final class NetworkClientSink implements EventSink {
     for (int i = 0; i < partitionCount; i++) {
       TopicPartition id = new TopicPartition(topic, i);
       partitions.add(
-          new Partition(id, new RecordBatchBuilder(config, identity), new UnackedBatches<>()));
+          new Partition(
+              id, new RecordBatchBuilder(config, identity, checksum), new UnackedBatches<>()));
     }
   }
 
-  @Override
+  /** Adds a record to its partition's batch. It blocks while {@code buffer.memory} is used up. */
   public void send(int index, byte[] key, byte[] value) {
     Partition partition = partitions.get(index);
-    partition.batcher().add(key, value, keepsReceipts ? AckedRange.digest(key, value) : 0, nowMs);
-    if (partition.batcher().isFull()) {
+    partition.builder().add(key, value, nowMs);
+    if (partition.builder().isFull()) {
       seal(partition);
       do {
         idle(queuedBytes > mostQueuedBytes ? BLOCKED_POLL_MS : 0);
@@ -144,11 +160,11 @@ final class NetworkClientSink implements EventSink {
     }
   }
 
-  @Override
+  /** Sends the batches that have lingered long enough, and then waits for up to {@code waitMs}. */
   public void idle(long waitMs) {
     for (Partition partition : partitions) {
       // While a partition is held up its batch grows, or the backlog would be many small ones.
-      if (partition.batcher().hasLingered(nowMs) && !partition.outbox().isBacklogged()) {
+      if (partition.builder().hasLingered(nowMs) && !partition.unacked().isBacklogged()) {
         seal(partition);
       }
     }
@@ -156,16 +172,9 @@ final class NetworkClientSink implements EventSink {
     poll(waitMs);
   }
 
-  @Override
-  public List<AckedRange> endStretch(boolean abort) {
-    List<AckedRange> taken = List.copyOf(receipts);
-    receipts.clear();
-    return taken;
-  }
-
-  @Override
+  /** Waits until everything that was sent is acknowledged. */
   public void flush() {
-    partitions.stream().filter(p -> p.batcher().hasLingered(Long.MAX_VALUE)).forEach(this::seal);
+    partitions.stream().filter(p -> p.builder().hasLingered(Long.MAX_VALUE)).forEach(this::seal);
     while (queuedBytes > 0) {
       idle(BLOCKED_POLL_MS);
     }
@@ -178,16 +187,16 @@ final class NetworkClientSink implements EventSink {
   }
 
   private void seal(Partition partition) {
-    Batch batch = partition.batcher().seal();
+    Batch batch = partition.builder().seal();
     queuedBytes += batch.records().sizeInBytes();
-    partition.outbox().add(batch);
+    partition.unacked().add(batch);
   }
 
   /** The partitions that have something to send, and a leader to send it to. */
   private Map<Node, List<Partition>> byLeader() {
     Map<Node, List<Partition>> byLeader = new HashMap<>();
     for (Partition partition : partitions) {
-      if (!partition.outbox().isEmpty()) {
+      if (!partition.unacked().isEmpty()) {
         Optional<Node> leader = metadata.currentLeader(partition.id()).leader;
         leader.ifPresent(
             node -> byLeader.computeIfAbsent(node, n -> new ArrayList<>()).add(partition));
@@ -208,9 +217,9 @@ final class NetworkClientSink implements EventSink {
     Map<Integer, Attempt> attempts = new HashMap<>();
     for (Partition partition : led) {
       int index = partition.id().partition();
-      Batch batch = partition.outbox().take(nowMs).orElse(null);
+      Batch batch = partition.unacked().take(nowMs).orElse(null);
       if (batch != null) {
-        attempts.put(index, new Attempt(batch, partition.outbox().isOldest(batch)));
+        attempts.put(index, new Attempt(batch, partition.unacked().isOldest(batch)));
         batches
             .partitionData()
             .add(new PartitionProduceData().setIndex(index).setRecords(batch.records()));
@@ -241,24 +250,21 @@ final class NetworkClientSink implements EventSink {
         failUnlessRetriable(error);
       }
       retry(partition);
-    } else if (partition.outbox().succeeded(batch)) {
+    } else if (partition.unacked().succeeded(batch)) {
       queuedBytes -= batch.records().sizeInBytes();
       long start = outcome.baseOffset();
-      if (keepsReceipts) {
-        receipts.add(
-            new AckedRange(
-                outcome.index(),
-                start,
-                start + batch.count(),
-                batch.checksum(),
-                outcome.logAppendTimeMs(),
-                System.currentTimeMillis()));
-      }
+      onAck.accept(
+          new Ack(
+              outcome.index(),
+              start,
+              start + batch.count(),
+              batch.checksum(),
+              outcome.logAppendTimeMs()));
     }
   }
 
   private void retry(Partition partition) {
-    partition.outbox().failed(nowMs);
+    partition.unacked().failed(nowMs);
     metadata.requestUpdate(false);
   }
 
