@@ -58,6 +58,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Scalar expressions](expressions.md)
 - [Sums of values that may be negative](signed-sums.md)
 - [Avro, Protobuf and a registry that does not answer](binary-formats.md)
+- [Lookups, MIN and MAX](lookups-and-extremes.md)
 - [Getting results into a database](export.md)
 
 ## The gateway

@@ -142,8 +142,7 @@ public final class JobFile {
   }
 
   private static void checkSums(Job job, JobFileSetting file) {
-    for (int field :
-        job.queries().stream().flatMap(JobFile::aggregates).map(Aggregate::field).toList()) {
+    for (int field : summed(job.queries())) {
       if (job.strata().contains(field)) {
         throw file.wrong(
             "%s is both summed and part of the stratum. Give a `key` or `strata` without it.",
@@ -270,8 +269,7 @@ public final class JobFile {
    */
   private static List<Integer> defaultStrata(List<Query> queries, List<Field> fields) {
     Query query = queries.get(0);
-    List<Integer> summed =
-        queries.stream().flatMap(JobFile::aggregates).map(Aggregate::field).toList();
+    List<Integer> summed = summed(queries);
     Stream<Integer> filtered =
         aggregates(query)
             .filter(aggregate -> aggregate.field() == Aggregate.COUNT)
@@ -283,6 +281,14 @@ public final class JobFile {
     return Stream.concat(query.groupBy().stream(), filtered)
         .filter(field -> !fields.get(field).optional() && !summed.contains(field))
         .distinct()
+        .toList();
+  }
+
+  private static List<Integer> summed(List<Query> queries) {
+    return queries.stream()
+        .flatMap(JobFile::aggregates)
+        .filter(aggregate -> !aggregate.isExtreme())
+        .map(Aggregate::field)
         .toList();
   }
 

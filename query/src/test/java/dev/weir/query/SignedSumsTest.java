@@ -49,8 +49,7 @@ class SignedSumsTest {
     Bound open = new Bound(100, 100, Double.POSITIVE_INFINITY);
     SignedSumAnswer joined = join(open, open);
 
-    assertThat(net(joined))
-        .isEqualTo(new Bound(0, SignedSumAnswer.NO_LOW, Double.POSITIVE_INFINITY));
+    assertThat(net(joined)).isEqualTo(new Bound(0, Bound.NO_LOW, Double.POSITIVE_INFINITY));
     assertThat(joined.leastUnlisted()).containsEntry("net", -7.0);
     assertThat(joined.answer().unlisted().get("net").together()).isEqualTo(3);
   }

@@ -80,6 +80,8 @@ public final class JobExplanation {
             ("  %s: %s may be negative, so its two signs are sampled and bounded apart. It has no"
                     + " totals in the API. A min of 0, if true, avoids that and costs less.")
                 .formatted(measure.name(), job.fields().get(measure.numerator().field()).name()));
+      } else if (measure.isExtreme()) {
+        lines.add("  %s: %s".formatted(measure.name(), describeExtreme(measure.numerator())));
       } else if (measure.denominator().isEmpty()) {
         lines.add("  %s: %s".formatted(measure.name(), describe(measure.numerator(), output)));
       } else {
@@ -89,6 +91,19 @@ public final class JobExplanation {
         lines.add("    below: " + describe(measure.denominator().get(), output));
       }
     }
+  }
+
+  private String describeExtreme(Aggregate extreme) {
+    Field field = job.fields().get(extreme.field());
+    boolean isMax = extreme.kind() == Aggregate.Kind.MAX;
+    long limit = isMax ? field.max() : field.min();
+    return "the %s %s among the events that are decoded. If any are not, its bound is %s."
+        .formatted(
+            isMax ? "greatest" : "least",
+            field.name(),
+            limit == (isMax ? Long.MAX_VALUE : Long.MIN_VALUE)
+                ? "open on one side"
+                : "from there to " + field.literal(Long.toString(limit)));
   }
 
   private String describe(Aggregate aggregate, CompiledJob.Output output) {

@@ -1,5 +1,6 @@
 package dev.weir.core.estimate;
 
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.RationalFactor;
 
 /**
@@ -14,6 +15,11 @@ public record Bound(double estimate, double low, double high, double standardErr
 
   /** SQL's null: a ratio whose denominator is exactly zero, or a sum of no values. */
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.NaN);
+
+  /**
+   * Stands for no lower limit, since a result whose bound is all null says that it has no value.
+   */
+  public static final double NO_LOW = -Double.MAX_VALUE;
 
   private static final Bound ONE = exact(1);
 
@@ -41,7 +47,16 @@ public record Bound(double estimate, double low, double high, double standardErr
 
   /** Whether neither arm is wider than a share of the estimate. */
   public boolean isWithin(double target) {
-    return isExact() || Math.max(estimate - low, high - estimate) <= target * estimate;
+    return isExact() || arm() <= target * Math.abs(estimate);
+  }
+
+  /** Whether it is within a query's relative target, or else within its measure's absolute one. */
+  public boolean meetsTarget(Measure measure, double relativeTarget) {
+    return isWithin(relativeTarget) || arm() <= measure.absoluteTarget();
+  }
+
+  private double arm() {
+    return Math.max(estimate - low, high - estimate);
   }
 
   /** For a sum of whole numbers: widens one that is too large to have been added exactly. */

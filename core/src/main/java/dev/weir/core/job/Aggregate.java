@@ -1,15 +1,40 @@
 package dev.weir.core.job;
 
 /**
- * A sum or a count over the events that pass a filter.
+ * A sum, a count or an extreme over the events that pass a filter.
  *
- * @param field the integer field to sum, whose values are never negative, or {@link #COUNT}
+ * @param field the field whose units are summed or compared, or {@link #COUNT}
  */
-public record Aggregate(int field, Condition filter) {
+public record Aggregate(int field, Condition filter, Kind kind) {
 
   public static final int COUNT = -1;
 
+  /** What is done with the values. A count is a sum of ones. */
+  public enum Kind {
+    SUM,
+    MIN,
+    MAX
+  }
+
+  /** A sum. */
+  public Aggregate(int field, Condition filter) {
+    this(field, filter, Kind.SUM);
+  }
+
   public static Aggregate count(Condition filter) {
     return new Aggregate(COUNT, filter);
+  }
+
+  /** Whether it is a MIN or a MAX. */
+  public boolean isExtreme() {
+    return kind != Kind.SUM;
+  }
+
+  /**
+   * Maps an extreme's values so that the one wanted is always the greatest, and maps them back. A
+   * MIN's are complemented, which unlike negation cannot overflow.
+   */
+  public long oriented(long units) {
+    return kind == Kind.MIN ? ~units : units;
   }
 }

@@ -38,6 +38,15 @@ public final class CompiledJob {
   public record Division(int term, List<Integer> fields) {}
 
   /**
+   * A MIN or MAX that readers keep for each stratum. Its source is the count of its values, which
+   * plans the sample and shows whether any event that might have one was shed.
+   *
+   * @param aggregate whose filter includes its query's WHERE
+   * @param labelFields its query's group fields that are outside the stratum
+   */
+  public record Extreme(Aggregate aggregate, List<Integer> labelFields) {}
+
+  /**
    * A query and its distinct sources. Source 0 counts its events, and so says if a group exists.
    */
   public record Output(
@@ -57,6 +66,7 @@ public final class CompiledJob {
   private final List<Integer> summedFields;
   private final List<Term> terms = new ArrayList<>();
   private final List<Division> divisions = new ArrayList<>();
+  private final List<Extreme> extremes = new ArrayList<>();
   private final List<Output> outputs;
   private final List<Integer> shardFields;
 
@@ -80,6 +90,9 @@ public final class CompiledJob {
       aggregates.add(measure.numerator());
       measure.denominator().ifPresent(aggregates::add);
       valuesIn(measure.numerator()).ifPresent(aggregates::add);
+      if (measure.isExtreme()) {
+        intern(extremes, extremeOf(query, measure.numerator()));
+      }
     }
     List<Source> sources = new ArrayList<>();
     Map<Aggregate, Integer> sourceOf = new HashMap<>();
@@ -91,11 +104,11 @@ public final class CompiledJob {
 
   /**
    * The count of the values that go into a sum, which is null if there are none. Empty for a count,
-   * and for a sum to which every event of a group adds a value. An invalid event adds 0 to the sum
-   * of a required field.
+   * for an extreme, and for a sum to which every event of a group adds a value. An invalid event
+   * adds 0 to the sum of a required field.
    */
   public Optional<Aggregate> valuesIn(Aggregate sum) {
-    if (sum.field() == Aggregate.COUNT) {
+    if (sum.field() == Aggregate.COUNT || sum.isExtreme()) {
       return Optional.empty();
     }
     List<Condition> parts = new ArrayList<>(conjuncts(sum.filter()).toList());
@@ -125,21 +138,33 @@ public final class CompiledJob {
   }
 
   private Source source(Query query, Aggregate aggregate) {
-    int channel = summedFields.indexOf(aggregate.field()) + 1;
+    int channel = aggregate.isExtreme() ? 0 : summedFields.indexOf(aggregate.field()) + 1;
+    Condition hasValue =
+        aggregate.isExtreme() ? new Condition.Present(aggregate.field(), false) : Condition.ALWAYS;
     List<Condition> onStrata = new ArrayList<>();
     List<Condition> onEvents = new ArrayList<>();
-    conjuncts(new Condition.All(List.of(query.where(), aggregate.filter())))
+    conjuncts(new Condition.All(List.of(query.where(), aggregate.filter(), hasValue)))
         .forEach(part -> (part.readsOnly(job.strata()) ? onStrata : onEvents).add(part));
     Condition strata = new Condition.All(onStrata);
     Condition residual = new Condition.All(onEvents);
     if (job.isBreakdown(query)) {
       int term = intern(terms, new Term(channel, residual, false));
-      List<Integer> outside = new ArrayList<>(query.groupBy());
-      outside.removeAll(job.strata());
-      return new Source(term, channel, strata, intern(divisions, new Division(term, outside)));
+      Division division = new Division(term, labelFields(query));
+      return new Source(term, channel, strata, intern(divisions, division));
     }
-    Term term = new Term(channel, residual, channel == 0 && onEvents.isEmpty());
+    Term term =
+        new Term(channel, residual, channel == 0 && onEvents.isEmpty() && !aggregate.isExtreme());
     return new Source(intern(terms, term), channel, strata, -1);
+  }
+
+  private List<Integer> labelFields(Query query) {
+    return query.groupBy().stream().filter(field -> !job.strata().contains(field)).toList();
+  }
+
+  /** Which of the {@link #extremes} a query's MIN or MAX is. */
+  public Extreme extremeOf(Query query, Aggregate extreme) {
+    Condition filter = new Condition.All(List.of(query.where(), extreme.filter()));
+    return new Extreme(new Aggregate(extreme.field(), filter, extreme.kind()), labelFields(query));
   }
 
   private static Stream<Condition> conjuncts(Condition condition) {
@@ -185,6 +210,10 @@ public final class CompiledJob {
   /** Whether the events of a stratum must be sampled for some count even when they have keys. */
   public boolean countsNeedDecodes() {
     return terms.stream().anyMatch(term -> term.channel() == 0 && !term.knownFromKey());
+  }
+
+  public List<Extreme> extremes() {
+    return extremes;
   }
 
   public List<Division> divisions() {

@@ -144,7 +144,7 @@ public record Job(
   /** Whether a measure sums a field that may be negative. A denominator never does. */
   public boolean isSigned(Measure measure) {
     int field = measure.numerator().field();
-    return field != Aggregate.COUNT && fields.get(field).min() < 0;
+    return field != Aggregate.COUNT && !measure.isExtreme() && fields.get(field).min() < 0;
   }
 
   /**
@@ -155,6 +155,7 @@ public record Job(
     return queries.stream()
         .flatMap(query -> SignedPart.split(this, query).measures().stream())
         .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
+        .filter(aggregate -> !aggregate.isExtreme())
         .map(Aggregate::field)
         .filter(field -> field != Aggregate.COUNT)
         .distinct()

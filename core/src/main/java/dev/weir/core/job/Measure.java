@@ -4,10 +4,23 @@ import java.util.Optional;
 
 /**
  * A named column of a result: {@code factor * numerator}, divided by the denominator if there is
- * one. {@code AVG(x)} is {@code SUM(x)} over the count of events in which {@code x} is present.
+ * one. {@code AVG(x)} is {@code SUM(x)} over the count of events in which {@code x} is present. An
+ * extreme is never part of a ratio.
+ *
+ * @param absoluteTarget an arm no wider than this is on target whatever the estimate; 0 for none
  */
 public record Measure(
-    String name, Aggregate numerator, Optional<Aggregate> denominator, RationalFactor factor) {
+    String name,
+    Aggregate numerator,
+    Optional<Aggregate> denominator,
+    RationalFactor factor,
+    double absoluteTarget) {
+
+  /** A measure that has only its query's relative target. */
+  public Measure(
+      String name, Aggregate numerator, Optional<Aggregate> denominator, RationalFactor factor) {
+    this(name, numerator, denominator, factor, 0);
+  }
 
   public static Measure of(String name, Aggregate aggregate) {
     return new Measure(name, aggregate, Optional.empty(), RationalFactor.ONE);
@@ -15,6 +28,22 @@ public record Measure(
 
   public static Measure ratio(String name, Aggregate numerator, Aggregate denominator) {
     return new Measure(name, numerator, Optional.of(denominator), RationalFactor.ONE);
+  }
+
+  public Measure withAbsoluteTarget(double arm) {
+    return new Measure(name, numerator, denominator, factor, arm);
+  }
+
+  /** Whether it is a MIN or a MAX. */
+  public boolean isExtreme() {
+    return numerator.isExtreme();
+  }
+
+  /**
+   * Whether it is a sum or a count, which adds up over groups and has an {@code unlisted} bound.
+   */
+  public boolean isAdditive() {
+    return denominator.isEmpty() && !isExtreme();
   }
 
   /** The factor, rounded. Values that must be exact go through {@link RationalFactor#apply}. */

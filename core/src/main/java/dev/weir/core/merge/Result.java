@@ -46,7 +46,7 @@ public record Result(
   /**
    * One query's part of the result.
    *
-   * @param unlisted for each measure that is not a ratio
+   * @param unlisted for each sum and count
    */
   public record Answer(
       Query query, List<Row> rows, Map<String, Unlisted> unlisted, Set<Reason> reasons) {}

@@ -36,8 +36,10 @@ public final class ResultBuilder {
    *
    * @param values counts the values in the top; negative if that cannot be null
    * @param bottom negative if it is no ratio
+   * @param extremes null unless it is a MIN or a MAX
    */
-  private record Formula(int measure, int top, int values, int bottom, RationalFactor scale) {}
+  private record Formula(
+      int measure, int top, int values, int bottom, RationalFactor scale, GroupExtremes extremes) {}
 
   private final CompiledJob layout;
   private final CompiledJob.Output output;
@@ -83,7 +85,8 @@ public final class ResultBuilder {
         output.sourceOf().get(measure.numerator()),
         layout.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
-        measure.factor());
+        measure.factor(),
+        measure.isExtreme() ? new GroupExtremes(layout, output, measure, sums) : null);
   }
 
   public static Result result(
@@ -135,15 +138,27 @@ public final class ResultBuilder {
         addRow(group, (source, sure) -> group.estimator(source).bound(sure), tooSmall);
       }
     }
-    boolean offTarget = anyRowOffTarget || (!output.breakdown() && unseen(0) > 0);
+    boolean offTarget = anyRowOffTarget || mustFlagUnlisted();
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
-      if (measure.denominator().isEmpty()) {
+      if (measure.isAdditive()) {
         int source = output.sourceOf().get(measure.numerator());
         unlisted.put(measure.name(), unlisted(source, measure.factor(), skipped));
       }
     }
     return new Result.Answer(query, rows, unlisted, offTarget ? ofRowOffTarget : ofWindow);
+  }
+
+  /**
+   * Whether the window is degraded because a group may have no row. A breakdown leaves that to its
+   * {@code unlisted} bounds, but an extreme has none.
+   */
+  private boolean mustFlagUnlisted() {
+    if (!output.breakdown()) {
+      return unseen(0) > 0;
+    }
+    return query.measures().stream().anyMatch(Measure::isExtreme)
+        && unseen(0) + sums.breakdown(output).unassigned(0) > 0;
   }
 
   private void addRows(SkippedRangeBounds skipped, BitSet tooSmall) {
@@ -190,21 +205,22 @@ public final class ResultBuilder {
   }
 
   private void addRow(GroupSums group, Sampled covered, BitSet tooSmall) {
-    addRow(group.key(), unread == null ? covered : new WithUnread(group, covered), tooSmall);
+    addRow(group, group.key(), unread == null ? covered : new WithUnread(group, covered), tooSmall);
   }
 
   private void addRow(BreakdownEstimator.Part part, Sampled covered, BitSet tooSmall) {
     Sampled all =
         (source, sure) -> unread.ofPart(covered.bound(source, sure), part.group(), source);
-    addRow(part.key(), unread == null ? covered : all, tooSmall);
+    addRow(part.group(), part.key(), unread == null ? covered : all, tooSmall);
   }
 
-  private void addRow(List<String> key, Sampled sampled, BitSet plannedTooSmall) {
+  private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
     Bound[] bounds = new Bound[formulas.length];
     boolean onTarget = !plannedTooSmall.get(rows.size());
     for (int i = 0; i < bounds.length; i++) {
-      bounds[i] = bound(formulas[i], sampled);
-      onTarget &= bounds[i].isWithin(query.target());
+      GroupExtremes extremes = formulas[i].extremes();
+      bounds[i] = extremes == null ? bound(formulas[i], sampled) : extremes.bound(group, key);
+      onTarget &= bounds[i].meetsTarget(query.measures().get(i), query.target());
     }
     anyRowOffTarget |= !onTarget;
     Set<Reason> reasons = onTarget ? ofWindow : ofRowOffTarget;

@@ -4,6 +4,7 @@ import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BreakdownRowReservoir;
+import dev.weir.core.sample.ExtremeTable;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ public final class StratumSums {
 
   private static final int[] NO_BLOCKS = {};
   private static final BreakdownRowReservoir[] NO_ROWS = {};
+  private static final ExtremeTable[] NO_EXTREMES = {};
 
   private final StratumToGroupCache.Member member;
   private final byte[] name;
@@ -28,6 +30,7 @@ public final class StratumSums {
   private final int number;
   private final RatioEstimator[] estimators;
   private final BreakdownRowReservoir[] rows;
+  private final ExtremeTable[] extremes;
 
   /** For each cell that has blocks, where their worths are. They stay in their partial's bytes. */
   private int[] blocks = NO_BLOCKS;
@@ -62,6 +65,11 @@ public final class StratumSums {
     for (int division = 0; division < rows.length; division++) {
       rows[division] = new BreakdownRowReservoir(rowCapacity);
     }
+    extremes =
+        layout.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[layout.extremes().size()];
+    for (int extreme = 0; extreme < extremes.length; extreme++) {
+      extremes[extreme] = new ExtremeTable(rowCapacity);
+    }
   }
 
   /**
@@ -78,6 +86,9 @@ public final class StratumSums {
     pairs += added * (added - 1) / (double) Math.max(1, partial.counts().eventsRead());
     for (BreakdownRowReservoir reservoir : rows) {
       reservoir.add(cell);
+    }
+    for (ExtremeTable table : extremes) {
+      table.merge(cell);
     }
     vote(cell.integer(), (double) cell.number());
     if (!partial.ranges().isEmpty()) {
@@ -164,6 +175,10 @@ public final class StratumSums {
     return estimators[term];
   }
 
+  ExtremeTable extremes(int extreme) {
+    return extremes[extreme];
+  }
+
   BreakdownRowReservoir rows(int division) {
     return rows[division];
   }
@@ -175,11 +190,15 @@ public final class StratumSums {
       long nameBytes = (long) member.nameBytes() + reservoir.longestLabelBytes();
       held += reservoir.size() * (1 + nameBytes / NAME_BYTES_PER_ROW);
     }
+    for (ExtremeTable table : extremes) {
+      held += Math.max(0, table.size() - 1); // One entry is part of the stratum's own room.
+    }
     return held;
   }
 
   void shrinkRowsTo(BreakdownRowReservoir.Capacity capacity) {
     Arrays.stream(rows).forEach(each -> each.shrinkTo(capacity));
+    Arrays.stream(extremes).forEach(each -> each.shrinkTo(capacity));
   }
 
   /** Its events among the offsets that were read. */

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,9 +87,18 @@ public final class ExactTotals {
       for (int i = 0; i < aggregates.size(); i++) {
         Aggregate aggregate = aggregates.get(i);
         if (aggregate.filter().test(event)) {
-          group.add(i, aggregate.field() == Aggregate.COUNT ? 1 : event.number(aggregate.field()));
+          addValue(aggregate, group, i);
         }
       }
+    }
+  }
+
+  private void addValue(Aggregate aggregate, Group group, int index) {
+    int field = aggregate.field();
+    if (!aggregate.isExtreme()) {
+      group.add(index, field == Aggregate.COUNT ? 1 : event.number(field));
+    } else if (event.has(field)) {
+      group.raise(index, aggregate.oriented(event.number(field)));
     }
   }
 
@@ -155,6 +165,13 @@ public final class ExactTotals {
   }
 
   private BigDecimal value(Measure measure, Group group) {
+    if (measure.isExtreme()) {
+      int index = aggregates.indexOf(measure.numerator());
+      long units = measure.numerator().oriented(group.recent[index]);
+      return group.extremes.get(index)
+          ? measure.factor().apply(BigDecimal.valueOf(units), BigDecimal.ONE)
+          : null;
+    }
     boolean hasValues =
         layout
             .valuesIn(measure.numerator())
@@ -184,6 +201,9 @@ public final class ExactTotals {
     private final long[] recent;
     private final BigInteger[] carried;
 
+    /** Where {@code recent} holds the greatest oriented value of a MIN or MAX, and not a sum. */
+    private final BitSet extremes = new BitSet(0);
+
     Group(List<String> values, int sums) {
       this.values = values;
       recent = new long[sums];
@@ -200,12 +220,18 @@ public final class ExactTotals {
       }
     }
 
+    void raise(int index, long value) {
+      recent[index] = extremes.get(index) ? Math.max(recent[index], value) : value;
+      extremes.set(index);
+    }
+
     BigInteger sum(int index) {
       return carried[index].add(BigInteger.valueOf(recent[index]));
     }
 
     Group absorb(Group other) {
       Arrays.setAll(carried, index -> carried[index].add(other.sum(index)));
+      other.extremes.stream().forEach(index -> raise(index, other.recent[index]));
       return this;
     }
   }

@@ -5,7 +5,9 @@ import dev.weir.core.job.Event;
 import dev.weir.core.sample.EventsAwaitingWeights.PendingRow;
 import java.util.List;
 
-/** Offers a scanner's decoded events to their strata's {@link BreakdownRowReservoir}s. */
+/**
+ * Offers a scanner's decoded events to their strata's {@link BreakdownRowReservoir}s and extremes.
+ */
 final class BreakdownRowSampler {
 
   private static final int ROW_BYTES = 40;
@@ -14,10 +16,12 @@ final class BreakdownRowSampler {
   private final CompiledJob.Term[] terms;
   private final int[][] fields;
   private final BreakdownRow row = new BreakdownRow();
+  private final ExtremeRecorder extremes;
   private long bytes;
 
   BreakdownRowSampler(CompiledJob layout) {
     this.layout = layout;
+    extremes = new ExtremeRecorder(layout);
     var divisions = layout.divisions();
     terms =
         divisions.stream().map(d -> layout.terms().get(d.term())).toArray(CompiledJob.Term[]::new);
@@ -39,6 +43,7 @@ final class BreakdownRowSampler {
    */
   void offer(
       StratumCell cell, Event event, double decodeKeep, double rank, EventsAwaitingWeights range) {
+    bytes += extremes.offer(cell, event);
     for (int division = 0; division < terms.length; division++) {
       int channel = terms[division].channel();
       row.value = channel == 0 ? 1 : (double) event.number(layout.fieldOf(channel));

@@ -119,8 +119,8 @@ public final class Partial {
 
   /**
    * For each stratum, in the order of their names: its name, an estimator for each term, rows for
-   * each division, its home partition and, if there are any {@link #ranges}, its worth in each
-   * block.
+   * each division, a table for each extreme, its home partition and, if there are any {@link
+   * #ranges}, its worth in each block.
    */
   public WireReader sums() {
     return new WireReader(share.sums());

@@ -18,12 +18,15 @@ final class StratumCell {
    */
   private static final double CAPACITIES_DECODED_UNPEEKED = 2;
 
+  private static final ExtremeTable[] NO_EXTREMES = {};
+
   final Stratum stratum;
   final int shard;
   final boolean keyed;
   final PpsReservoir[] reservoirs;
   final RatioEstimator[] estimators;
   final BreakdownRowReservoir[] rows;
+  final ExtremeTable[] extremes;
   private final List<CompiledJob.Term> terms;
   private final boolean sizesArePeeked;
 
@@ -61,6 +64,8 @@ final class StratumCell {
     terms = layout.terms();
     sizesArePeeked = layout.job().peek();
     rows = new BreakdownRowReservoir[layout.divisions().size()];
+    extremes =
+        layout.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[layout.extremes().size()];
   }
 
   /** Whether every channel would shed the next event. Sizes go by channel, here and below. */
@@ -149,6 +154,9 @@ final class StratumCell {
     for (BreakdownRowReservoir reservoir : rows) {
       reservoir.write(out);
     }
+    for (ExtremeTable table : extremes) {
+      table.write(out);
+    }
     out.number(home).number(eventsAtHome);
     if (withBlocks) {
       out.shortReal((float) eventsSkipped).number(blocks().size()).append(blocks);
@@ -160,6 +168,7 @@ final class StratumCell {
       estimator.clear();
     }
     Arrays.fill(rows, null);
+    Arrays.fill(extremes, null);
     if (blocks != null) {
       blocks.cutTo(0);
     }

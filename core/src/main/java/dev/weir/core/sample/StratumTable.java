@@ -247,6 +247,12 @@ final class StratumTable {
           new BreakdownRowReservoir(
               new BreakdownRowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
     }
+    for (int extreme = 0; extreme < cell.extremes.length; extreme++) {
+      cell.extremes[extreme] =
+          new ExtremeTable(
+              new BreakdownRowReservoir.Capacity(
+                  layout.job().labelsPerStratum(), layout.job().rowsPerStratum()));
+    }
     cell.windowMs = windowMs;
     cell.home = partition;
     cell.inPartial = true;

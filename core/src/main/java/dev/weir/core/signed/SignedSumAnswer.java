@@ -24,11 +24,6 @@ import java.util.Set;
  */
 public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnlisted) {
 
-  /**
-   * Stands for no lower limit, since a result whose bound is all null says that it has no value.
-   */
-  public static final double NO_LOW = -Double.MAX_VALUE;
-
   /** Takes an answer as a merger gave it. One with no signed sum stays as it is. */
   public static SignedSumAnswer of(Job job, Result.Answer split) {
     Query query = stated(job, split.query());
@@ -38,7 +33,7 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
     List<Result.Row> rows = split.rows().stream().map(row -> joined(job, query, row)).toList();
     Map<String, Result.Unlisted> most = new LinkedHashMap<>();
     Map<String, Double> least = new HashMap<>();
-    for (Measure sum : query.measures().stream().filter(m -> m.denominator().isEmpty()).toList()) {
+    for (Measure sum : query.measures().stream().filter(Measure::isAdditive).toList()) {
       if (job.isSigned(sum)) {
         double above = split.unlisted().get(SignedPart.nameOf(sum, false)).together();
         double below = split.unlisted().get(SignedPart.nameOf(sum, true)).together();
@@ -65,10 +60,12 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
   private static Result.Row joined(Job job, Query query, Result.Row row) {
     Iterator<Bound> parts = row.measures().iterator();
     List<Bound> bounds = new ArrayList<>();
+    boolean offTarget = false;
     for (Measure measure : query.measures()) {
-      bounds.add(job.isSigned(measure) ? joined(measure, parts) : parts.next());
+      Bound bound = job.isSigned(measure) ? joined(measure, parts) : parts.next();
+      bounds.add(bound);
+      offTarget |= !bound.meetsTarget(measure, query.target());
     }
-    boolean offTarget = !bounds.stream().allMatch(bound -> isWithin(bound, query.target()));
     boolean rounded =
         row.basis() == Result.Basis.EXACT && !bounds.stream().allMatch(Bound::isExact);
     return new Result.Row(
@@ -109,12 +106,7 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
 
   private static double scaled(double value, double divisor, RationalFactor scale) {
     double size = scale.apply(Math.abs(value), divisor);
-    return value < 0 ? Math.max(NO_LOW, -size) : size;
-  }
-
-  private static boolean isWithin(Bound bound, double target) {
-    double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
-    return bound.isExact() || arm <= target * Math.abs(bound.estimate());
+    return value < 0 ? Math.max(Bound.NO_LOW, -size) : size;
   }
 
   private static Set<Result.Reason> flagged(Set<Result.Reason> reasons, boolean offTarget) {

@@ -109,8 +109,8 @@ public final class ResultJson {
     Map<String, Double> least = new LinkedHashMap<>();
     Map<String, Result.Unlisted> open = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
-      if (measure.denominator().isEmpty()) {
-        least.put(measure.name(), job.isSigned(measure) ? SignedSumAnswer.NO_LOW : 0);
+      if (measure.isAdditive()) {
+        least.put(measure.name(), job.isSigned(measure) ? Bound.NO_LOW : 0);
         open.put(
             measure.name(),
             new Result.Unlisted(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));

@@ -249,7 +249,7 @@ final class JsonFormat {
     }
     out.writeObjectFieldStart("unlisted");
     for (Measure measure : window.query().measures()) {
-      if (measure.denominator().isEmpty()) {
+      if (measure.isAdditive()) {
         out.writeObjectFieldStart(measure.name());
         number(out, LOW, digits(window.leastUnlisted(measure.name())));
         number(out, HIGH, digits(window.unlisted(measure.name())));

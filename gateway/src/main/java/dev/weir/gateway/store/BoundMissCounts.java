@@ -53,7 +53,7 @@ final class BoundMissCounts {
 
   /** Both have their rows in the order of their groups, so one pass pairs them. */
   private void compare(Measure measure, int index, ShardResult result, ShardResult recount) {
-    boolean isRatio = measure.denominator().isPresent();
+    boolean isRatio = !measure.isAdditive(); // An extreme is judged as a ratio is.
     ShardRows claims = result.rows();
     ShardRows truths = recount.rows();
     double largestUnlisted = 0;

@@ -40,7 +40,7 @@ public final class TotalsRules {
     z = ConfidenceConstants.stated(query.confidence()).z();
     measureOfSlot =
         IntStream.range(0, query.measures().size())
-            .filter(m -> query.measures().get(m).denominator().isEmpty())
+            .filter(m -> query.measures().get(m).isAdditive())
             .filter(m -> !job.isSigned(query.measures().get(m))) // The rule for totals floors at 0.
             .toArray();
     totalled =

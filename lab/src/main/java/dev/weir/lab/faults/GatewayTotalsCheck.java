@@ -72,7 +72,7 @@ final class GatewayTotalsCheck {
           groupFields.stream().map(name -> row.path("group").path(name).asText(null)).toList();
       unlisted.remove(group);
       for (int measure = 0; measure < query.measures().size(); measure++) {
-        if (query.measures().get(measure).denominator().isEmpty()) { // Ratios do not add up.
+        if (query.measures().get(measure).isAdditive()) { // Ratios do not add up.
           check(row, measure, sum(windows, group, measure));
         }
       }

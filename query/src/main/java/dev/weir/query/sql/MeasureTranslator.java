@@ -45,6 +45,10 @@ final class MeasureTranslator {
           scale.times(other.scale.inverse()), join(above, other.below), join(below, other.above));
     }
 
+    boolean isRatioWithExtreme() {
+      return !below.isEmpty() && join(above, below).stream().anyMatch(Aggregate::isExtreme);
+    }
+
     private static List<Aggregate> join(List<Aggregate> first, List<Aggregate> second) {
       List<Aggregate> all = new ArrayList<>(first);
       all.addAll(second);
@@ -59,7 +63,7 @@ final class MeasureTranslator {
 
   Measure of(String name, Expression expression) {
     Fraction fraction = fraction(expression);
-    if (fraction.above.size() != 1 || fraction.below.size() > 1) {
+    if (fraction.above.size() != 1 || fraction.below.size() > 1 || fraction.isRatioWithExtreme()) {
       throw unsupported(expression);
     }
     if (fraction.below.stream().anyMatch(this::isSigned)) {
@@ -132,7 +136,7 @@ final class MeasureTranslator {
           "`" + call + "` cannot be bounded from a sample, as any event left out could be new",
           "Remove DISTINCT, or GROUP BY that field.");
     }
-    if (!List.of("SUM", "COUNT", "AVG").contains(function)) {
+    if (!List.of("SUM", "COUNT", "AVG", "MIN", "MAX").contains(function)) {
       throw otherAggregate(function);
     }
     String plain =
@@ -153,15 +157,32 @@ final class MeasureTranslator {
     if (function.equals("COUNT")) {
       return count;
     }
+    if (function.equals("MIN") || function.equals("MAX")) {
+      return extreme(new Aggregate(field, filter, Aggregate.Kind.valueOf(function)));
+    }
     Field summed = scope.field(field);
     checkSummable(summed);
     if (summed.min() < 0) {
       scope.schema().add(new SignedPart(field, false).of(summed));
       scope.schema().add(new SignedPart(field, true).of(summed));
     }
-    RationalFactor unit = RationalFactor.of(BigDecimal.ONE.movePointLeft(summed.scale()));
-    Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
+    Fraction sum = new Fraction(unitOf(summed), List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);
+  }
+
+  private Fraction extreme(Aggregate extreme) {
+    Field field = scope.field(extreme.field());
+    if (!field.isNumeric() && field.type() != Field.Type.TIMESTAMP) {
+      throw new SqlException(
+          "%s is %s, but a measure is a number, so %s takes a number or a timestamp"
+              .formatted(field.name(), field.type().word(), extreme.kind()),
+          "Group by it, or turn it into a number with CASE.");
+    }
+    return new Fraction(unitOf(field), List.of(extreme), List.of());
+  }
+
+  private static RationalFactor unitOf(Field field) {
+    return RationalFactor.of(BigDecimal.ONE.movePointLeft(field.scale()));
   }
 
   /** A number is cast to a double only to make its average a fraction, as it always is here. */
@@ -176,12 +197,6 @@ final class MeasureTranslator {
   }
 
   private static SqlException otherAggregate(String function) {
-    if (function.equals("MIN") || function.equals("MAX")) {
-      return new SqlException(
-          function
-              + " is not supported: a sample bounds it on one side only, and Weir keeps only sums",
-          "Count the events beyond a limit, with COUNT(*) FILTER (WHERE field > limit).");
-    }
     if (function.startsWith("STDDEV") || function.startsWith("VAR")) {
       return new SqlException(
           function
@@ -216,7 +231,7 @@ final class MeasureTranslator {
   private static SqlException unsupported(Expression expression) {
     return new SqlException(
         "Weir cannot bound `" + expression + "`",
-        "A measure is a SUM, COUNT or AVG with an optional FILTER, or one sum or count divided by"
+        "A measure is a SUM, COUNT, AVG, MIN or MAX with an optional FILTER, or one sum or count divided by"
             + " another, and may be scaled by a constant. Move other arithmetic inside the"
             + " aggregate, as in SUM(a + b), or apply it to the results.");
   }

@@ -129,7 +129,7 @@ class SqlQueryTest {
       quoteCharacter = '~',
       textBlock =
           """
-          MAX(n) m                                     | on one side only
+          MAX(n) / COUNT(*) m                          | Weir cannot bound
           STDDEV_POP(n) m                              | AVG(x * x)
           PERCENTILE(n, 0.5) m                         | keeps only sums
           ROUND(AVG(n), 2) m                           | apply it to the results

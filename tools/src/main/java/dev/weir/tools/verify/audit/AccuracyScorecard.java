@@ -94,7 +94,7 @@ final class AccuracyScorecard {
   private static int spendMeasure(Query query) {
     List<Measure> measures = query.measures();
     return IntStream.range(0, measures.size())
-        .filter(i -> measures.get(i).denominator().isEmpty())
+        .filter(i -> measures.get(i).isAdditive())
         .filter(i -> measures.get(i).numerator().field() != Aggregate.COUNT)
         .findFirst()
         .orElse(0);

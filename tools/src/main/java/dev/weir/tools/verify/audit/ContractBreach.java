@@ -13,6 +13,7 @@ public enum ContractBreach {
   CONFIDENCE("A result states another confidence than its query's."),
   ESTIMATE_OUTSIDE_BOUND("An estimate is outside its own bound."),
   EXACT_IS_WRONG("An answer that claims to be exact is wrong."),
+  EXTREME_OUTSIDE_BOUND("A MIN or MAX is outside its bound, which must never miss."),
   BASIS("A row's basis is 'exact', and one of its bounds is not."),
   COVERAGE("Bounds miss the truth more often than their confidence and chance allow."),
   UNLISTED("A group with no row is outside an exact unlisted bound."),

@@ -27,7 +27,7 @@ final class MissingInputCheck {
         for (int i = 0; i < measures.size(); i++) {
           Measure measure = measures.get(i);
           Bound bound = row.measures().get(i);
-          if (measure.denominator().isEmpty()
+          if (measure.isAdditive()
               && ValueChecks.meetsTarget(bound, answer.query())
               && !(bound.high() - bound.low() >= (1 - TOLERANCE) * missing * cap(job, measure))) {
             String what = "%s of %s is %s".formatted(measure.name(), row.group(), bound);

@@ -123,8 +123,8 @@ public final class ResultParser {
   private static ResultRecord closing(JsonNode json, Heading heading) throws IOException {
     Map<String, Bound> unlisted = new HashMap<>();
     for (Measure measure : heading.query().measures()) {
-      // A ratio need not be bounded for groups that may not exist.
-      if (measure.denominator().isEmpty() || json.path("unlisted").has(measure.name())) {
+      // A ratio or an extreme need not be bounded for groups that may not exist.
+      if (measure.isAdditive() || json.path("unlisted").has(measure.name())) {
         JsonNode bound = field(json.path("unlisted"), measure.name(), JsonNode::isObject);
         unlisted.put(measure.name(), new Bound(0, limit(bound, "low"), limit(bound, "high")));
       }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The contract's statements about one answer's bounds, checked against the exact answers. */
 final class ValueChecks {
@@ -30,7 +31,14 @@ final class ValueChecks {
 
   /** Whether no arm of a row is wider than its query's target. */
   static boolean meetsTarget(Row row) {
-    return row.measures().stream().allMatch(bound -> meetsTarget(bound, row.heading().query()));
+    Query query = row.heading().query();
+    return IntStream.range(0, row.measures().size())
+        .allMatch(i -> meetsTarget(row.measures().get(i), query, query.measures().get(i)));
+  }
+
+  private static boolean meetsTarget(Bound bound, Query query, Measure measure) {
+    double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
+    return meetsTarget(bound, query) || arm <= measure.absoluteTarget() * (1 + FRACTION_TOLERANCE);
   }
 
   static boolean meetsTarget(Bound bound, Query query) {
@@ -72,6 +80,11 @@ final class ValueChecks {
         boolean agreeOnUndefined = Double.isNaN(truth) == Double.isNaN(bound.estimate());
         if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
           report(ContractBreach.EXACT_IS_WRONG, row.group(), i, bound, truth);
+        }
+      } else if (query.measures().get(i).isExtreme()) {
+        boolean invented = Double.isNaN(truth) && !Double.isNaN(bound.estimate());
+        if (invented || !bound.covers(truth, tolerance)) {
+          report(ContractBreach.EXTREME_OUTSIDE_BOUND, row.group(), i, bound, truth);
         }
       } else if (!Double.isNaN(truth)) {
         coverage.add(row, i, !bound.covers(truth, tolerance));

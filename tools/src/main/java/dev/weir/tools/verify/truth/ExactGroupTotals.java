@@ -10,14 +10,20 @@ import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * For one group, three exact numbers for each of a query's measures: its numerator, its
- * denominator, and how many values went into the numerator.
+ * For one group, four exact numbers for each of a query's measures: its numerator, its denominator,
+ * how many values went into the numerator, and for a MIN or MAX the value itself.
  */
 public final class ExactGroupTotals {
+
+  private static final int SLOTS = 4;
+
+  /** A MIN's values are complemented here, so that the greatest is always the one to keep. */
+  private static final int EXTREME = 3;
 
   @JsonValue private final long[] sums;
 
@@ -28,7 +34,9 @@ public final class ExactGroupTotals {
 
   /** The totals of a group with no events. */
   public static ExactGroupTotals zero(Query query) {
-    return new ExactGroupTotals(new long[3 * query.measures().size()]);
+    long[] sums = new long[SLOTS * query.measures().size()];
+    Arrays.setAll(sums, slot -> slot % SLOTS == EXTREME ? Long.MIN_VALUE : 0);
+    return new ExactGroupTotals(sums);
   }
 
   /** The value of one of the query's measures, or NaN if it is undefined. */
@@ -38,7 +46,7 @@ public final class ExactGroupTotals {
       return Double.NaN;
     }
     return measure.factor().equals(RationalFactor.ONE)
-        ? (double) sums[3 * index] / (double) denominator(measure, index)
+        ? (double) numerator(measure, index) / (double) denominator(measure, index)
         : decimal(query, index).orElseThrow().doubleValue();
   }
 
@@ -48,28 +56,45 @@ public final class ExactGroupTotals {
     if (isUndefined(measure, index)) {
       return Optional.empty();
     }
-    BigInteger above = measure.factor().numerator().multiply(BigInteger.valueOf(sums[3 * index]));
+    BigInteger above =
+        measure.factor().numerator().multiply(BigInteger.valueOf(numerator(measure, index)));
     BigInteger below =
         measure.factor().denominator().multiply(BigInteger.valueOf(denominator(measure, index)));
     return Optional.of(new BigDecimal(above).divide(new BigDecimal(below), MathContext.DECIMAL128));
   }
 
   private boolean isUndefined(Measure measure, int index) {
-    boolean isNull = measure.numerator().field() != Aggregate.COUNT && sums[3 * index + 2] == 0;
+    boolean isNull = measure.numerator().field() != Aggregate.COUNT && sums[SLOTS * index + 2] == 0;
     return isNull || denominator(measure, index) == 0;
   }
 
+  private long numerator(Measure measure, int index) {
+    return measure.isExtreme()
+        ? flipped(measure, sums[SLOTS * index + EXTREME])
+        : sums[SLOTS * index];
+  }
+
+  private static long flipped(Measure measure, long value) {
+    return measure.numerator().kind() == Aggregate.Kind.MIN ? ~value : value;
+  }
+
   private long denominator(Measure measure, int index) {
-    return measure.denominator().isPresent() ? sums[3 * index + 1] : 1;
+    return measure.denominator().isPresent() ? sums[SLOTS * index + 1] : 1;
   }
 
   void add(Job job, Query query, List<Object> fields, long times) {
     for (int i = 0; i < query.measures().size(); i++) {
       Measure measure = query.measures().get(i);
-      add(3 * i, times * SqlEvaluator.contribution(measure.numerator(), fields));
-      add(3 * i + 2, SqlEvaluator.hasValue(job, measure.numerator(), fields) ? times : 0);
+      long value = SqlEvaluator.contribution(measure.numerator(), fields);
+      boolean hasValue = SqlEvaluator.hasValue(job, measure.numerator(), fields);
+      add(SLOTS * i + 2, hasValue ? times : 0);
+      if (!measure.isExtreme()) {
+        add(SLOTS * i, times * value);
+      } else if (hasValue) {
+        add(SLOTS * i + EXTREME, flipped(measure, value));
+      }
       if (measure.denominator().isPresent()) {
-        add(3 * i + 1, times * SqlEvaluator.contribution(measure.denominator().get(), fields));
+        add(SLOTS * i + 1, times * SqlEvaluator.contribution(measure.denominator().get(), fields));
       }
     }
   }
@@ -83,6 +108,9 @@ public final class ExactGroupTotals {
   }
 
   private void add(int index, long amount) {
-    sums[index] = Math.addExact(sums[index], amount);
+    sums[index] =
+        index % SLOTS == EXTREME
+            ? Math.max(sums[index], amount)
+            : Math.addExact(sums[index], amount);
   }
 }

@@ -49,11 +49,14 @@ final class SqlEvaluator {
     return fields.get(aggregate.field()) instanceof Long number ? number : 0;
   }
 
-  /** Whether an event gives a sum a value. A required field of an invalid event counts as 0. */
+  /**
+   * Whether an event gives an aggregate a value. In a sum, an invalid event's required field is 0.
+   */
   static boolean hasValue(Job job, Aggregate sum, List<Object> fields) {
     return sum.field() != Aggregate.COUNT
         && holds(sum.filter(), fields)
-        && (fields.get(sum.field()) != null || !job.fields().get(sum.field()).optional());
+        && (fields.get(sum.field()) != null
+            || !(sum.isExtreme() || job.fields().get(sum.field()).optional()));
   }
 
   static boolean holds(Condition condition, List<Object> fields) {

@@ -1,0 +1,69 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.ExtremeBounds;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Measure;
+import dev.weir.core.sample.ExtremeTable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Bounds one MIN or MAX for each row of a window, from the tables of the row's strata. */
+final class GroupExtremes {
+
+  private final CompiledJob layout;
+  private final Measure measure;
+  private final int table;
+  private final int source;
+  private final int[] labelPlaces;
+
+  /** Whether each event of the window is in some stratum's sums. */
+  private final boolean allScanned;
+
+  // The group in hand. A breakdown's rows come group by group.
+  private GroupSums group;
+  private Map<List<String>, Long> seen;
+  private OptionalLong perhaps;
+
+  GroupExtremes(CompiledJob layout, CompiledJob.Output output, Measure measure, WindowSums sums) {
+    this.layout = layout;
+    this.measure = measure;
+    CompiledJob.Extreme extreme = layout.extremeOf(output.query(), measure.numerator());
+    table = layout.extremes().indexOf(extreme);
+    source = output.sourceOf().get(measure.numerator());
+    labelPlaces =
+        extreme.labelFields().stream().mapToInt(output.query().groupBy()::indexOf).toArray();
+    allScanned = !sums.skipsAny() && sums.missing().orElse(1) == 0 && sums.worstCase(0) == 0;
+  }
+
+  /** The bound for a row, which is a group or a part of one. */
+  Bound bound(GroupSums ofGroup, List<String> key) {
+    if (!ofGroup.equals(group)) {
+      gather(ofGroup);
+    }
+    String[] labels = new String[labelPlaces.length];
+    Arrays.setAll(labels, i -> key.get(labelPlaces[i]));
+    Long own = seen.get(Arrays.asList(labels));
+    return ExtremeBounds.of(
+        layout.job(), measure, own == null ? OptionalLong.empty() : OptionalLong.of(own), perhaps);
+  }
+
+  private void gather(GroupSums next) {
+    group = next;
+    seen = new HashMap<>();
+    perhaps =
+        allScanned && group.estimator(source).isWhole()
+            ? OptionalLong.empty()
+            : OptionalLong.of(ExtremeBounds.mostPossible(layout.job(), measure));
+    for (StratumSums stratum : group.strata()) {
+      ExtremeTable values = stratum.extremes(table);
+      values.forEach((labels, value) -> seen.merge(labels, value, Math::max));
+      values
+          .spilled()
+          .ifPresent(spill -> perhaps = OptionalLong.of(Math.max(spill, perhaps.orElse(spill))));
+    }
+  }
+}
