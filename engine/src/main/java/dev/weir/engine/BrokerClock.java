@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
@@ -86,7 +87,7 @@ public final class BrokerClock implements WorkerThread.Task {
       }
     }
     long nowMs = nowMs();
-    long lastEndMs = nowMs - Math.floorMod(nowMs, windowMs);
+    long lastEndMs = WindowArithmetic.floor(nowMs, windowMs);
     long roundMs = Math.max(lastEndMs, nowMs - nowMs % LONGEST_GAP_MS);
     boolean settled = !partitions.isEmpty();
     for (PartitionInfo partition : partitions) {

@@ -10,6 +10,7 @@ import dev.weir.cli.watch.TerminalFormats;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.NodeStatus;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -138,7 +139,7 @@ public final class Demo implements AutoCloseable {
   }
 
   private static long nearestWindow(long timeMs) {
-    return (timeMs + WINDOW_MS / 2) / WINDOW_MS * WINDOW_MS;
+    return WindowArithmetic.floor(timeMs + WINDOW_MS / 2, WINDOW_MS);
   }
 
   /** Prints windows until one has covered the end of the load, and returns the end of that one. */

@@ -5,9 +5,12 @@ public final class ExponentialDecay {
 
   private ExponentialDecay() {}
 
-  /** The share of a weight that is left after some time. */
+  /**
+   * The share of a weight that is left after some time. It is the same on every JVM, as replay
+   * requires.
+   */
   public static double kept(double elapsed, double halfLife) {
-    return Math.pow(0.5, elapsed / halfLife);
+    return StrictMath.pow(0.5, elapsed / halfLife);
   }
 
   /** An exponentially weighted moving average, after a value has held for some time. */

@@ -29,7 +29,7 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
 
   /** The start of the window that a time is in. */
   public long windowOf(long timeMs) {
-    return timeMs - Math.floorMod(timeMs, windowLengthMs);
+    return WindowArithmetic.floor(timeMs, windowLengthMs);
   }
 
   public long endMs(long window) {
@@ -89,6 +89,6 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
 
   /** The oldest window that could still be published on time. */
   public long liveWindow(long nowMs) {
-    return Math.floorDiv(nowMs - (abandonMs(0) - windowLengthMs), windowLengthMs) * windowLengthMs;
+    return windowOf(nowMs - (abandonMs(0) - windowLengthMs));
   }
 }

@@ -170,6 +170,6 @@ public record Job(
 
   /** The start of the window that holds a time. */
   public long windowOf(long timeMs) {
-    return Math.floorDiv(timeMs, windowLengthMs) * windowLengthMs;
+    return WindowArithmetic.floor(timeMs, windowLengthMs);
   }
 }

@@ -78,7 +78,7 @@ public record Windows(Kind kind, long sizeMs, long slideMs, long offsetMs) {
   }
 
   private long floor(long timeMs, long unitMs) {
-    return timeMs - Math.floorMod(timeMs - offsetMs, unitMs);
+    return WindowArithmetic.floor(timeMs - offsetMs, unitMs) + offsetMs;
   }
 
   static long gcd(long one, long other) {

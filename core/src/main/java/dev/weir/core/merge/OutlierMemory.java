@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.control.ExponentialDecay;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.wire.WireReader;
@@ -109,7 +110,7 @@ public record OutlierMemory(
       residuals.remove(key);
       residuals.put(key, (float) seen.highest());
     } else if (old > 0 && seen.exposure() > 0) {
-      double faded = old * StrictMath.pow(0.5, 1 / (HALF_LIFE * (seen.exposure() + 0.5)));
+      double faded = old * ExponentialDecay.kept(1, HALF_LIFE * (seen.exposure() + 0.5));
       if (seen.isOrdinary(faded)) {
         residuals.remove(key);
       } else {

@@ -1,5 +1,6 @@
 package dev.weir.gateway.http;
 
+import dev.weir.core.job.WindowArithmetic;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -81,7 +82,7 @@ record WindowRange(long fromMs, long toMs, boolean clipped) {
   }
 
   private static long roundUp(long timeMs, long windowMs) {
-    return -Math.floorDiv(-timeMs, windowMs) * windowMs;
+    return WindowArithmetic.ceiling(timeMs, windowMs);
   }
 
   private static long time(String name, String text) {

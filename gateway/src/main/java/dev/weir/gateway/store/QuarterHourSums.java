@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.WindowArithmetic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -36,7 +37,7 @@ final class QuarterHourSums {
   }
 
   static long startOf(long timeMs) {
-    return Math.floorDiv(timeMs, LENGTH_MS) * LENGTH_MS;
+    return WindowArithmetic.floor(timeMs, LENGTH_MS);
   }
 
   /** Greater than that of any period that was made before. */

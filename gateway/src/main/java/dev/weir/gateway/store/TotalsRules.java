@@ -212,8 +212,7 @@ public final class TotalsRules {
     if (Double.isNaN(bound.estimate())) {
       return !bound.isNull();
     }
-    double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
-    return arm > query.target() * bound.estimate();
+    return !bound.inCore().isWithin(query.target());
   }
 
   /** Scales and divides as a merger does, so that a total of one window is that window. */

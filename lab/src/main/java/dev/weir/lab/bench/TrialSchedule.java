@@ -1,5 +1,7 @@
 package dev.weir.lab.bench;
 
+import dev.weir.core.job.WindowArithmetic;
+
 /**
  * When everything happens in a trial, in epoch milliseconds.
  *
@@ -35,7 +37,7 @@ record TrialSchedule(long startMs, long warmMs, long burstStartMs, long burstEnd
 
   /** The start of the window in which the burst starts. */
   long firstBurstWindowMs() {
-    return burstStartMs / WINDOW_MS * WINDOW_MS;
+    return WindowArithmetic.floor(burstStartMs, WINDOW_MS);
   }
 
   /**
@@ -51,6 +53,6 @@ record TrialSchedule(long startMs, long warmMs, long burstStartMs, long burstEnd
   }
 
   private static long nextClose(long timeMs) {
-    return (timeMs + WINDOW_MS - 1) / WINDOW_MS * WINDOW_MS;
+    return WindowArithmetic.ceiling(timeMs, WINDOW_MS);
   }
 }

@@ -5,6 +5,7 @@ import static dev.weir.lab.faults.FaultInjector.some;
 import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.FaultSequence.Step;
 import dev.weir.lab.faults.rig.FaultableHost;
@@ -113,7 +114,7 @@ final class OperatorActions implements AutoCloseable {
 
   /** Whether a window that began after a time came out whole, within the usual patience. */
   boolean awaitWholeWindow(long sinceMs) {
-    long firstMs = sinceMs - Math.floorMod(sinceMs, WINDOW_MS) + WINDOW_MS;
+    long firstMs = WindowArithmetic.next(sinceMs, WINDOW_MS);
     Duration left =
         FaultInjector.RECOVERY_PATIENCE.minusMillis(System.currentTimeMillis() - sinceMs);
     return Wait.until(

@@ -1,5 +1,6 @@
 package dev.weir.lab.firehose;
 
+import dev.weir.core.job.WindowArithmetic;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -31,7 +32,7 @@ record AckedWindowSums(
   }
 
   static long windowOf(long timeMs) {
-    return timeMs - timeMs % WINDOW_MS;
+    return WindowArithmetic.floor(timeMs, WINDOW_MS);
   }
 
   int groups() {

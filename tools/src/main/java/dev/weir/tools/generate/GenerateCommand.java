@@ -5,6 +5,7 @@ import static dev.weir.tools.generate.TrafficOptions.positive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.KafkaOptions;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.common.WorkShare;
@@ -130,7 +131,7 @@ public final class GenerateCommand implements Callable<Integer> {
     if (startAt != null) {
       return startAt;
     }
-    return align ? (readyMs / WINDOW_MS + 1) * WINDOW_MS : readyMs;
+    return align ? WindowArithmetic.next(readyMs, WINDOW_MS) : readyMs;
   }
 
   private void print(Object line) {

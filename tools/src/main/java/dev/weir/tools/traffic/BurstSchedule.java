@@ -1,5 +1,6 @@
 package dev.weir.tools.traffic;
 
+import dev.weir.core.job.WindowArithmetic;
 import java.util.Optional;
 import java.util.Set;
 
@@ -46,7 +47,7 @@ public record BurstSchedule(
    */
   public static BurstSchedule of(Set<Scenario> scenarios, long durationMs) {
     long third = durationMs / 3;
-    long start = third < WINDOW_MS ? third : third / WINDOW_MS * WINDOW_MS;
+    long start = third < WINDOW_MS ? third : WindowArithmetic.floor(third, WINDOW_MS);
     double factor = factorOf(scenarios);
     double rampShare = scenarios.contains(Scenario.RAMP) ? 0.4 : 0;
     if (scenarios.contains(Scenario.FLAPPING)) {

@@ -2,6 +2,7 @@ package dev.weir.lab.alternatives.merger;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -201,7 +202,7 @@ final class FailoverTrial implements AutoCloseable {
   }
 
   private static long nextCloseAfter(long timeMs) {
-    return (timeMs / WINDOW_MS + 1) * WINDOW_MS;
+    return WindowArithmetic.next(timeMs, WINDOW_MS);
   }
 
   private static void sleepUntil(long timeMs) {

@@ -3,6 +3,7 @@ package dev.weir.lab.faults.slowness;
 import static dev.weir.lab.firehose.WindowReport.WINDOW_MS;
 
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.NetworkLink;
 import dev.weir.lab.faults.rig.Wait;
@@ -190,12 +191,12 @@ final class DisturbanceInjector {
 
   /** The deadline of the first window that starts from now on. */
   static long afterQuietWindow() {
-    return (System.currentTimeMillis() / WINDOW_MS + 2) * WINDOW_MS + 2000;
+    return WindowArithmetic.next(System.currentTimeMillis(), WINDOW_MS) + WINDOW_MS + 2000;
   }
 
   /** A random time near the close after that one. */
   private long nearClose() {
-    long closeMs = (afterQuietWindow() / WINDOW_MS + 1) * WINDOW_MS;
+    long closeMs = WindowArithmetic.next(afterQuietWindow(), WINDOW_MS);
     return closeMs + dice.nextLong(EARLIEST_MS, LATEST_MS);
   }
 

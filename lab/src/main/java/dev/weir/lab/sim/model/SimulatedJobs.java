@@ -1,6 +1,7 @@
 package dev.weir.lab.sim.model;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.query.JobFile;
 import java.util.List;
 
@@ -61,7 +62,7 @@ public final class SimulatedJobs {
   private SimulatedJobs() {}
 
   public static long windowOf(long timeMs) {
-    return timeMs / WINDOW_MS * WINDOW_MS;
+    return WindowArithmetic.floor(timeMs, WINDOW_MS);
   }
 
   /** The contract's job. Confidences here are in percent. */

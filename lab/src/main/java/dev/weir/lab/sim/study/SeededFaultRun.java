@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.study;
 
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.lab.sim.cluster.CpuCosts;
 import dev.weir.lab.sim.cluster.MachineSpec;
 import dev.weir.lab.sim.cluster.NotableEvent;
@@ -130,9 +131,7 @@ record SeededFaultRun(
     for (int struck = 0; struck < FAULTS; ) {
       long atMs = cluster.elapsedMs() + random.nextInt(2 * MEAN_GAP_MS);
       if (random.nextBoolean()) { // Half strike within a second of a close.
-        atMs =
-            (atMs / SimulatedJobs.WINDOW_MS + 1) * SimulatedJobs.WINDOW_MS
-                + random.nextInt(-1000, 1000);
+        atMs = WindowArithmetic.next(atMs, SimulatedJobs.WINDOW_MS) + random.nextInt(-1000, 1000);
       }
       cluster.runUntil(atMs);
       SimulatedFault fault = anyOf(FAILURES, random);
