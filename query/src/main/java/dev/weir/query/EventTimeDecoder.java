@@ -4,7 +4,6 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTimeSlot;
 import dev.weir.core.job.Job;
-import java.util.Arrays;
 
 /**
  * Adds a job's {@linkplain EventTimeSlot event-time slots} to each event that another decoder has
@@ -13,33 +12,31 @@ import java.util.Arrays;
 final class EventTimeDecoder implements Decoder {
 
   private final Decoder fields;
-  private final long paneLengthMs;
-  private final int[] slotFields;
-  private final EventTimeSlot[] slots;
+  private final SlotFinder[] slots;
 
   // The batch in hand.
-  private final EventTimeSlot.InPane[] inPane;
-  private long paneStartMs = Long.MIN_VALUE;
+  private long paneMs;
   private RecordTime record;
 
   EventTimeDecoder(Job job, Decoder fields) {
     this.fields = fields;
-    paneLengthMs = job.windowLengthMs();
-    slotFields = job.slotFields().stream().mapToInt(Integer::intValue).toArray();
-    slots =
-        job.fields().stream()
-            .flatMap(field -> EventTimeSlot.of(field).stream())
-            .toArray(EventTimeSlot[]::new);
-    inPane = new EventTimeSlot.InPane[slots.length];
+    slots = job.slotFields().stream().map(field -> finder(job, field)).toArray(SlotFinder[]::new);
+  }
+
+  private static SlotFinder finder(Job job, int field) {
+    EventTimeSlot slot = EventTimeSlot.of(job.fields().get(field)).orElseThrow();
+    return new SlotFinder(field, slot, job.windowLengthMs());
   }
 
   @Override
-  public void beginBatch(long ofPaneMs, RecordTime inHand) {
-    if (ofPaneMs != paneStartMs) {
-      paneStartMs = ofPaneMs;
-      Arrays.setAll(inPane, i -> slots[i].inPane(paneStartMs, paneStartMs + paneLengthMs));
-    }
+  public void beginBatch(long paneStartMs, RecordTime inHand) {
     record = inHand;
+    if (paneStartMs != paneMs) {
+      paneMs = paneStartMs;
+      for (SlotFinder slot : slots) {
+        slot.beginPane(paneStartMs);
+      }
+    }
   }
 
   @Override
@@ -71,16 +68,9 @@ final class EventTimeDecoder implements Decoder {
   }
 
   private void place(Event event) {
-    for (int i = 0; i < slots.length; i++) {
-      event.setNumber(slotFields[i], valueOf(slots[i].timeField(), inPane[i], event));
+    for (SlotFinder slot : slots) {
+      slot.place(event, record);
     }
-  }
-
-  private long valueOf(int timeField, EventTimeSlot.InPane pane, Event event) {
-    boolean ofRecord = timeField == EventTimeSlot.RECORD_TIME;
-    long timeMs = ofRecord ? record.timestampMs() : event.number(timeField);
-    boolean hasTime = ofRecord ? timeMs != RecordTime.NONE : event.has(timeField);
-    return hasTime ? pane.valueOf(timeMs) : EventTimeSlot.NO_TIME;
   }
 
   @Override

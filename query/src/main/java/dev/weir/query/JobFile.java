@@ -3,14 +3,14 @@ package dev.weir.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Encoding;
+import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.query.sql.SqlException;
-import dev.weir.query.sql.SqlQuery;
 import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,6 +78,8 @@ public final class JobFile {
         "fields",
         "tables",
         "queries",
+        "lateness",
+        "earliness",
         "key",
         "strata",
         "namespace",
@@ -95,19 +97,7 @@ public final class JobFile {
             TableSettings.read(file));
     Encoding encoding = EncodingSettingsParser.read(file, schema.fields());
 
-    List<Query> queries = new ArrayList<>();
-    long windowMs = 0;
-    for (JobFileSetting entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
-      SqlQuery sql = sql(entry, schema);
-      if (!queries.isEmpty() && sql.windowMs() != windowMs) {
-        throw entry.wrong(
-            "its window is %d ms long, but the first query's is %d ms. The queries of a job share"
-                + " one window: make them equal, or move this one to a job of its own.",
-            sql.windowMs(), windowMs);
-      }
-      windowMs = sql.windowMs();
-      queries.add(query(entry, sql));
-    }
+    QuerySettingsParser.PaneQueries asked = QuerySettingsParser.read(file, schema);
 
     Optional<Character> keySeparator = file.find("key").map(JobFile::keySeparator);
     Job job =
@@ -115,10 +105,10 @@ public final class JobFile {
             file.find("namespace").map(JobFile::topicName).orElse("weir"),
             topic,
             schema.fields(),
-            strata(file, schema, queries),
+            strata(file, schema, asked.queries()),
             keySeparator,
-            windowMs,
-            List.copyOf(queries),
+            asked.paneLengthMs(),
+            asked.queries(),
             file.find("shards").map(shards -> shards.count(1024)).orElse(0),
             file.find("labels_per_stratum").map(labels -> labels.count(1_000_000)).orElse(256),
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
@@ -194,28 +184,6 @@ public final class JobFile {
     return entry.name();
   }
 
-  private static SqlQuery sql(JobFileSetting entry, SqlTableSchema schema) {
-    entry.allowOnly("sql", "target", "confidence", "deadline");
-    JobFileSetting sql = entry.require("sql", "SELECT ...");
-    try {
-      return SqlQuery.parse(sql.text(), schema);
-    } catch (SqlException e) {
-      throw sql.wrong("%s", e.getMessage());
-    }
-  }
-
-  private static Query query(JobFileSetting entry, SqlQuery sql) {
-    return new Query(
-        name(entry),
-        sql.groupBy(),
-        sql.where(),
-        sql.measures(),
-        entry.find("target").map(target -> target.percentage(0, 100)).orElse(0.01),
-        entry.find("confidence").map(level -> level.percentage(50, 100)).orElse(0.95),
-        entry.find("deadline").map(deadline -> deadline.durationMs(100, 3_600_000)).orElse(2000L),
-        sql.aliases());
-  }
-
   private static char keySeparator(JobFileSetting key) {
     String signs = key.text().replaceAll("[" + NAME_CHARACTERS + "]", "");
     if (signs.chars().distinct().count() > 1 || signs.chars().anyMatch(sign -> sign > 127)) {
@@ -235,11 +203,17 @@ public final class JobFile {
       String separator = Pattern.quote(String.valueOf(keySeparator(key.get())));
       return stratumFields(key.get(), List.of(key.get().text().split(separator, -1)), schema);
     }
+    List<Integer> chosen = defaultStrata(queries, schema.fields());
     if (strata.isPresent()) {
       List<String> names = strata.get().items().stream().map(JobFileSetting::text).toList();
-      return stratumFields(strata.get(), names, schema);
+      chosen = stratumFields(strata.get(), names, schema);
     }
-    return defaultStrata(queries, schema.fields());
+    // Every group of a query in event time is divided by slot, so its strata must be too.
+    Stream<Integer> slots =
+        queries.stream()
+            .flatMap(query -> query.composition().flatMap(Composition::eventTime).stream())
+            .map(EventTime::slotField);
+    return Stream.concat(chosen.stream(), slots).distinct().toList();
   }
 
   private static List<Integer> stratumFields(

@@ -33,7 +33,7 @@ record JobFileSetting(String path, String name, JsonNode node) {
           .build();
 
   private static final Pattern PERCENTAGE = Pattern.compile("(\\d+(?:\\.\\d+)?) ?%");
-  private static final Pattern DURATION = Pattern.compile("(\\d+(?:\\.\\d+)?) ?(ms|s|m)");
+  private static final Pattern DURATION = Pattern.compile("(\\d+(?:\\.\\d+)?) ?(ms|s|m|h)");
 
   static JobFileSetting parse(String yaml) {
     try {
@@ -173,6 +173,7 @@ record JobFileSetting(String path, String name, JsonNode node) {
     if (match.matches()) {
       long unitMs =
           switch (match.group(2)) {
+            case "h" -> 3_600_000;
             case "m" -> 60_000;
             case "s" -> 1000;
             default -> 1;

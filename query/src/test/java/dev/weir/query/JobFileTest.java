@@ -159,13 +159,9 @@ class JobFileTest {
 
   @Test
   void settingsThatClashAreExplained() {
-    String second =
-        "  other: {sql: SELECT COUNT(*) n FROM impressions GROUP BY TUMBLE(INTERVAL '1' MINUTE)}";
-
     assertRefused(PACING + "strata: [region]", "Remove `strata` or `key`");
     assertRefused(PACING.replace(", max: 1000000", "") + "peek: false", "Give it one");
     assertRefused(PACING + "shards: 0", "from 1 to");
-    assertRefused(PACING + second, "share one window");
     assertRefused(PACING + "---\n" + PACING, "not one valid YAML document");
   }
 

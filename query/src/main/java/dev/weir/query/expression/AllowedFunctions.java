@@ -1,6 +1,7 @@
 package dev.weir.query.expression;
 
 import static org.apache.calcite.sql.type.SqlTypeFamily.INTEGER;
+import static org.apache.calcite.sql.type.SqlTypeFamily.NUMERIC;
 import static org.apache.calcite.sql.type.SqlTypeFamily.STRING;
 import static org.apache.calcite.sql.type.SqlTypeFamily.TIMESTAMP;
 
@@ -25,6 +26,7 @@ import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
 import org.apache.calcite.sql.type.SqlTypeFamily;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeTransforms;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.util.SqlOperatorTables;
@@ -45,7 +47,7 @@ final class AllowedFunctions {
           UPPER LOWER CHAR_LENGTH TRIM LTRIM RTRIM SUBSTRING SUBSTR LEFT RIGHT POSITION REPLACE
           CONCAT SPLIT_INDEX MD5 SHA256 REGEXP REGEXP_EXTRACT REGEXP_REPLACE
           EXTRACT YEAR QUARTER MONTH WEEK DAYOFYEAR DAYOFMONTH DAYOFWEEK HOUR MINUTE SECOND
-          TIMESTAMPADD TIMESTAMPDIFF DATE_FORMAT"""
+          TIMESTAMPADD TIMESTAMPDIFF DATE_FORMAT TO_TIMESTAMP TO_TIMESTAMP_LTZ FROM_UNIXTIME"""
               .split("\\s", -1));
 
   /**
@@ -60,6 +62,8 @@ final class AllowedFunctions {
           "REGEXP_EXTRACT",
           "REGEXP_REPLACE",
           "DATE_FORMAT",
+          "TO_TIMESTAMP",
+          "TO_TIMESTAMP_LTZ",
           "LIKE",
           "NOT LIKE",
           "ILIKE",
@@ -68,6 +72,8 @@ final class AllowedFunctions {
   private static final SqlReturnTypeInference TEXT = ReturnTypes.VARCHAR_NULLABLE;
   private static final SqlReturnTypeInference TEXT_OR_NULL =
       ReturnTypes.VARCHAR.andThen(SqlTypeTransforms.FORCE_NULLABLE);
+  private static final SqlReturnTypeInference TIME_OR_NULL =
+      ReturnTypes.explicit(SqlTypeName.TIMESTAMP, 3).andThen(SqlTypeTransforms.FORCE_NULLABLE);
 
   static final SqlOperator MODEST_NUMBER = own("NUMBER", "modestNumber", TEXT, STRING);
 
@@ -95,7 +101,11 @@ final class AllowedFunctions {
               own("REGEXP_EXTRACT", "regexpExtract", TEXT_OR_NULL, STRING, STRING, INTEGER),
               own("REGEXP_REPLACE", "regexpReplace", TEXT, STRING, STRING, STRING),
               own("SPLIT_INDEX", "splitIndex", TEXT_OR_NULL, STRING, STRING, INTEGER),
-              own("DATE_FORMAT", "dateFormat", TEXT, TIMESTAMP, STRING)));
+              own("DATE_FORMAT", "dateFormat", TEXT, TIMESTAMP, STRING),
+              own("FROM_UNIXTIME", "fromUnixTime", TEXT, INTEGER),
+              own("TO_TIMESTAMP", "parseTime", TIME_OR_NULL, STRING),
+              own("TO_TIMESTAMP", "parseTimeAs", TIME_OR_NULL, STRING, STRING),
+              own("TO_TIMESTAMP_LTZ", "epochTime", TIME_OR_NULL, NUMERIC, INTEGER)));
 
   private AllowedFunctions() {}
 
@@ -157,7 +167,7 @@ final class AllowedFunctions {
       return;
     }
     try {
-      if (name.equals("DATE_FORMAT")) {
+      if (name.equals("DATE_FORMAT") || name.equals("TO_TIMESTAMP")) {
         FlinkFunctions.dateFormat(0, text.getValue());
       } else if (name.startsWith("REGEXP")) {
         int groups = FlinkFunctions.pattern(text.getValue()).groupCount();

@@ -2,9 +2,15 @@ package dev.weir.query.expression;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import dev.weir.core.job.Field;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +25,7 @@ import org.apache.calcite.linq4j.function.Strict;
  */
 public final class FlinkFunctions {
 
+  private static final Field TIMES = Field.timestamp("any time");
   private static final int LONGEST_NUMBER = 100;
   private static final int LONGEST_EXPONENT = "e+999".length();
 
@@ -79,9 +86,48 @@ public final class FlinkFunctions {
   /** A time in UTC, in one of the JDK's formats. */
   @Strict
   public static String dateFormat(long epochMs, String format) {
-    return FORMATS
-        .computeIfAbsent(format, pattern -> DateTimeFormatter.ofPattern(pattern, Locale.US))
-        .format(Instant.ofEpochMilli(epochMs).atOffset(ZoneOffset.UTC));
+    return formatter(format).format(Instant.ofEpochMilli(epochMs).atOffset(ZoneOffset.UTC));
+  }
+
+  private static DateTimeFormatter formatter(String format) {
+    return FORMATS.computeIfAbsent(
+        format,
+        pattern -> DateTimeFormatter.ofPattern(pattern, Locale.US).withZone(ZoneOffset.UTC));
+  }
+
+  /** Seconds since the epoch, as SQL writes a time. */
+  @Strict
+  public static String fromUnixTime(long seconds) {
+    return dateFormat(Math.multiplyExact(seconds, 1000), "yyyy-MM-dd HH:mm:ss");
+  }
+
+  /** A time as SQL writes it, in UTC, or null if the text is none. */
+  @SemiStrict
+  public static Long parseTime(String text) {
+    return parseTimeAs(text, "yyyy-MM-dd HH:mm:ss[.SSSSSS][.SSS][.SS][.S]");
+  }
+
+  /** A time in one of the JDK's formats, in UTC unless it has a zone, or null. */
+  @SemiStrict
+  public static Long parseTimeAs(String text, String format) {
+    try {
+      TemporalAccessor time = formatter(format).parseBest(text, Instant::from, LocalDate::from);
+      return time instanceof LocalDate day
+          ? day.atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli()
+          : Instant.from(time).toEpochMilli();
+    } catch (DateTimeParseException e) {
+      return null;
+    }
+  }
+
+  /** A count of seconds (with 0 digits), milliseconds (3), and so on. Null if it is no SQL time. */
+  @SemiStrict
+  public static Long epochTime(BigDecimal count, long digits) {
+    double roughMs = count.doubleValue() * Math.pow(10, 3.0 - digits);
+    if (digits < 0 || digits > 9 || roughMs < TIMES.min() || roughMs > TIMES.max()) {
+      return null;
+    }
+    return count.scaleByPowerOfTen(3 - (int) digits).setScale(0, RoundingMode.FLOOR).longValue();
   }
 
   /** Passes text on to a cast, but spoils any like 1e99999999, which takes minutes to round. */

@@ -108,11 +108,17 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
   }
 
   private int require(String name) {
-    if (SqlParsing.unquote(name).equals(SqlTableSchema.LOG_TIME)) {
+    if (find(name) < 0
+        && List.of(SqlTableSchema.LOG_TIME, SqlTableSchema.RECORD_TIME)
+            .contains(SqlParsing.unquote(name))) {
       throw new SqlException(
-          SqlTableSchema.LOG_TIME
-              + " places an event in its window, but is not a value of the event",
+          name + " places an event in its window, but is not a value of the event",
           "Declare a timestamp field, or use a result's window_start.");
+    }
+    if (find(name) < 0 && WindowCall.isEdge(new Column(name.replaceFirst(".*\\.", "")))) {
+      throw new SqlException(
+          name + " is not a value of an event or a group: every result carries it, in milliseconds",
+          "Select it as it is, and compute from it in the results.");
     }
     for (LookupJoin join : joins) {
       if (find(name) < 0 && SqlParsing.unquote(name).startsWith(join.alias() + ".")) {
@@ -140,7 +146,7 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
     if (hasAggregate(expression)) {
       throw new SqlException(
           "`" + expression + "` has an aggregate where a value of one event is needed",
-          "Use aggregates only in the SELECT list, and not inside each other.");
+          "Use aggregates only in SELECT, HAVING and ORDER BY, and not inside each other.");
     }
     String text = expression.toString();
     String sql = TOKEN.matcher(text).replaceAll(token -> Matcher.quoteReplacement(respell(token)));

@@ -1,16 +1,13 @@
 package dev.weir.query.sql;
 
 import dev.weir.core.job.Condition;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import net.sf.jsqlparser.expression.Expression;
-import net.sf.jsqlparser.schema.Column;
 import net.sf.jsqlparser.statement.select.SelectItem;
 
 /** The fields that one query groups by, and what its results call them. */
@@ -33,24 +30,6 @@ final class GroupByFields {
     return item.getAlias() == null
         ? "EXPR$" + position
         : SqlParsing.unquote(item.getAlias().getName());
-  }
-
-  /** What a term of GROUP BY stands for: itself, or the column that it names or numbers. */
-  Expression resolve(Expression term) {
-    Optional<BigDecimal> number = SqlParsing.number(term);
-    for (int i = 0; i < items.size(); i++) {
-      boolean named =
-          term instanceof Column
-              && scope.find(term.toString()) < 0
-              && SqlParsing.unquote(term.toString()).equals(nameOf(items.get(i), i));
-      if (named || number.equals(Optional.of(BigDecimal.valueOf(i + 1L)))) {
-        return SqlParsing.unwrap(items.get(i).getExpression());
-      }
-    }
-    if (number.isPresent()) {
-      throw new SqlException("no column has the number " + term, "Count them from 1.");
-    }
-    return term;
   }
 
   void groupBy(Expression expression) {

@@ -6,7 +6,6 @@ import dev.weir.core.job.FieldComputation;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
@@ -38,13 +37,7 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
    * the clause has one version to choose from.
    */
   static String withoutVersionClauses(String sql) {
-    return VERSION_CLAUSE
-        .matcher(sql)
-        .replaceAll(
-            match ->
-                match.group(1) == null
-                    ? Matcher.quoteReplacement(match.group())
-                    : match.group().replaceAll("\\S", " "));
+    return SqlParsing.blankOut(VERSION_CLAUSE, sql);
   }
 
   /** A scope that also has the columns of a query's joins, which are null if it has none. */

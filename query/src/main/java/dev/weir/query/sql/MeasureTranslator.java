@@ -24,7 +24,7 @@ import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionLi
 /** Reduces a selected expression to a constant, times one aggregate, over at most one other. */
 final class MeasureTranslator {
 
-  private static final Pattern REAL_TYPE = Pattern.compile("(?i)DOUBLE( PRECISION)?|FLOAT|REAL");
+  static final Pattern REAL_TYPE = Pattern.compile("(?i)DOUBLE( PRECISION)?|FLOAT|REAL");
 
   private final FieldResolver scope;
   private final Condition where;
@@ -61,59 +61,62 @@ final class MeasureTranslator {
     this.where = where;
   }
 
-  Measure of(String name, Expression expression) {
-    Fraction fraction = fraction(expression);
-    if (fraction.above.size() != 1 || fraction.below.size() > 1 || fraction.isRatioWithExtreme()) {
-      throw unsupported(expression);
-    }
-    if (fraction.below.stream().anyMatch(this::isSigned)) {
-      throw new SqlException(
-          "`" + expression + "` divides by a sum that may be negative, so its bound may span 0",
-          "Give what is summed there a min of 0 or more, or select the two sums.");
-    }
-    double scale = fraction.scale.apply(1, 1);
-    if (scale == 0 || Double.isInfinite(scale)) {
-      throw notPositive(expression);
-    }
-    return new Measure(
-        name, fraction.above.get(0), fraction.below.stream().findFirst(), fraction.scale);
+  /** Empty if the expression has another form, and so must be computed from several measures. */
+  Optional<Measure> of(String name, Expression expression) {
+    return fraction(expression)
+        .filter(fraction -> fraction.above.size() == 1 && fraction.below.size() <= 1)
+        .filter(fraction -> !fraction.isRatioWithExtreme())
+        .filter(fraction -> fraction.below.stream().noneMatch(this::isSigned))
+        .filter(fraction -> isUsable(fraction.scale.apply(1, 1)))
+        .map(f -> new Measure(name, f.above.get(0), f.below.stream().findFirst(), f.scale));
   }
 
-  private Fraction fraction(Expression wrapped) {
+  private static boolean isUsable(double scale) {
+    return scale > 0 && Double.isFinite(scale);
+  }
+
+  private Optional<Fraction> fraction(Expression wrapped) {
     Expression expression = SqlParsing.unwrap(wrapped);
     Optional<BigDecimal> constant = SqlParsing.number(expression);
     if (constant.isPresent()) {
-      if (constant.get().signum() <= 0) {
-        throw notPositive(expression);
-      }
-      return new Fraction(RationalFactor.of(constant.get()), List.of(), List.of());
+      return constant
+          .filter(number -> number.signum() > 0)
+          .map(number -> new Fraction(RationalFactor.of(number), List.of(), List.of()));
     }
     if (expression instanceof Multiplication product) {
-      return fraction(product.getLeftExpression()).times(fraction(product.getRightExpression()));
+      return fraction(product.getLeftExpression())
+          .flatMap(left -> fraction(product.getRightExpression()).map(left::times));
     }
     if (expression instanceof Division ratio) {
-      return fraction(ratio.getLeftExpression()).over(divisor(ratio.getRightExpression()));
+      return fraction(ratio.getLeftExpression())
+          .flatMap(left -> divisor(ratio.getRightExpression()).map(left::over));
     }
     if (expression instanceof CastExpression cast
         && REAL_TYPE.matcher(cast.getColDataType().toString()).matches()) {
       return fraction(cast.getLeftExpression()); // Division is never integer division here.
     }
-    if (expression instanceof Function call) {
+    if (expression instanceof Function call && isSimpleAggregate(call.getName())) {
       var arguments = call.getParameters();
       Expression argument = arguments == null || arguments.isEmpty() ? null : arguments.get(0);
       // The parser takes a second pair of brackets for part of the list.
       argument = arguments instanceof ParenthesedExpressionList ? arguments : argument;
-      return aggregate(call, call.getName(), argument, null);
+      return Optional.of(aggregate(call, call.getName(), argument, null));
     }
     if (expression instanceof AnalyticExpression call
-        && call.getType() == AnalyticType.FILTER_ONLY) {
-      return aggregate(call, call.getName(), call.getExpression(), call.getFilterExpression());
+        && call.getType() == AnalyticType.FILTER_ONLY
+        && isSimpleAggregate(call.getName())) {
+      return Optional.of(
+          aggregate(call, call.getName(), call.getExpression(), call.getFilterExpression()));
     }
-    throw unsupported(expression);
+    return Optional.empty();
+  }
+
+  private static boolean isSimpleAggregate(String name) {
+    return FieldResolver.isAggregate(name) && !Variance.isFunction(name.toUpperCase(Locale.ROOT));
   }
 
   /** A ratio over zero is null here anyway, so NULLIF(..., 0) changes nothing. */
-  private Fraction divisor(Expression expression) {
+  private Optional<Fraction> divisor(Expression expression) {
     if (SqlParsing.unwrap(expression) instanceof Function call
         && call.getName().equalsIgnoreCase("NULLIF")
         && call.getParameters() != null
@@ -128,9 +131,6 @@ final class MeasureTranslator {
 
   private Fraction aggregate(Expression call, String name, Expression argument, Expression clause) {
     String function = name.toUpperCase(Locale.ROOT);
-    if (!FieldResolver.isAggregate(function)) {
-      throw unsupported(call);
-    }
     if (call.toString().startsWith(name + "(DISTINCT ") || function.contains("DISTINCT")) {
       throw new SqlException(
           "`" + call + "` cannot be bounded from a sample, as any event left out could be new",
@@ -197,12 +197,6 @@ final class MeasureTranslator {
   }
 
   private static SqlException otherAggregate(String function) {
-    if (function.startsWith("STDDEV") || function.startsWith("VAR")) {
-      return new SqlException(
-          function
-              + " is not supported: it joins three sums, and Weir bounds one or a ratio of two",
-          "Select AVG(x) and AVG(x * x), and work it out from those.");
-    }
     return new SqlException(
         function + " is not supported: it needs the values themselves, and Weir keeps only sums",
         "Group by a band of the value, such as x / 100, and count the events in each.");
@@ -223,16 +217,9 @@ final class MeasureTranslator {
     return sum.field() != Aggregate.COUNT && scope.field(sum.field()).min() < 0;
   }
 
-  private static SqlException notPositive(Expression expression) {
-    return new SqlException(
-        "`" + expression + "` does not scale by a positive number", "Use constants above 0.");
-  }
-
   private static SqlException unsupported(Expression expression) {
     return new SqlException(
         "Weir cannot bound `" + expression + "`",
-        "A measure is a SUM, COUNT, AVG, MIN or MAX with an optional FILTER, or one sum or count divided by"
-            + " another, and may be scaled by a constant. Move other arithmetic inside the"
-            + " aggregate, as in SUM(a + b), or apply it to the results.");
+        "Give an aggregate one argument, and at most a FILTER.");
   }
 }

@@ -1,9 +1,18 @@
 package dev.weir.query.sql;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.expression.AnalyticExpression;
+import net.sf.jsqlparser.expression.AnalyticType;
 import net.sf.jsqlparser.expression.DoubleValue;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.ExpressionVisitorAdapter;
+import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.LongValue;
 import net.sf.jsqlparser.expression.SignedExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
@@ -11,19 +20,45 @@ import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.ParseException;
 import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.parser.TokenMgrException;
+import net.sf.jsqlparser.schema.Column;
 import net.sf.jsqlparser.statement.Statements;
 import net.sf.jsqlparser.statement.select.PlainSelect;
+import net.sf.jsqlparser.statement.select.Select;
+import net.sf.jsqlparser.util.deparser.ExpressionDeParser;
 
 /** Text to JSqlParser's tree, and past the parts of that tree that carry no meaning. */
 final class SqlParsing {
+
+  /** Each view can double an expression's length, so a few dozen could fill any memory. */
+  private static final int LONGEST_EXPRESSION = 100_000;
+
+  /**
+   * A quoted string or name, or (group 1) words that the parser lacks and that change nothing:
+   * TABLE in a named argument, and the ways to ask for one final result, which is all that Weir
+   * gives.
+   */
+  private static final Pattern NEEDLESS_WORDS =
+      Pattern.compile(
+          "'[^']*+'|\"[^\"]*+\"|`[^`]*+`|--.*+|(?i)((?<==>)\\s*+TABLE\\b"
+              + "|\\bEMIT\\s+(?:FINAL|ON\\s+WINDOW\\s+CLOSE)\\b)");
+
+  private static final Pattern SESSION = Pattern.compile("(?i)\\bSESSION(_WINDOW)?\\s*\\(");
+
+  /** Says what a column stands for. */
+  interface ColumnMeaning {
+    Expression of(Column column);
+  }
 
   private SqlParsing() {}
 
   static PlainSelect parse(String sql) {
     Statements statements;
     try {
-      statements = statements(LookupJoin.withoutVersionClauses(sql));
+      statements = statements(blankOut(NEEDLESS_WORDS, LookupJoin.withoutVersionClauses(sql)));
     } catch (ParseException e) {
+      if (SESSION.matcher(sql).find()) {
+        throw WindowCall.sessionsAreRefused();
+      }
       Token token = e.currentToken == null ? null : e.currentToken.next;
       String where =
           token == null || token.image.isEmpty()
@@ -38,10 +73,99 @@ final class SqlParsing {
           "the SQL has an unclosed quote or a stray character", "Close or remove it.");
     }
     if (statements.size() != 1 || !(statements.get(0) instanceof PlainSelect select)) {
-      throw new SqlException(
-          "a query is one plain SELECT, with no UNION", "Give each SELECT a name under `queries`.");
+      throw notOneSelect();
     }
     return select;
+  }
+
+  static SqlException notOneSelect() {
+    return new SqlException(
+        "a query is one plain SELECT, with no UNION, INSERT or CREATE",
+        "Give each SELECT a name under `queries`.");
+  }
+
+  /** Replaces what a pattern's first group matches with spaces, so that no position changes. */
+  static String blankOut(Pattern pattern, String sql) {
+    return pattern
+        .matcher(sql)
+        .replaceAll(
+            match ->
+                match.group(1) == null
+                    ? Matcher.quoteReplacement(match.group())
+                    : match.group().replaceAll("\\S", " "));
+  }
+
+  static Expression expression(String text) {
+    if (text.length() > LONGEST_EXPRESSION) {
+      throw new SqlException("an expression is too long once its views are merged", "Simplify it.");
+    }
+    return parse("SELECT " + text).getSelectItem(0).getExpression();
+  }
+
+  /** An expression in which each column is replaced by what it stands for. */
+  static Expression replaceColumns(Expression expression, ColumnMeaning meaning) {
+    if (unwrap(expression) instanceof Column column) {
+      return meaning.of(column);
+    }
+    String replaced = deparse(expression, meaning);
+    return replaced.equals(deparse(expression, column -> column))
+        ? expression
+        : expression(replaced);
+  }
+
+  private static String deparse(Expression expression, ColumnMeaning meaning) {
+    StringBuilder text = new StringBuilder();
+    ExpressionDeParser writer =
+        new ExpressionDeParser(null, text) {
+          @Override
+          public <S> StringBuilder visit(Column column, S context) {
+            Expression meant = unwrap(meaning.of(column));
+            boolean whole =
+                meant instanceof Column
+                    || meant instanceof Function
+                    || meant instanceof AnalyticExpression;
+            return text.append(whole ? meant : "(" + meant + ")");
+          }
+
+          @Override
+          public <S> StringBuilder visit(Select subquery, S context) {
+            throw new SqlException(
+                "an expression sees one event or one group, so it can have no subquery",
+                "Use a lookup table, or rank the groups with ROW_NUMBER().");
+          }
+        };
+    expression.accept(writer, null);
+    return text.toString();
+  }
+
+  static boolean isOverCall(Expression expression) {
+    return unwrap(expression) instanceof AnalyticExpression call
+        && call.getType() == AnalyticType.OVER;
+  }
+
+  /** The calls within an expression that have an OVER clause. */
+  static List<Expression> overCalls(Expression expression) {
+    List<Expression> calls = new ArrayList<>();
+    expression.accept(
+        new ExpressionVisitorAdapter<Void>() {
+          @Override
+          public <S> Void visit(AnalyticExpression call, S context) {
+            if (isOverCall(call)) {
+              calls.add(call);
+            }
+            return null;
+          }
+        },
+        null);
+    return calls;
+  }
+
+  static String nameOf(Function call) {
+    return call.getName().toUpperCase(Locale.ROOT);
+  }
+
+  static List<Expression> arguments(Function call) {
+    return call.getParameters() == null ? List.of() : List.copyOf(call.getParameters());
   }
 
   /** Not CCJSqlParserUtil.parse, which starts a thread and can leave it running. */

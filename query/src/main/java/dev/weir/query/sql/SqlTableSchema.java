@@ -1,8 +1,11 @@
 package dev.weir.query.sql;
 
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.EventTimeSlot;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.Windows;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,9 @@ public final class SqlTableSchema {
 
   /** The reserved name of the log's clock: the time at which a broker saved an event. */
   public static final String LOG_TIME = "log_time";
+
+  /** The name of the Kafka record's own timestamp, unless a field has that name. */
+  public static final String RECORD_TIME = "record_time";
 
   private final String topic;
   private final List<Field> declared;
@@ -64,6 +70,12 @@ public final class SqlTableSchema {
         + name
         + "' is declared under `fields`. "
         + SpellingSuggestions.hint(name, names());
+  }
+
+  /** Adds the field that places events in some windows by their own time. */
+  public EventTime addSlot(int timeField, Windows windows, long latenessMs, long earlinessMs) {
+    EventTimeSlot slot = new EventTimeSlot(timeField, windows, latenessMs, earlinessMs);
+    return slot.rule(add(slot.asField()));
   }
 
   /** Adds a computed field, unless one has the same formula, and gives its index. */

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.RationalFactor;
+import dev.weir.core.job.RowCondition;
+import dev.weir.core.job.RowExpression;
+import dev.weir.core.job.Windows;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +51,16 @@ class SqlQueryTest {
     Measure count = Measure.of("c", Aggregate.count(Condition.ALWAYS));
     assertThat(SqlQuery.parse(sql, schema))
         .isEqualTo(
-            new SqlQuery(120_000, List.of(SITE), Condition.ALWAYS, List.of(count), Map.of()));
+            new SqlQuery(
+                Windows.tumble(120_000),
+                Optional.empty(),
+                List.of(SITE),
+                Condition.ALWAYS,
+                List.of(count),
+                Map.of(),
+                List.of(new Composition.Column("c", new RowExpression.MeasureValue(0))),
+                RowCondition.ALWAYS,
+                Optional.empty()));
   }
 
   @Test
@@ -129,10 +142,7 @@ class SqlQueryTest {
       quoteCharacter = '~',
       textBlock =
           """
-          MAX(n) / COUNT(*) m                          | Weir cannot bound
-          STDDEV_POP(n) m                              | AVG(x * x)
           PERCENTILE(n, 0.5) m                         | keeps only sums
-          ROUND(AVG(n), 2) m                           | apply it to the results
           COUNT(DISTINCT site) m                       | Remove DISTINCT
           SUM(DISTINCT n) FILTER (WHERE n > 1) m       | Remove DISTINCT
           DISTINCT COUNT(*) m                          | SELECT DISTINCT is not
@@ -140,15 +150,7 @@ class SqlQueryTest {
           SUM(n) FILTER (WHERE n > 1) OVER () m        | cannot bound
           SUM(n, n) m                                  | cannot bound
           COUNT() m                                    | cannot bound
-          SUM(n) - COUNT(*) m                          | cannot bound
-          SUM(n) * COUNT(*) m                          | cannot bound
-          AVG(n) / COUNT(*) m                          | cannot bound
-          1 / COUNT(*) m                               | cannot bound
-          CAST(SUM(n) AS INT) m                        | cannot bound
           *                                            | Replace * with measures
-          -1 * SUM(n) m                                | positive number
-          SUM(n) / 0 m                                 | positive number
-          COUNT(*) / SUM(n - 5) m                      | may span 0
           SUM(SUM(n)) m                                | not inside each other
           SUM(n * 1e0) m                               | CAST(... AS DECIMAL(18, 4))
           SUM(n + m) m                                 | no field 'm' is declared
@@ -188,11 +190,8 @@ class SqlQueryTest {
           web.logs JOIN b ON n = x %s                  | Join upstream
           web.logs, b %s                               | Join upstream
           other %s                                     | Write FROM "web.logs"
-          (SELECT * FROM web.logs) %s                  | cannot have a subquery
-          web.logs TABLESAMPLE SYSTEM (1) %s           | cannot have a subquery
-          web.logs %s HAVING COUNT(*) > 1              | filter the results
-          web.logs %s ORDER BY m                       | rank the results
-          web.logs %s LIMIT 5                          | rank the results
+          web.logs TABLESAMPLE SYSTEM (1) %s           | no other table or sample
+          web.logs %s LIMIT 5                          | Add ORDER BY
           web.logs %s WITH ROLLUP                      | Remove the rest
           web.logs %s UNION SELECT 1                   | one plain SELECT
           web.logs %s; SELECT 1                        | one plain SELECT
@@ -201,12 +200,12 @@ class SqlQueryTest {
           web.logs %s, TUMBLE(INTERVAL '1' SECOND)     | exactly one window
           web.logs GROUP BY site                       | exactly one window
           web.logs                                     | exactly one window
-          web.logs GROUP BY TUMBLE()                   | not a tumbling window
+          web.logs GROUP BY TUMBLE()                   | has 0 intervals
           web.logs GROUP BY TUMBLE(10)                 | not a window length
           web.logs GROUP BY TUMBLE(INTERVAL '0' HOUR)  | not a window length
           web.logs GROUP BY TUMBLE(INTERVAL '1' MONTH) | not a window length
-          web.logs GROUP BY TUMBLE(n, INTERVAL 1 HOUR) | the log's clock
-          web.logs GROUP BY HOP(ts, INTERVAL 1 HOUR)   | in one window only
+          web.logs GROUP BY TUMBLE(n, INTERVAL 1 HOUR) | has the type integer
+          web.logs GROUP BY HOP(ts, INTERVAL 1 HOUR)   | SLIDE and SIZE
           web.logs GROUP BY SESSION(INTERVAL 1 HOUR)   | a sample has gaps
           """)
   void aClauseThatCannotBeHonouredIsRefused(String rest, String explanation) {
@@ -221,8 +220,8 @@ class SqlQueryTest {
             + " INTERVAL '1' MINUTE)) GROUP BY window_start",
         "SELECT TUMBLE_END(event_time, INTERVAL '10' SECOND), COUNT(*) c FROM web.logs" + WINDOW
       })
-  void aTimeColumnOtherThanTheLogsClockIsRefused(String sql) {
-    assertRefused(sql, "not by `event_time`");
+  void aTimeColumnThatIsNotDeclaredIsRefused(String sql) {
+    assertRefused(sql, "`event_time` is not declared");
     assertRefused(sql, "log_time");
   }
 

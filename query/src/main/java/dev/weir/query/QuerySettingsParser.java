@@ -1,0 +1,90 @@
+package dev.weir.query;
+
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Windows;
+import dev.weir.query.sql.SqlException;
+import dev.weir.query.sql.SqlQuery;
+import dev.weir.query.sql.SqlTableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads the {@code queries} of a job file, and chooses the pane that they are all made from. */
+final class QuerySettingsParser {
+
+  /** The queries as readers and mergers answer them, once for each pane. */
+  record PaneQueries(long paneLengthMs, List<Query> queries) {}
+
+  private static final long DEFAULT_LATENESS_MS = 5000;
+  private static final long DEFAULT_EARLINESS_MS = 10_000;
+  private static final long DAY_MS = 86_400_000;
+
+  /** Partials are kept this long, so a merger could not find all those of a longer pane again. */
+  private static final long TOO_LONG_A_PANE_MS = DAY_MS / 4;
+
+  private QuerySettingsParser() {}
+
+  /** Adds to the schema the fields that the queries compute. */
+  static PaneQueries read(JobFileSetting file, SqlTableSchema schema) {
+    long latenessMs = wholeSeconds(file, "lateness").orElse(DEFAULT_LATENESS_MS);
+    long earlinessMs = wholeSeconds(file, "earliness").orElse(DEFAULT_EARLINESS_MS);
+    List<Composition> all = new ArrayList<>();
+    for (JobFileSetting entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
+      SqlQuery sql = sql(entry, schema);
+      Optional<EventTime> time =
+          sql.timeField().map(f -> schema.addSlot(f, sql.windows(), latenessMs, earlinessMs));
+      all.add(
+          new Composition(
+              query(entry, sql), sql.windows(), time, sql.columns(), sql.having(), sql.top()));
+    }
+    long paneMs = paneLengthMs(all);
+    return new PaneQueries(
+        paneMs, all.stream().map(c -> isPane(c, paneMs) ? c.stated() : c.paneQuery()).toList());
+  }
+
+  private static long paneLengthMs(List<Composition> all) {
+    long sizeMs = all.get(0).windows().sizeMs();
+    if (sizeMs < TOO_LONG_A_PANE_MS && all.stream().allMatch(each -> isPane(each, sizeMs))) {
+      return sizeMs;
+    }
+    long latenessMs = all.stream().mapToLong(each -> each.closeMs(0)).max().orElseThrow();
+    return Composition.paneLengthMs(all.stream().map(Composition::windows).toList(), latenessMs);
+  }
+
+  /** Whether a pane's result is already the query's, so that it needs no second stage. */
+  private static boolean isPane(Composition query, long paneMs) {
+    return query.equals(Composition.of(query.stated(), Windows.tumble(paneMs)));
+  }
+
+  private static Optional<Long> wholeSeconds(JobFileSetting file, String name) {
+    Optional<Long> ms = file.find(name).map(setting -> setting.durationMs(0, DAY_MS));
+    if (ms.orElse(0L) % 1000 != 0) {
+      throw file.find(name).orElseThrow().wrong("panes are whole seconds, so this must be too.");
+    }
+    return ms;
+  }
+
+  private static SqlQuery sql(JobFileSetting entry, SqlTableSchema schema) {
+    entry.allowOnly("sql", "target", "confidence", "deadline");
+    JobFileSetting sql = entry.require("sql", "SELECT ...");
+    try {
+      return SqlQuery.parse(sql.text(), schema);
+    } catch (SqlException e) {
+      throw sql.wrong("%s", e.getMessage());
+    }
+  }
+
+  private static Query query(JobFileSetting entry, SqlQuery sql) {
+    return new Query(
+        JobFile.name(entry),
+        sql.groupBy(),
+        sql.where(),
+        sql.measures(),
+        entry.find("target").map(target -> target.percentage(0, 100)).orElse(0.01),
+        entry.find("confidence").map(level -> level.percentage(50, 100)).orElse(0.95),
+        entry.find("deadline").map(deadline -> deadline.durationMs(100, 3_600_000)).orElse(2000L),
+        sql.aliases());
+  }
+}

@@ -1,0 +1,59 @@
+package dev.weir.query;
+
+import dev.weir.core.job.Decoder.RecordTime;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.EventTimeSlot;
+import dev.weir.core.job.Windows;
+import java.util.Arrays;
+
+/**
+ * Sets one slot field of each event. {@link EventTime#slot} takes several divisions, which would be
+ * a large part of a peek, so its values for the slices near the pane are worked out once a pane.
+ */
+final class SlotFinder {
+
+  private static final int NEAR_SLICES = 64;
+
+  private final EventTime rule;
+  private final Windows windows;
+  private final int timeField;
+  private final long sliceMs;
+  private final long paneLengthMs;
+
+  // The pane in hand, and the slots of the times in [nearFromMs, nearToMs).
+  private final long[] near = new long[NEAR_SLICES];
+  private long paneMs;
+  private long nearFromMs;
+  private long nearToMs;
+
+  SlotFinder(int field, EventTimeSlot slot, long paneLengthMs) {
+    this.paneLengthMs = paneLengthMs;
+    rule = slot.rule(field);
+    windows = slot.windows();
+    timeField = slot.timeField();
+    sliceMs = windows.sliceMs();
+    beginPane(0);
+  }
+
+  void beginPane(long startMs) {
+    paneMs = startMs;
+    nearFromMs = windows.sliceOf(paneMs) - NEAR_SLICES / 2 * sliceMs;
+    nearToMs =
+        Math.min(nearFromMs + NEAR_SLICES * sliceMs, paneMs + paneLengthMs + rule.earlinessMs());
+    Arrays.setAll(near, i -> rule.slot(windows, nearFromMs + i * sliceMs, paneMs, paneLengthMs));
+  }
+
+  void place(Event event, RecordTime record) {
+    boolean ofRecord = timeField == EventTimeSlot.RECORD_TIME;
+    long timeMs = ofRecord ? record.timestampMs() : event.number(timeField);
+    boolean hasTime = ofRecord ? timeMs != RecordTime.NONE : event.has(timeField);
+    event.setNumber(rule.slotField(), hasTime ? slotOf(timeMs) : EventTime.WILD);
+  }
+
+  private long slotOf(long timeMs) {
+    return timeMs >= nearFromMs && timeMs < nearToMs
+        ? near[(int) ((timeMs - nearFromMs) / sliceMs)]
+        : rule.slot(windows, timeMs, paneMs, paneLengthMs);
+  }
+}
