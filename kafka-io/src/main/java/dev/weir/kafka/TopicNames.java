@@ -28,6 +28,11 @@ public record TopicNames(String namespace) {
     return "result".getBytes(StandardCharsets.UTF_8);
   }
 
+  /** The key of a composer's record in the decisions topic. */
+  public static byte[] composedKey(boolean ofRecounts) {
+    return (ofRecounts ? "composed recount" : "composed").getBytes(StandardCharsets.UTF_8);
+  }
+
   /** The key of a merger replica's heartbeat in the partials topic. */
   public static byte[] heartbeatKey() {
     return "pulse".getBytes(StandardCharsets.UTF_8);
@@ -113,7 +118,32 @@ public record TopicNames(String namespace) {
     return namespace + ".sums";
   }
 
-  /** The topics that nodes make. */
+  /** The results that a composer adds into windows, one partition for each shard. */
+  public String panes() {
+    return namespace + ".panes";
+  }
+
+  /** The same panes computed again exactly, one partition for each shard. */
+  public String paneRecounts() {
+    return namespace + ".pane-recounts";
+  }
+
+  /** Which composed windows are published: a partition for results, and one for recounts. */
+  public String composerLedger() {
+    return namespace + ".composer-ledger";
+  }
+
+  /** The latest snapshot of the open composed windows, partitioned in the same way. */
+  public String composerSnapshots() {
+    return namespace + ".composer-snapshots";
+  }
+
+  /** The topics that nodes make only for a job with a composed query. */
+  public List<String> ofComposers() {
+    return List.of(panes(), paneRecounts(), composerLedger(), composerSnapshots());
+  }
+
+  /** The topics that nodes make for every job. */
   public List<String> all() {
     return List.of(
         job(),
@@ -139,6 +169,10 @@ public record TopicNames(String namespace) {
 
   public String recountTransactionalId() {
     return namespace + ".recounter";
+  }
+
+  public String composerTransactionalId(boolean ofRecounts) {
+    return namespace + (ofRecounts ? ".recount-composer" : ".composer");
   }
 
   public String transactionalId(int shard) {

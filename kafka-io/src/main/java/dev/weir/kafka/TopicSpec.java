@@ -54,6 +54,15 @@ public record TopicSpec(
         keptFor(Duration.ofHours(1), topics.recountPartials(), shards));
   }
 
+  /** Those that a job with a composed query needs besides. */
+  public static List<TopicSpec> ofComposers(TopicNames topics, int shards) {
+    return List.of(
+        keptFor(Duration.ofDays(7), topics.panes(), shards).flushed(),
+        keptFor(Duration.ofDays(7), topics.paneRecounts(), shards).flushed(),
+        compacted(topics.composerLedger(), 2).flushed(),
+        compacted(topics.composerSnapshots(), 2));
+  }
+
   public static List<TopicSpec> all(TopicNames topics, int shards) {
     List<TopicSpec> all = new ArrayList<>(unsharded(topics));
     all.addAll(sharded(topics, shards));

@@ -55,7 +55,8 @@ public record Bound(double estimate, double low, double high, double standardErr
     return isWithin(relativeTarget) || arm() <= measure.absoluteTarget();
   }
 
-  private double arm() {
+  /** The wider of its two arms. */
+  public double arm() {
     return Math.max(estimate - low, high - estimate);
   }
 

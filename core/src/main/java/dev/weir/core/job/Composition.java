@@ -29,15 +29,29 @@ public record Composition(
   /** The most of the log that a new job reads from before its start. */
   private static final long LONGEST_LEAD_IN_MS = 600_000;
 
-  /** One of the measures of a result. */
-  public record Column(String name, RowExpression value) {}
+  /**
+   * One of the measures of a result.
+   *
+   * @param absoluteTarget an arm no wider than this is on target whatever the estimate; 0 for none
+   */
+  public record Column(String name, RowExpression value, double absoluteTarget) {
+
+    /** A column that has only its query's relative target. */
+    public Column(String name, RowExpression value) {
+      this(name, value, 0);
+    }
+  }
 
   /** The stated measures as they are, in other windows of the log's clock. */
   public static Composition of(Query stated, Windows windows) {
     List<Column> columns =
         IntStream.range(0, stated.measures().size())
             .mapToObj(
-                i -> new Column(stated.measures().get(i).name(), new RowExpression.MeasureValue(i)))
+                i ->
+                    new Column(
+                        stated.measures().get(i).name(),
+                        new RowExpression.MeasureValue(i),
+                        stated.measures().get(i).absoluteTarget()))
             .toList();
     return new Composition(
         stated, windows, Optional.empty(), columns, RowCondition.ALWAYS, Optional.empty());
@@ -64,13 +78,17 @@ public record Composition(
 
   /**
    * What goes in {@link Job#queries()}. It has the stated name, and groups by the slot last. Its
-   * first measure counts events, and the next are the {@link #aggregates}, in whole units.
+   * first measure counts events. The others are the stated aggregates and ratios, in whole units.
    */
   public Query paneQuery() {
     List<Integer> groupBy = new ArrayList<>(stated.groupBy());
     eventTime.ifPresent(time -> groupBy.add(time.slotField()));
     List<Measure> measures = new ArrayList<>();
-    aggregates().forEach(aggregate -> measures.add(Measure.of("#" + measures.size(), aggregate)));
+    for (Measure unnamed : paneMeasures()) {
+      String name = "#" + measures.size();
+      measures.add(
+          new Measure(name, unnamed.numerator(), unnamed.denominator(), RationalFactor.ONE));
+    }
     return new Query(
         stated.name(),
         List.copyOf(groupBy),
@@ -83,10 +101,20 @@ public record Composition(
         Optional.of(this));
   }
 
-  /** The count of events, and then each other aggregate that a stated measure is made of. */
-  public List<Aggregate> aggregates() {
+  /** The place among the pane query's measures of an aggregate, or of a ratio of two. */
+  public int paneMeasureOf(Aggregate numerator, Optional<Aggregate> denominator) {
+    return paneMeasures().indexOf(new Measure("", numerator, denominator, RationalFactor.ONE));
+  }
+
+  private List<Measure> paneMeasures() {
     Stream<Aggregate> parts = stated.measures().stream().flatMap(Composition::partsOf);
-    return Stream.concat(Stream.of(Aggregate.count(Condition.ALWAYS)), parts).distinct().toList();
+    Stream<Measure> aggregates =
+        Stream.concat(Stream.of(Aggregate.count(Condition.ALWAYS)), parts)
+            .map(aggregate -> Measure.of("", aggregate));
+    Stream<Measure> ratios =
+        stated.measures().stream()
+            .flatMap(m -> m.denominator().map(d -> Measure.ratio("", m.numerator(), d)).stream());
+    return Stream.concat(aggregates, ratios).distinct().toList();
   }
 
   /** A column's bound holds when those of all its aggregates do, so they share its misses. */

@@ -168,6 +168,11 @@ public record Job(
     return queries.stream().mapToLong(Query::deadlineMs).min().orElseThrow();
   }
 
+  /** Whether some query's windows are composed of panes. */
+  public boolean composes() {
+    return queries.stream().anyMatch(query -> query.composition().isPresent());
+  }
+
   /** The start of the window that holds a time. */
   public long windowOf(long timeMs) {
     return WindowArithmetic.floor(timeMs, windowLengthMs);

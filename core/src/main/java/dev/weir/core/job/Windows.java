@@ -77,6 +77,14 @@ public record Windows(Kind kind, long sizeMs, long slideMs, long offsetMs) {
     return kind == Kind.CUMULATE ? floor(endMs - 1, sizeMs) : endMs - sizeMs;
   }
 
+  public boolean isStart(long timeMs) {
+    return floor(timeMs, kind == Kind.CUMULATE ? sizeMs : slideMs) == timeMs;
+  }
+
+  public boolean isEnd(long timeMs) {
+    return endAfter(timeMs - 1) == timeMs;
+  }
+
   private long floor(long timeMs, long unitMs) {
     return WindowArithmetic.floor(timeMs - offsetMs, unitMs) + offsetMs;
   }

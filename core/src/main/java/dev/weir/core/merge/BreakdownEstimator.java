@@ -93,6 +93,7 @@ final class BreakdownEstimator {
   private final CompiledJob.Output output;
   private final SkippedEvents unopened;
   private final List<Part> parts = new ArrayList<>();
+  private final List<Part> absentParts = new ArrayList<>();
   private final double[] unassigned;
   private final double[] largestUnlisted;
   private final int groupCount;
@@ -117,6 +118,11 @@ final class BreakdownEstimator {
     return parts;
   }
 
+  /** For each group, a part that has no row. Its key is the group's. */
+  List<Part> absentParts() {
+    return absentParts;
+  }
+
   /** The most that scanned events which are in no part can add up to. */
   double unassigned(int source) {
     return unassigned[source];
@@ -139,6 +145,9 @@ final class BreakdownEstimator {
           assignRows(group, s, byLabels, labels -> new Part(keyOf(group, labels), group, shed));
     }
     parts.addAll(byLabels.values());
+    if (output.query().composition().isPresent()) {
+      absentParts.add(new Part(group.key(), group, shed));
+    }
   }
 
   private Shed assignRows(

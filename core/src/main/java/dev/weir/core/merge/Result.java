@@ -26,6 +26,19 @@ public record Result(
     long eventsInvalid,
     List<Answer> answers) {
 
+  public Result withAnswers(List<Answer> others) {
+    return new Result(
+        windowMs,
+        shard,
+        events,
+        eventsDecoded,
+        eventsUnopened,
+        eventsMissing,
+        eventsUnread,
+        eventsInvalid,
+        others);
+  }
+
   /** Why something is degraded. */
   public enum Reason {
     ACCURACY,
@@ -47,9 +60,20 @@ public record Result(
    * One query's part of the result.
    *
    * @param unlisted for each sum and count
+   * @param absentParts for a breakdown's pane: for each whole, the bounds on a part without a row
    */
   public record Answer(
-      Query query, List<Row> rows, Map<String, Unlisted> unlisted, Set<Reason> reasons) {}
+      Query query,
+      List<Row> rows,
+      Map<String, Unlisted> unlisted,
+      Set<Reason> reasons,
+      List<Row> absentParts) {
+
+    public Answer(
+        Query query, List<Row> rows, Map<String, Unlisted> unlisted, Set<Reason> reasons) {
+      this(query, rows, unlisted, reasons, List.of());
+    }
+  }
 
   /**
    * The most that the groups without a row can have: all together, and each alone.

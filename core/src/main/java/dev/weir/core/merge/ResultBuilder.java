@@ -130,9 +130,15 @@ public final class ResultBuilder {
       skipped =
           Optional.of(
               new SkippedRangeBounds(layout, output, sums, priorEvidence.histories().get(number)));
-      addRows(skipped.get(), tooSmall);
-    } else if (output.breakdown()) {
-      sums.breakdown(output).parts().forEach(part -> addRow(part, part::bound, tooSmall));
+    }
+    if (output.breakdown()) {
+      for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
+        addRow(part.group(), part.key(), ofPart(part, skipped), tooSmall);
+      }
+    } else if (skipped.isPresent()) {
+      for (GroupSums group : sums.groups(output)) {
+        addRow(group, new Extrapolated(group, skipped.get()), tooSmall);
+      }
     } else {
       for (GroupSums group : sums.groups(output)) {
         addRow(group, (source, sure) -> group.estimator(source).bound(sure), tooSmall);
@@ -146,7 +152,40 @@ public final class ResultBuilder {
         unlisted.put(measure.name(), unlisted(source, measure.factor(), skipped));
       }
     }
-    return new Result.Answer(query, rows, unlisted, offTarget ? ofRowOffTarget : ofWindow);
+    Set<Reason> reasons = offTarget ? ofRowOffTarget : ofWindow;
+    return new Result.Answer(query, rows, unlisted, reasons, absentParts(skipped));
+  }
+
+  /**
+   * What a composer must allow for a part in a pane in which it has no row. That depends on how its
+   * own group was sampled, and is far less than {@code unlisted}.
+   */
+  private List<Result.Row> absentParts(Optional<SkippedRangeBounds> skipped) {
+    if (!output.breakdown()) {
+      return List.of();
+    }
+    List<Result.Row> absent = new ArrayList<>();
+    for (BreakdownEstimator.Part part : sums.breakdown(output).absentParts()) {
+      Sampled sampled = ofPart(part, skipped);
+      List<Bound> bounds =
+          Arrays.stream(formulas)
+              .map(
+                  f ->
+                      query.measures().get(f.measure()).isAdditive()
+                          ? bound(f, sampled)
+                          : Bound.UNDEFINED)
+              .toList();
+      absent.add(new Result.Row(part.key(), bounds, Result.Basis.SAMPLED, ofWindow));
+    }
+    return absent;
+  }
+
+  private Sampled ofPart(BreakdownEstimator.Part part, Optional<SkippedRangeBounds> skipped) {
+    Sampled covered =
+        skipped.isEmpty() ? part::bound : (source, sure) -> part.bound(source, sure, skipped.get());
+    return unread == null
+        ? covered
+        : (source, sure) -> unread.ofPart(covered.bound(source, sure), part.group(), source);
   }
 
   /**
@@ -161,16 +200,6 @@ public final class ResultBuilder {
         && unseen(0) + sums.breakdown(output).unassigned(0) > 0;
   }
 
-  private void addRows(SkippedRangeBounds skipped, BitSet tooSmall) {
-    if (output.breakdown()) {
-      for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
-        addRow(part, (source, sure) -> part.bound(source, sure, skipped), tooSmall);
-      }
-    } else {
-      sums.groups(output).forEach(g -> addRow(g, new Extrapolated(g, skipped), tooSmall));
-    }
-  }
-
   private Result.Unlisted unlisted(
       int source, RationalFactor scale, Optional<SkippedRangeBounds> skipped) {
     double together = unseen(source);
@@ -180,8 +209,11 @@ public final class ResultBuilder {
       each += sums.breakdown(output).largestUnlisted(source);
     }
     double likely = together;
-    if (skipped.isPresent() && !output.breakdown() && !hasUnflaggedWorstCase(source)) {
-      likely = Math.min(together, skipped.get().unlisted(source, alone) + unaccounted(source));
+    // A breakdown's pane bounds the absent parts of its wholes apart, which leaves only the wholes.
+    boolean isOfWholes = output.breakdown() ? query.composition().isPresent() : skipped.isPresent();
+    if (isOfWholes && !hasUnflaggedWorstCase(source)) {
+      double skippedAltogether = skipped.map(s -> s.unlisted(source, alone)).orElse(0.0);
+      likely = Math.min(together, skippedAltogether + unaccounted(source));
     }
     return new Result.Unlisted(
         scale.apply(together, 1), scale.apply(each, 1), scale.apply(likely, 1));
@@ -206,12 +238,6 @@ public final class ResultBuilder {
 
   private void addRow(GroupSums group, Sampled covered, BitSet tooSmall) {
     addRow(group, group.key(), unread == null ? covered : new WithUnread(group, covered), tooSmall);
-  }
-
-  private void addRow(BreakdownEstimator.Part part, Sampled covered, BitSet tooSmall) {
-    Sampled all =
-        (source, sure) -> unread.ofPart(covered.bound(source, sure), part.group(), source);
-    addRow(part.group(), part.key(), unread == null ? covered : all, tooSmall);
   }
 
   private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {

@@ -13,7 +13,7 @@ import java.util.List;
  * end of a bound gains nothing. The upper end gains several times the highest of the plausible
  * expectations, and a few phantom events besides. {@code docs/bounds.md} has the formulas.
  */
-final class UnreadInputBounds {
+public final class UnreadInputBounds {
 
   /** What unread offsets add to one sum of one group: as expected, and at the most. */
   private record Allowance(double expected, double most) {}
@@ -33,7 +33,6 @@ final class UnreadInputBounds {
   private final LastPartialSums last;
   private final double phantoms;
 
-  /** The least upper arm, relative to the estimate, that takes a ratio's lower one off target. */
   private final double leastArm;
 
   /** Unread offsets for each one that was read: in all partitions, and in the worst one. */
@@ -59,8 +58,7 @@ final class UnreadInputBounds {
     coverage = sums.coverage();
     last = sums.lastPartials();
     phantoms = ConfidenceConstants.stated(output.query().confidence()).phantoms();
-    double target = output.query().target();
-    leastArm = JUST_OVER * target / Math.max(1 - target, 1 / MULTIPLE);
+    leastArm = leastArm(output.query().target());
     double pastRead = sums.past().offsetsRead().stream().mapToDouble(read -> read).sum();
     exposure = (double) coverage.unread() / ((double) coverage.read() + pastRead + 1);
     double worst = 0;
@@ -87,6 +85,11 @@ final class UnreadInputBounds {
         allowances[source][group.number()] = allowance(group, source);
       }
     }
+  }
+
+  /** The least upper arm, relative to the estimate, that takes a ratio's lower one off target. */
+  public static double leastArm(double target) {
+    return JUST_OVER * target / Math.max(1 - target, 1 / MULTIPLE);
   }
 
   private double exposure(int partition) {

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.kafka.KafkaSettings;
@@ -63,6 +64,19 @@ public final class DecisionsTopicReader implements AutoCloseable {
                 .ifPresent(
                     d -> byWindow.computeIfAbsent(d.windowMs(), w -> new ArrayList<>()).add(d)));
     return byWindow;
+  }
+
+  /** A composer's ledgers from about a time on, by the close that each was written for. */
+  public NavigableMap<Long, ComposerLedger> composed(boolean ofRecounts, long fromMs) {
+    NavigableMap<Long, ComposerLedger> byClose = new TreeMap<>();
+    read(
+        fromMs,
+        TopicNames.composedKey(ofRecounts),
+        () -> false,
+        bytes ->
+            ComposerLedger.parse(bytes)
+                .ifPresent(ledger -> byClose.put(ledger.closedMs(), ledger)));
+    return byClose;
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.ShardLog;
+import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -12,6 +14,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.log.KafkaConventions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -25,7 +28,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private static final int MOST_CLAIMS_AT_ONCE = 50;
   private static final long NONE = Long.MAX_VALUE;
 
-  private record Rendered(MergeDecision decision, List<byte[]> records) {}
+  private record Rendered(
+      MergeDecision decision, List<byte[]> records, Optional<PaneMessage> pane) {}
 
   private final NodeContext context;
   private final int shard;
@@ -129,7 +133,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (publisher == null) {
       String address = KafkaConventions.address(leader);
       publisher = TransactionalPublisher.open(context, context.kafka().at(address), shard);
-      publisher.prepare();
+      publisher.prepare(context.layout().job().composes());
     }
   }
 
@@ -195,18 +199,25 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   public void render(Result result, MergeDecision decision) {
     if (rendered == null || !rendered.decision().equals(decision)) {
       int shards = context.manifest().shards();
+      Job job = context.layout().job();
       rendered =
           new Rendered(
               decision,
-              ResultJson.records(context.layout().job(), shards, result, decision.late()));
+              ResultJson.records(job, shards, result, decision.late()),
+              job.composes() ? Optional.of(PaneMessage.of(result)) : Optional.empty());
     }
   }
 
   @Override
   public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
     render(result, decision);
+    List<byte[]> pane =
+        rendered
+            .pane()
+            .map(message -> message.settledBefore(ledger.settledBeforeMs()).toRecords())
+            .orElse(List.of());
     return Reply.of(
-        publisher.write(rendered.records(), decision.withInputId(width.topicId()), ledger));
+        publisher.write(rendered.records(), pane, decision.withInputId(width.topicId()), ledger));
   }
 
   @Override

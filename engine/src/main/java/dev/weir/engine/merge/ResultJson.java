@@ -3,7 +3,9 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
@@ -27,6 +29,8 @@ public final class ResultJson {
 
   private static final byte[] LOW = ",\"low\":".getBytes(UTF_8);
   private static final byte[] HIGH = ",\"high\":".getBytes(UTF_8);
+  private static final byte[] UNCERTAIN = ",\"uncertain\":true".getBytes(UTF_8);
+  private static final byte[] END = {'}'};
   private static final byte[] STD_ERROR = ",\"std_error\":".getBytes(UTF_8);
 
   /** What follows a row's last measure, for each basis. */
@@ -39,9 +43,9 @@ public final class ResultJson {
     }
   }
 
-  private final Job job;
   private final Result result;
   private final Query query;
+  private final long endMs;
   private final boolean late;
   private final JsonRecordBuilder json = new JsonRecordBuilder();
 
@@ -54,7 +58,28 @@ public final class ResultJson {
   private final Field[] groupFields;
 
   private ResultJson(Job job, Result result, Query query, boolean late) {
-    this.job = job;
+    this(
+        job,
+        result,
+        query,
+        query.measures().stream().map(Measure::name).toList(),
+        result.windowMs() + job.windowLengthMs(),
+        late);
+  }
+
+  private ResultJson(Job job, ComposedWindow window, boolean late) {
+    this(
+        job,
+        window.result(),
+        window.composition().stated(),
+        window.composition().columns().stream().map(Composition.Column::name).toList(),
+        window.endMs(),
+        late);
+  }
+
+  private ResultJson(
+      Job job, Result result, Query query, List<String> measures, long endMs, boolean late) {
+    this.endMs = endMs;
     this.result = result;
     this.query = query;
     this.late = late;
@@ -66,15 +91,15 @@ public final class ResultJson {
       beforeField[i] = json.raw(i == 0 ? "" : ",").string(field.name()).raw(":").take();
       groupFields[i] = field;
     }
-    beforeMeasure = new byte[query.measures().size()][];
+    beforeMeasure = new byte[measures.size()][];
     for (int i = 0; i < beforeMeasure.length; i++) {
-      json.raw(i == 0 ? "},\"measures\":{" : "},").string(query.measures().get(i).name());
+      json.raw(i == 0 ? "},\"measures\":{" : "},").string(measures.get(i));
       beforeMeasure[i] = json.raw(":{\"estimate\":").take();
     }
   }
 
   /**
-   * The records, in the order of publishing.
+   * The records, in the order of publishing. A pane has none.
    *
    * @param late for each query, whether its answer is marked late
    */
@@ -88,11 +113,14 @@ public final class ResultJson {
 
   private static List<byte[]> records(
       Job job, int shards, Result result, Result.Answer split, boolean late) {
+    if (split.query().composition().isPresent()) {
+      return List.of();
+    }
     SignedSumAnswer signed = SignedSumAnswer.of(job, split);
     Result.Answer answer = signed.answer();
     ResultJson writer = new ResultJson(job, result, answer.query(), late);
     List<byte[]> records = new ArrayList<>();
-    answer.rows().forEach(row -> records.add(writer.row(row)));
+    answer.rows().forEach(row -> records.add(writer.row(row, false)));
     records.add(writer.end(writer.window(signed, shards), answer.reasons()).take());
     return records;
   }
@@ -102,28 +130,68 @@ public final class ResultJson {
     return records(job, shards, result, answer, false);
   }
 
+  /** A composed query's records for one window, which has one shard. */
+  public static List<byte[]> composed(Job job, ComposedWindow window, boolean late) {
+    ResultJson writer = new ResultJson(job, window, late);
+    List<byte[]> records = new ArrayList<>();
+    for (Result.Row row : window.answer().rows()) {
+      records.add(writer.row(row, window.uncertain().get(records.size())));
+    }
+    writer.window(new SignedSumAnswer(window.answer(), window.leastUnlisted()), 1);
+    if (window.composition().eventTime().isPresent()) {
+      writer.field("events_late").number(window.eventsLate());
+      writer.field("events_wild").number(window.eventsWild());
+    }
+    records.add(writer.end(writer.json, window.answer().reasons()).take());
+    return records;
+  }
+
+  /** The same for the recounts topic: the window if it is exact, and otherwise why it is not. */
+  public static List<byte[]> composedRecount(Job job, ComposedWindow window) {
+    if (window.unrecountable().isEmpty()) {
+      return composed(job, window, false);
+    }
+    Map<String, Double> least = new LinkedHashMap<>();
+    for (String sum : window.answer().unlisted().keySet()) {
+      least.put(sum, window.leastUnlisted().containsKey(sum) ? Bound.NO_LOW : 0);
+    }
+    Result nothing = nothing(window.result().windowMs(), 0);
+    ResultJson writer =
+        new ResultJson(
+            job, nothing, window.composition().stated(), List.of(), window.endMs(), false);
+    return List.of(writer.promisingNothing(least, 1, window.unrecountable().get()));
+  }
+
   /** A window record that promises nothing, and says why there will be no recount. */
   public static byte[] unrecountable(
       Job job, int shards, long windowMs, int shard, Query asked, UnrecountableReason why) {
     Query query = SignedSumAnswer.stated(job, asked);
     Map<String, Double> least = new LinkedHashMap<>();
-    Map<String, Result.Unlisted> open = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
       if (measure.isAdditive()) {
         least.put(measure.name(), job.isSigned(measure) ? Bound.NO_LOW : 0);
-        open.put(
-            measure.name(),
-            new Result.Unlisted(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
       }
     }
-    var answer = new Result.Answer(query, List.of(), open, Set.of(Result.Reason.MISSING_INPUT));
-    var nothing = new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of(answer));
-    ResultJson writer = new ResultJson(job, nothing, query, false);
-    writer.window(new SignedSumAnswer(answer, least), shards);
-    return writer.end(writer.field("unrecountable").string(why.code()), answer.reasons()).take();
+    return new ResultJson(job, nothing(windowMs, shard), query, false)
+        .promisingNothing(least, shards, why);
   }
 
-  private byte[] row(Result.Row row) {
+  private static Result nothing(long windowMs, int shard) {
+    return new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of());
+  }
+
+  /** Takes the least that each sum can be. */
+  private byte[] promisingNothing(Map<String, Double> least, int shards, UnrecountableReason why) {
+    Map<String, Result.Unlisted> open = new LinkedHashMap<>();
+    for (String sum : least.keySet()) {
+      open.put(sum, new Result.Unlisted(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
+    }
+    var answer = new Result.Answer(query, List.of(), open, Set.of(Result.Reason.MISSING_INPUT));
+    window(new SignedSumAnswer(answer, least), shards);
+    return end(field("unrecountable").string(why.code()), answer.reasons()).take();
+  }
+
+  private byte[] row(Result.Row row, boolean uncertain) {
     json.raw(rowStart);
     for (int i = 0; i < beforeField.length; i++) {
       String value = row.group().get(i);
@@ -143,11 +211,12 @@ public final class ResultJson {
       }
     }
     json.raw(BASES.get(row.basis()));
-    return json.raw(rowEnds.computeIfAbsent(row.reasons(), rowEnd)).take();
+    json.raw(rowEnds.computeIfAbsent(row.reasons(), rowEnd));
+    return (uncertain ? json.raw(UNCERTAIN) : json).raw(END).take();
   }
 
   private byte[] rowEnd(Set<Result.Reason> reasons) {
-    return end(new JsonRecordBuilder(), reasons).take();
+    return flags(new JsonRecordBuilder(), reasons).take();
   }
 
   private JsonRecordBuilder window(SignedSumAnswer signed, int shards) {
@@ -189,7 +258,7 @@ public final class ResultJson {
     json.raw("{\"kind\":").string(kind);
     field("query").string(query.name());
     field("window_start").number(result.windowMs());
-    field("window_end").number(result.windowMs() + job.windowLengthMs());
+    field("window_end").number(endMs);
     return field("shard").number(result.shard());
   }
 
@@ -198,6 +267,10 @@ public final class ResultJson {
   }
 
   private JsonRecordBuilder end(JsonRecordBuilder text, Set<Result.Reason> reasons) {
+    return flags(text, reasons).raw(END);
+  }
+
+  private JsonRecordBuilder flags(JsonRecordBuilder text, Set<Result.Reason> reasons) {
     String names =
         reasons.stream()
             .map(reason -> '"' + reason.name().toLowerCase(Locale.ROOT) + '"')
@@ -205,6 +278,6 @@ public final class ResultJson {
     return text.raw(",\"confidence\":")
         .number(query.confidence())
         .raw(",\"degraded\":" + !reasons.isEmpty())
-        .raw(",\"reasons\":[" + names + "],\"late\":" + late + "}");
+        .raw(",\"reasons\":[" + names + "],\"late\":" + late);
   }
 }

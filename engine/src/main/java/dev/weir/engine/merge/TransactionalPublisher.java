@@ -10,6 +10,7 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -23,7 +24,7 @@ import org.apache.kafka.common.PartitionInfo;
  * Kafka lets only the last to claim it commit. After any exception an instance is finished: the
  * outcome is unknown until somebody claims again and reads the ledger.
  */
-final class TransactionalPublisher implements AutoCloseable {
+public final class TransactionalPublisher implements AutoCloseable {
 
   static final String CLAIM_KEY = "publisher";
   static final String LEDGER_KEY = "published";
@@ -42,9 +43,15 @@ final class TransactionalPublisher implements AutoCloseable {
 
   /** Fences nobody yet. A standby makes one early, to have it ready. */
   static TransactionalPublisher open(NodeContext context, KafkaSettings kafka, int shard) {
+    return new TransactionalPublisher(
+        producer(kafka, context.topics().transactionalId(shard)), context.topics(), shard);
+  }
+
+  /** A producer that is fit to publish results by a deadline. */
+  public static Producer<byte[], byte[]> producer(KafkaSettings kafka, String transactionalId) {
     Map<String, Object> settings =
         Map.ofEntries(
-            entry("transactional.id", context.topics().transactionalId(shard)),
+            entry("transactional.id", transactionalId),
             entry("transaction.timeout.ms", TRANSACTION_TIMEOUT_MS),
             entry("delivery.timeout.ms", 10_000),
             entry("max.block.ms", 5000),
@@ -54,7 +61,7 @@ final class TransactionalPublisher implements AutoCloseable {
             entry("linger.ms", 1000), // Until the flush, so that a result goes in one request.
             entry("batch.size", 256 << 10),
             entry("max.request.size", TopicNames.LARGEST_RECORD_BYTES));
-    return new TransactionalPublisher(kafka.producer(settings), context.topics(), shard);
+    return kafka.producer(settings);
   }
 
   /** Fences every earlier publisher, commits a node's name to the ledger, and gives its offset. */
@@ -74,12 +81,14 @@ final class TransactionalPublisher implements AutoCloseable {
 
   /** Writes all but the commit, and gives the time at which the log stamped the result. */
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  long write(List<byte[]> records, MergeDecision decision, PublicationLedger ledger) {
+  long write(
+      List<byte[]> records, List<byte[]> pane, MergeDecision decision, PublicationLedger ledger) {
     producer.beginTransaction();
     send(topics.decisions(), TopicNames.resultKey(), decision.toBytes());
     send(topics.ledger(), LEDGER_KEY.getBytes(UTF_8), ledger.toBytes());
-    List<Future<RecordMetadata>> sent =
-        records.stream().map(record -> send(topics.results(), null, record)).toList();
+    List<Future<RecordMetadata>> sent = new ArrayList<>();
+    pane.forEach(record -> sent.add(send(topics.panes(), null, record)));
+    records.forEach(record -> sent.add(send(topics.results(), null, record)));
     producer.flush();
     return KafkaFutures.await(sent.get(sent.size() - 1)).timestamp();
   }
@@ -97,7 +106,10 @@ final class TransactionalPublisher implements AutoCloseable {
   }
 
   /** Fetches metadata now, which a takeover would otherwise wait for. */
-  void prepare() {
+  void prepare(boolean composes) {
+    if (composes) {
+      producer.partitionsFor(topics.panes());
+    }
     List.of(topics.ledger(), topics.decisions(), topics.results()).forEach(producer::partitionsFor);
   }
 

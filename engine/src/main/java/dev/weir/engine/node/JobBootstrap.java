@@ -2,6 +2,7 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.BrokerClock;
@@ -134,6 +135,9 @@ final class JobBootstrap {
 
   void createShardedTopics(JobManifest manifest) {
     ensure(TopicSpec.sharded(topics, manifest.shards()));
+    if (job.composes()) {
+      ensure(TopicSpec.ofComposers(topics, manifest.shards()));
+    }
   }
 
   /** For a node that would take part in publishing. A gateway can still serve what there is. */
@@ -202,7 +206,11 @@ final class JobBootstrap {
       long startMs = startMs(options.startMs(), clock.nowMs());
       JobManifest proposal =
           new JobManifest(
-              options.jobFile(), job.windowOf(startMs), options.seed(), shards, inputId());
+              options.jobFile(),
+              Math.max(0, job.windowOf(startMs) - Composition.leadInMs(job)),
+              options.seed(),
+              shards,
+              inputId());
       await(producer.send(proposal.toRecord(job)));
     }
     while (manifest.isEmpty()) {

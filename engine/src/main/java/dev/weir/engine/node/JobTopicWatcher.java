@@ -45,6 +45,9 @@ final class JobTopicWatcher implements WorkerThread.Task {
     WorkerThread.rest(EVERY_MS);
     try {
       ownTopics.ensure(TopicSpec.all(context.topics(), context.manifest().shards()));
+      if (context.layout().job().composes()) {
+        ownTopics.ensure(TopicSpec.ofComposers(context.topics(), context.manifest().shards()));
+      }
       fault = "";
       keepManifest();
     } catch (SetupException refusal) {

@@ -11,6 +11,7 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.compose.ComposerTask;
 import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.DecodeCapacityProbe;
@@ -212,6 +213,9 @@ public final class Node implements AutoCloseable {
     closers.push(replicas::close);
     closers.push(context.start("group", membership)::close);
     closers.push(readerThreads::close);
+    if (job.composes() && offer.merges()) {
+      closers.push(context.start("composer", new ComposerTask(context, replicas, false))::close);
+    }
     if (!options.exact()) {
       closers.push(
           context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);

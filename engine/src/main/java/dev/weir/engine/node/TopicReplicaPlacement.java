@@ -46,7 +46,8 @@ final class TopicReplicaPlacement {
    * leaders would each ask the coordinator, which serves one and tells the others to retry.
    */
   boolean followsLedger(TopicSpec spec) {
-    return List.of(topics.partials(), topics.plan(), topics.results(), topics.decisions())
+    return List.of(
+            topics.partials(), topics.plan(), topics.results(), topics.decisions(), topics.panes())
         .contains(spec.name());
   }
 

@@ -45,7 +45,8 @@ class TransactionalPublisherTest {
             List.of(false));
 
     assertThat(
-            publisher.write(List.of(new byte[1]), decision, PublicationLedger.startingAt(10_000)))
+            publisher.write(
+                List.of(new byte[1]), List.of(), decision, PublicationLedger.startingAt(10_000)))
         .isEqualTo(RESULTS_CLOCK_MS);
   }
 

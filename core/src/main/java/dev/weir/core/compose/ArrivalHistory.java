@@ -1,0 +1,88 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.Windows;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The {@link Arrivals} of the panes that a query's open windows draw on, by the log's clock. Panes
+ * are joined into one run wherever no open window opens, starts, ends or closes between them, so a
+ * window of a day takes no more room than one of a minute.
+ */
+final class ArrivalHistory {
+
+  private final PaneShape shape;
+  private final Composition composition;
+  private final Windows windows;
+
+  /** By the start of their first pane. */
+  private final NavigableMap<Long, Arrivals> runs = new TreeMap<>();
+
+  ArrivalHistory(PaneShape shape) {
+    this.shape = shape;
+    composition = shape.composition;
+    windows = composition.windows();
+  }
+
+  /** Takes the next pane, and keeps the object. */
+  void add(long paneMs, Arrivals pane) {
+    if (runs.isEmpty() || isBoundary(paneMs, Long.MIN_VALUE)) {
+      runs.put(paneMs, pane);
+    } else {
+      runs.lastEntry().getValue().add(pane);
+    }
+  }
+
+  /** The start of the first pane that can hold an event of a window. */
+  long firstPaneMs(long endMs) {
+    return shape.job.windowOf(composition.openMs(endMs));
+  }
+
+  /** Whether a time matters to a window that ends at {@code fromEndMs} or later. */
+  private boolean isBoundary(long timeMs, long fromEndMs) {
+    long latenessMs = composition.closeMs(0);
+    long earlinessMs = windows.startOf(windows.endAfter(0)) - firstPaneMs(windows.endAfter(0));
+    return windows.isStart(timeMs)
+        || windows.isStart(timeMs + earlinessMs)
+        || (windows.isEnd(timeMs) && timeMs >= fromEndMs)
+        || (windows.isEnd(timeMs - latenessMs) && timeMs - latenessMs >= fromEndMs);
+  }
+
+  /** Adds up the panes between two boundaries. */
+  Arrivals between(long fromMs, long toMs) {
+    Arrivals sum = new Arrivals(shape);
+    runs.subMap(fromMs, toMs).values().forEach(sum::add);
+    return sum;
+  }
+
+  /** Forgets all that only the windows up to this one needed. */
+  void closed(long endMs) {
+    runs.headMap(firstPaneMs(endMs + windows.slideMs())).clear();
+    Arrivals run = null;
+    for (Iterator<Map.Entry<Long, Arrivals>> all = runs.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<Long, Arrivals> next = all.next();
+      if (run == null || isBoundary(next.getKey(), endMs)) {
+        run = next.getValue();
+      } else {
+        run.add(next.getValue());
+        all.remove();
+      }
+    }
+  }
+
+  void write(WireWriter out) {
+    out.number(runs.size());
+    runs.forEach((startMs, run) -> run.write(out.number(startMs)));
+  }
+
+  void read(WireReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      runs.put(in.number(), Arrivals.read(shape, in));
+    }
+  }
+}

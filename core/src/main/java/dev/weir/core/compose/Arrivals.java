@@ -1,0 +1,120 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.merge.Result;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** What a run of panes says of its input as a whole, for one query. */
+final class Arrivals {
+
+  long events;
+  long decoded;
+  long unopened;
+  long unread;
+  long invalid;
+
+  /** Infinite if even their number is unknown. */
+  double missing;
+
+  // Estimates, if the panes were sampled.
+  double late;
+  double wild;
+
+  boolean recounted;
+  Optional<UnrecountableReason> obstacle = Optional.empty();
+
+  /** The trouble with input. Accuracy is judged afresh for each window. */
+  final Set<Result.Reason> reasons = EnumSet.noneOf(Result.Reason.class);
+
+  /** By measure, the most that all the groups without a row add up to. */
+  final double[] unlisted;
+
+  Arrivals(PaneShape shape) {
+    unlisted = new double[shape.measures()];
+  }
+
+  /** From every shard's result for one pane. Only the invalid events add up over shards. */
+  static Arrivals of(PaneShape shape, List<Pane> shards) {
+    Arrivals all = new Arrivals(shape);
+    for (Pane pane : shards) {
+      Result result = pane.result();
+      all.events = Math.max(all.events, result.events());
+      all.decoded = Math.max(all.decoded, result.eventsDecoded());
+      all.unopened = Math.max(all.unopened, result.eventsUnopened());
+      all.unread = Math.max(all.unread, result.eventsUnread());
+      all.invalid += result.eventsInvalid();
+      all.recounted |= pane.recounted();
+      all.obstacle = all.obstacle.or(pane::obstacle);
+      Optional<Result.Answer> answer = pane.answerTo(shape.query.name());
+      if (answer.isEmpty() || result.eventsMissing().isEmpty()) {
+        all.missUncounted();
+      } else {
+        all.missing = Math.max(all.missing, (double) result.eventsMissing().getAsLong());
+      }
+      answer.ifPresent(found -> all.note(shape, found));
+    }
+    return all;
+  }
+
+  private void note(PaneShape shape, Result.Answer answer) {
+    reasons.addAll(answer.reasons());
+    reasons.remove(Result.Reason.ACCURACY);
+    for (int measure : shape.sums) {
+      unlisted[measure] += answer.unlisted().get(shape.nameOf(measure)).together();
+    }
+  }
+
+  /** Notes that an unknown number of events is missing. */
+  void missUncounted() {
+    missing = Double.POSITIVE_INFINITY;
+    reasons.add(Result.Reason.MISSING_INPUT);
+    Arrays.fill(unlisted, Double.POSITIVE_INFINITY);
+  }
+
+  /** Adds other panes. */
+  void add(Arrivals other) {
+    events += other.events;
+    decoded += other.decoded;
+    unopened += other.unopened;
+    unread += other.unread;
+    invalid += other.invalid;
+    missing += other.missing;
+    late += other.late;
+    wild += other.wild;
+    recounted |= other.recounted;
+    obstacle = obstacle.or(() -> other.obstacle);
+    reasons.addAll(other.reasons);
+    Arrays.setAll(unlisted, measure -> unlisted[measure] + other.unlisted[measure]);
+  }
+
+  void write(WireWriter out) {
+    out.number(events).number(decoded).number(unopened).number(unread).number(invalid);
+    out.real(missing).real(late).real(wild);
+    out.flag(recounted).text(obstacle.map(Enum::name).orElse(null));
+    Pane.write(reasons, out);
+    Arrays.stream(unlisted).forEach(out::real);
+  }
+
+  static Arrivals read(PaneShape shape, WireReader in) {
+    Arrivals read = new Arrivals(shape);
+    read.events = in.number();
+    read.decoded = in.number();
+    read.unopened = in.number();
+    read.unread = in.number();
+    read.invalid = in.number();
+    read.missing = in.real();
+    read.late = in.real();
+    read.wild = in.real();
+    read.recounted = in.flag();
+    read.obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);
+    read.reasons.addAll(Pane.readReasons(in));
+    Arrays.setAll(read.unlisted, measure -> in.real());
+    return read;
+  }
+}

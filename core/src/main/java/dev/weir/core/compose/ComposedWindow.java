@@ -1,0 +1,61 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.merge.Result;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.recount.UnsampledJob;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A composed query's final result for one window.
+ *
+ * @param result of all shards together. Its one answer has a bound for each column.
+ * @param uncertain the rows that may or may not pass {@code HAVING}, or be in the top N
+ * @param leastUnlisted by signed sum, the least that the groups without a row can add up to
+ * @param eventsLate those that missed a window, and came since the last window closed
+ * @param eventsWild those that came in that time with no time of their own, or one too far ahead
+ * @param obstacle why one of its panes could not be recounted
+ */
+public record ComposedWindow(
+    Composition composition,
+    long endMs,
+    Result result,
+    BitSet uncertain,
+    Map<String, Double> leastUnlisted,
+    long eventsLate,
+    long eventsWild,
+    Optional<UnrecountableReason> obstacle) {
+
+  public Result.Answer answer() {
+    return result.answers().get(0);
+  }
+
+  public String query() {
+    return composition.stated().name();
+  }
+
+  public long closeMs() {
+    return composition.closeMs(endMs);
+  }
+
+  public long dueMs() {
+    return closeMs() + composition.stated().deadlineMs();
+  }
+
+  /** Whether a commit requested now is late. */
+  public boolean isLate(long nowMs) {
+    return nowMs > dueMs() - DeadlineSchedule.LATE_MARGIN_MS;
+  }
+
+  /** For a window of exact and recounted panes, why it is not exact after all. */
+  public Optional<UnrecountableReason> unrecountable() {
+    if (obstacle.isPresent() || UnsampledJob.isExact(answer())) {
+      return obstacle;
+    }
+    boolean isCounted = result.eventsMissing().isPresent();
+    return Optional.of(isCounted ? UnrecountableReason.TOO_LARGE : UnrecountableReason.NO_DECISION);
+  }
+}

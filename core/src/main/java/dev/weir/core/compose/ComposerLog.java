@@ -1,0 +1,58 @@
+package dev.weir.core.compose;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that a {@link ComposerReplica} asks of the log. Each method blocks until it is done, or
+ * throws. It may then have taken effect or not, and the host calls {@link ComposerReplica#failed}.
+ */
+public interface ComposerLog {
+
+  /** Hears committed records, in order within each feed and within the ledger. */
+  interface Listener {
+    /** A record of one of the {@linkplain PaneInbox feeds}. */
+    void pane(int feed, long offset, byte[] record);
+
+    /** Another replica has fenced every earlier one. */
+    void rivalClaimed();
+
+    void published(ComposerLedger ledger);
+  }
+
+  /** The time by the log's clock, as well as this node knows it. */
+  long nowMs();
+
+  /** Delivers all that the ledger has so far, and gives the latest snapshot. */
+  Optional<byte[]> open(Listener listener);
+
+  /** Begins to deliver a feed, or goes back in it. */
+  void readFrom(int feed, long offset);
+
+  void hold(int feed, boolean hold);
+
+  /** Delivers what is new, and may wait up to the timeout for something to come. */
+  void poll(long timeoutMs, Listener listener);
+
+  /**
+   * Fences every earlier leader, and then delivers all that they published. It tells of no rival's
+   * claim that came before its own.
+   */
+  void claim(Listener listener);
+
+  /**
+   * Begins a transaction, and writes some windows and the new ledger. Once only the commit is left,
+   * it gives the time at which the log stamped them.
+   */
+  long write(List<ComposedWindow> windows, ComposerLedger ledger);
+
+  void commit();
+
+  void abort();
+
+  /** Commits a snapshot in place of the last. Only for the holder of the claim. */
+  void save(byte[] snapshot);
+
+  /** Forgets the claim and any open transaction. */
+  void resign();
+}

@@ -1,0 +1,268 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Runs a {@link Composer}, and publishes each of its windows exactly once. Every replica adds every
+ * pane, so a standby has the windows in hand when it takes over.
+ *
+ * <p>It holds no election. Its host says whether it should lead, and a standby also takes over if a
+ * window is overdue. Those are only hints. What keeps a window from being published twice is that a
+ * claim fences every earlier leader, that a leader has read the ledger up to its own claim, and
+ * that it resigns after any failed request, whose outcome it cannot know.
+ *
+ * <p>The leader saves a snapshot whenever the panes since the last one have grown as large as that
+ * was. So a new replica reads about twice the state, however long the windows are. One thread owns
+ * an instance.
+ */
+public final class ComposerReplica {
+
+  private static final int SNAPSHOT_VERSION = 1;
+  private static final int FEWEST_PANES_BETWEEN_SNAPSHOTS = 8;
+  private static final int MOST_PANES_BETWEEN_SNAPSHOTS = 1000;
+
+  private static final long POLL_MS = 50;
+
+  /** How long a standby gives the leader, at least, to publish what it has in hand itself. */
+  private static final long LEADER_PATIENCE_MS = 400;
+
+  /** It is more patient while it could still claim and publish by the deadline. */
+  private static final long TAKEOVER_MS = 700;
+
+  /** How long it leaves a rival alone, or a leader whose window is late anyway. */
+  private static final long BACKOFF_MS = 2000;
+
+  /** The most by which a slow log widens the margin before the deadline. */
+  private static final long MOST_COMMIT_ALLOWANCE_MS = 300;
+
+  /**
+   * What a replica is given.
+   *
+   * @param ofRecounts whether it waits for each pane to be exact, and publishes only the windows
+   *     whose result was not
+   * @param bufferBytes for the panes that come before their turn
+   */
+  public record Setup(
+      CompiledJob layout, int shards, long firstPaneMs, boolean ofRecounts, long bufferBytes) {
+
+    public int feeds() {
+      return ofRecounts ? 2 * shards : shards;
+    }
+  }
+
+  /** Hears what an operator or a test would want to know. */
+  public interface Observer {
+    void claimed();
+
+    void published(List<ComposedWindow> windows, ComposerLedger ledger);
+  }
+
+  private final Setup setup;
+  private final ComposerLog log;
+  private final Observer observer;
+  private final ComposerLog.Listener records = new Records();
+
+  private Composer composer;
+  private PaneInbox inbox;
+
+  /** The windows that closed with the last pane. It takes no other until they are published. */
+  private List<ComposedWindow> inHand = List.of();
+
+  private boolean leads;
+  private long publishedToMs;
+  private long waitingSinceMs;
+  private long rivalClaimedMs = Long.MIN_VALUE / 2;
+  private long panesSinceSnapshot;
+  private long bytesUntilSnapshot;
+
+  public ComposerReplica(Setup setup, ComposerLog log, Observer observer) {
+    this.setup = setup;
+    this.log = log;
+    this.observer = observer;
+  }
+
+  /** Does what is due. It blocks only inside the log's methods. */
+  public void step(boolean shouldLead) {
+    if (composer == null) {
+      restore(log.open(records));
+    } else if (!leads && ((shouldLead && !isBackingOff()) || isOverdue())) {
+      claim();
+    } else if (leads && !inHand.isEmpty()) {
+      publish();
+    } else if (leads && isSnapshotDue()) {
+      saveSnapshot();
+    } else if (!inHand.isEmpty() || !addNextPane()) {
+      inbox.throttle(log);
+      log.poll(POLL_MS, records);
+    }
+  }
+
+  /** Tells it that the log threw during a step. */
+  public void failed() {
+    resign();
+    waitingSinceMs = log.nowMs();
+  }
+
+  /** Every window that closes by this time is published. */
+  public long settledToMs() {
+    return composer == null || !inHand.isEmpty()
+        ? publishedToMs
+        : Math.max(publishedToMs, composer.nextPaneMs());
+  }
+
+  private void restore(Optional<byte[]> snapshot) {
+    if (snapshot.flatMap(bytes -> WireReader.parse(bytes, this::readSnapshot)).isEmpty()) {
+      begin(newComposer(), Collections.nCopies(setup.feeds(), 0L));
+    }
+    List<Long> offsets = inbox.resumeOffsets();
+    for (int feed = 0; feed < offsets.size(); feed++) {
+      log.readFrom(feed, offsets.get(feed));
+    }
+    bytesUntilSnapshot = snapshot.map(bytes -> bytes.length).orElse(0);
+  }
+
+  /** Null if it is of another version, or of another job in the same namespace. */
+  private Composer readSnapshot(WireReader in) {
+    if (in.number() != SNAPSHOT_VERSION || in.number() != setup.firstPaneMs()) {
+      return null;
+    }
+    List<Long> offsets = in.list(WireReader::number);
+    begin(in.last(newComposer().read(in)), offsets);
+    return composer;
+  }
+
+  private Composer newComposer() {
+    return new Composer(setup.layout(), setup.shards(), setup.firstPaneMs());
+  }
+
+  private void begin(Composer restored, List<Long> offsets) {
+    composer = restored;
+    inbox =
+        new PaneInbox(
+            setup.layout(), setup.shards(), offsets, composer.nextPaneMs(), setup.bufferBytes());
+  }
+
+  private boolean isSnapshotDue() {
+    return panesSinceSnapshot >= MOST_PANES_BETWEEN_SNAPSHOTS
+        || (panesSinceSnapshot >= FEWEST_PANES_BETWEEN_SNAPSHOTS && bytesUntilSnapshot <= 0);
+  }
+
+  private void saveSnapshot() {
+    WireWriter out = new WireWriter().number(SNAPSHOT_VERSION).number(setup.firstPaneMs());
+    composer.write(out.list(inbox.resumeOffsets(), (offset, to) -> to.number(offset)));
+    panesSinceSnapshot = 0; // Even if it fails, so that it cannot keep windows waiting for ever.
+    bytesUntilSnapshot = out.size();
+    log.save(out.seal());
+  }
+
+  private boolean addNextPane() {
+    Optional<List<Pane>> next = inbox.next(log.nowMs());
+    if (next.isEmpty()) {
+      return false;
+    }
+    panesSinceSnapshot++;
+    bytesUntilSnapshot -= inbox.bytesOfNext();
+    inHand = composer.add(next.get(), this::isWanted);
+    inbox.want(composer.nextPaneMs(), log);
+    waitingSinceMs = log.nowMs();
+    return true;
+  }
+
+  private boolean isWanted(long closeMs, boolean wasInexact) {
+    return closeMs > publishedToMs && (wasInexact || !setup.ofRecounts());
+  }
+
+  private boolean isBackingOff() {
+    return log.nowMs() < rivalClaimedMs + BACKOFF_MS;
+  }
+
+  /** Fencing a leader that is merely slow adds to the delay, so it waits as long as it can. */
+  private boolean isOverdue() {
+    if (inHand.isEmpty()) {
+      return false;
+    }
+    long dueMs = inHand.stream().mapToLong(ComposedWindow::dueMs).min().orElseThrow();
+    long soonestMs = waitingSinceMs + LEADER_PATIENCE_MS;
+    long claimMs =
+        soonestMs < dueMs ? Math.max(soonestMs, dueMs - TAKEOVER_MS) : waitingSinceMs + BACKOFF_MS;
+    return log.nowMs() >= claimMs;
+  }
+
+  private void claim() {
+    leads = true; // Until it hears of a later claim, which it may do before this call returns.
+    log.claim(records);
+    if (leads) {
+      observer.claimed();
+    }
+  }
+
+  /**
+   * Judges the late marks again when only the commit is left, so that no pause before that moment
+   * can leave a late window unmarked.
+   */
+  private void publish() {
+    long beganMs = log.nowMs();
+    ComposerLedger ledger = ledgerAt(beganMs);
+    long showsMs = beganMs;
+    while (true) {
+      long stampMs = log.write(inHand, ledger);
+      long nowMs = log.nowMs();
+      // A commit is about as slow as writing was. A suspended machine's clock lags the log's.
+      long allowanceMs = Math.min(MOST_COMMIT_ALLOWANCE_MS, nowMs - beganMs);
+      showsMs = Math.max(showsMs, Math.max(nowMs + allowanceMs, stampMs));
+      if (ledgerAt(showsMs).equals(ledger)) {
+        break;
+      }
+      log.abort();
+      ledger = ledgerAt(showsMs);
+    }
+    log.commit();
+    observer.published(inHand, ledger);
+    records.published(ledger);
+  }
+
+  private ComposerLedger ledgerAt(long commitMs) {
+    List<String> late =
+        inHand.stream()
+            .filter(window -> !setup.ofRecounts() && window.isLate(commitMs))
+            .map(ComposedWindow::query)
+            .toList();
+    return new ComposerLedger(composer.nextPaneMs(), late);
+  }
+
+  private void resign() {
+    if (leads) {
+      leads = false;
+      log.resign();
+    }
+  }
+
+  private final class Records implements ComposerLog.Listener {
+    @Override
+    public void pane(int feed, long offset, byte[] record) {
+      inbox.accept(feed, offset, record);
+    }
+
+    @Override
+    public void rivalClaimed() {
+      resign();
+      if (composer != null) { // Otherwise it may be long ago.
+        rivalClaimedMs = log.nowMs();
+        waitingSinceMs = rivalClaimedMs;
+      }
+    }
+
+    @Override
+    public void published(ComposerLedger ledger) {
+      publishedToMs = Math.max(publishedToMs, ledger.closedMs());
+      if (!inHand.isEmpty() && inHand.get(0).closeMs() <= publishedToMs) {
+        inHand = List.of();
+      }
+    }
+  }
+}

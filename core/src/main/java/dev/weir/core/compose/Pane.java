@@ -1,0 +1,173 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * What one shard's merger hands to the composer for one pane.
+ *
+ * @param result with the answers to the composed queries alone
+ * @param recounted whether it is a recount, or stands in for one
+ * @param obstacle why it could not be recounted
+ */
+public record Pane(Result result, boolean recounted, Optional<UnrecountableReason> obstacle) {
+
+  private static final int VERSION = 1;
+
+  // Each is written as its place in its list.
+  private static final List<Result.Reason> REASONS =
+      List.of(Result.Reason.ACCURACY, Result.Reason.MISSING_INPUT, Result.Reason.INVALID_INPUT);
+  private static final List<Result.Basis> BASES =
+      List.of(Result.Basis.EXACT, Result.Basis.SAMPLED, Result.Basis.EXTRAPOLATED);
+
+  // The ways in which a bound is written.
+  private static final int WHOLE_NUMBER = 0;
+  private static final int IN_FULL = 1;
+
+  public static Pane of(Result result) {
+    return new Pane(composedPart(result), false, Optional.empty());
+  }
+
+  public static Pane ofRecount(Result result) {
+    return new Pane(composedPart(result), true, Optional.empty());
+  }
+
+  /** Stands for a pane of which nothing is known, not even how many events it had. */
+  public static Pane lost(long paneMs, int shard) {
+    return of(new Result(paneMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of()));
+  }
+
+  public static Pane unrecountable(long paneMs, int shard, UnrecountableReason why) {
+    return new Pane(lost(paneMs, shard).result, true, Optional.of(why));
+  }
+
+  private static Result composedPart(Result result) {
+    return result.withAnswers(
+        result.answers().stream().filter(a -> a.query().composition().isPresent()).toList());
+  }
+
+  /** Empty if the pane is lost. */
+  Optional<Result.Answer> answerTo(String query) {
+    return result.answers().stream().filter(a -> a.query().name().equals(query)).findFirst();
+  }
+
+  public byte[] toBytes() {
+    WireWriter out = new WireWriter().number(VERSION);
+    out.number(result.windowMs()).number(result.shard()).number(result.events());
+    out.number(result.eventsDecoded()).number(result.eventsUnopened());
+    out.number(result.eventsMissing().orElse(-1)).number(result.eventsUnread());
+    out.number(result.eventsInvalid()).list(result.answers(), Pane::write);
+    return out.flag(recounted).text(obstacle.map(Enum::name).orElse(null)).seal();
+  }
+
+  private static void write(Result.Answer answer, WireWriter out) {
+    out.text(answer.query().name()).list(answer.rows(), Pane::write);
+    out.number(answer.unlisted().size());
+    answer
+        .unlisted()
+        .forEach(
+            (name, most) ->
+                out.text(name).real(most.together()).real(most.each()).real(most.likely()));
+    write(answer.reasons(), out);
+    out.list(answer.absentParts(), Pane::write);
+  }
+
+  private static void write(Result.Row row, WireWriter out) {
+    out.list(row.group(), (value, to) -> to.text(value)).list(row.measures(), Pane::write);
+    out.number(BASES.indexOf(row.basis()));
+    write(row.reasons(), out);
+  }
+
+  private static void write(Bound bound, WireWriter out) {
+    long whole = (long) bound.estimate();
+    if (bound.equals(Bound.exact((double) whole))) {
+      out.number(WHOLE_NUMBER).number(whole);
+    } else {
+      out.number(IN_FULL).real(bound.estimate()).real(bound.low()).real(bound.high());
+      out.real(bound.standardError());
+    }
+  }
+
+  static void write(Set<Result.Reason> reasons, WireWriter out) {
+    int bits = 0;
+    for (Result.Reason reason : reasons) {
+      bits |= 1 << REASONS.indexOf(reason);
+    }
+    out.number(bits);
+  }
+
+  /** Empty if the bytes are damaged, or are not a pane of this job. */
+  public static Optional<Pane> parse(CompiledJob layout, byte[] bytes) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(layout, in) : null);
+  }
+
+  private static Pane read(CompiledJob layout, WireReader in) {
+    Result result =
+        new Result(
+            in.number(),
+            in.integer(),
+            in.number(),
+            in.number(),
+            in.number(),
+            knownUnlessNegative(in.number()),
+            in.number(),
+            in.number(),
+            in.list(from -> readAnswer(layout, from)));
+    return in.last(
+        new Pane(
+            result, in.flag(), Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf)));
+  }
+
+  private static OptionalLong knownUnlessNegative(long count) {
+    return count < 0 ? OptionalLong.empty() : OptionalLong.of(count);
+  }
+
+  private static Result.Answer readAnswer(CompiledJob layout, WireReader in) {
+    String name = in.text();
+    Query query =
+        layout.outputs().stream()
+            .map(CompiledJob.Output::query)
+            .filter(each -> each.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    List<Result.Row> rows = in.list(Pane::readRow);
+    Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      unlisted.put(in.text(), new Result.Unlisted(in.real(), in.real(), in.real()));
+    }
+    return new Result.Answer(query, rows, unlisted, readReasons(in), in.list(Pane::readRow));
+  }
+
+  private static Result.Row readRow(WireReader in) {
+    return new Result.Row(
+        in.list(WireReader::text),
+        in.list(Pane::readBound),
+        BASES.get(in.integer()),
+        readReasons(in));
+  }
+
+  private static Bound readBound(WireReader in) {
+    return in.number() == WHOLE_NUMBER
+        ? Bound.exact((double) in.number())
+        : new Bound(in.real(), in.real(), in.real(), in.real());
+  }
+
+  static Set<Result.Reason> readReasons(WireReader in) {
+    int bits = in.integer();
+    Set<Result.Reason> reasons = EnumSet.allOf(Result.Reason.class);
+    reasons.removeIf(reason -> (bits & 1 << REASONS.indexOf(reason)) == 0);
+    return reasons;
+  }
+}

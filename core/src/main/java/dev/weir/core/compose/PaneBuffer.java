@@ -1,0 +1,104 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.wire.Fragments;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * Puts the panes of one partition in order. After an outage a merger publishes the live pane before
+ * its backlog, so the one that is wanted next may be far down the partition. When the buffer is
+ * full it lets go of the latest panes, and reads them again when their turn comes.
+ */
+final class PaneBuffer {
+
+  private static final int BYTES_PER_ENTRY = 200;
+  private static final long NONE = Long.MAX_VALUE;
+
+  private record Held(long offset, PaneMessage message) {
+
+    int bytes() {
+      return BYTES_PER_ENTRY + message.bytes();
+    }
+  }
+
+  private final long mostBytes;
+  private final NavigableMap<Long, Held> held = new TreeMap<>();
+  private Fragments fragments = new Fragments();
+  private long bytes;
+  private long nextOffset;
+  private long wantedMs;
+
+  /** Every pane before this that the partition has at all has been met. */
+  private long settledBeforeMs;
+
+  // The least of those that it has let go of.
+  private long releasedPaneMs = NONE;
+  private long releasedOffset = NONE;
+
+  PaneBuffer(long mostBytes, long fromOffset, long wantedMs) {
+    this.mostBytes = mostBytes;
+    this.wantedMs = wantedMs;
+    nextOffset = fromOffset;
+  }
+
+  /** Takes the partition's next record. */
+  void accept(long offset, byte[] record) {
+    nextOffset = offset + 1;
+    fragments.join(record, offset).flatMap(PaneMessage::parse).ifPresent(this::hold);
+  }
+
+  private void hold(PaneMessage message) {
+    settledBeforeMs = Math.max(settledBeforeMs, message.settledBeforeMs());
+    Held next = new Held(fragments.firstOffset(), message);
+    if (message.paneMs() >= wantedMs && held.putIfAbsent(message.paneMs(), next) == null) {
+      bytes += next.bytes();
+    }
+    while (bytes > mostBytes && held.size() > 1) {
+      Map.Entry<Long, Held> latest = held.pollLastEntry();
+      bytes -= latest.getValue().bytes();
+      releasedPaneMs = Math.min(releasedPaneMs, latest.getKey());
+      releasedOffset = Math.min(releasedOffset, latest.getValue().offset());
+    }
+  }
+
+  Optional<PaneMessage> wanted() {
+    return Optional.ofNullable(held.get(wantedMs)).map(Held::message);
+  }
+
+  /** Whether later records prove that the wanted pane will never be read. */
+  boolean hasLostWanted() {
+    return !held.containsKey(wantedMs) && wantedMs < Math.min(settledBeforeMs, releasedPaneMs);
+  }
+
+  /** Whether reading on would be of no use for now. */
+  boolean isSatisfied() {
+    return held.containsKey(wantedMs) && bytes > mostBytes / 2;
+  }
+
+  /** Forgets the panes before one, and says from where to read again if it has let go of that. */
+  OptionalLong want(long paneMs) {
+    wantedMs = paneMs;
+    held.headMap(paneMs).values().forEach(done -> bytes -= done.bytes());
+    held.headMap(paneMs).clear();
+    if (releasedPaneMs > paneMs) {
+      return OptionalLong.empty();
+    }
+    nextOffset = releasedOffset;
+    releasedPaneMs = NONE;
+    releasedOffset = NONE;
+    settledBeforeMs = 0;
+    fragments = new Fragments();
+    return OptionalLong.of(nextOffset);
+  }
+
+  /** No pane that is still wanted begins before this offset. */
+  long resumeOffset() {
+    long unread = fragments.isInsideMessage() ? fragments.firstOffset() : nextOffset;
+    return held.values().stream()
+        .mapToLong(Held::offset)
+        .reduce(Math.min(unread, releasedOffset), Math::min);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.core.recount.UnrecountableReason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Gathers every shard's result for one pane after another. It reads numbered <i>feeds</i>: each
+ * shard's panes and then, for a composer of recounts, each shard's recounted panes.
+ */
+final class PaneInbox {
+
+  /** By then the panes topic has deleted the pane that asked for the recount. */
+  private static final long RECOUNT_PATIENCE_MS = 7 * 24 * 3_600_000L;
+
+  private final CompiledJob layout;
+  private final int shards;
+  private final List<PaneBuffer> feeds = new ArrayList<>();
+  private long paneMs;
+
+  /** The feeds are read from these offsets on. */
+  PaneInbox(CompiledJob layout, int shards, List<Long> offsets, long paneMs, long mostBytes) {
+    this.layout = layout;
+    this.shards = shards;
+    this.paneMs = paneMs;
+    offsets.forEach(from -> feeds.add(new PaneBuffer(mostBytes / offsets.size(), from, paneMs)));
+  }
+
+  void accept(int feed, long offset, byte[] record) {
+    feeds.get(feed).accept(offset, record);
+  }
+
+  /** The next pane, once every shard's is there or is known to be lost. */
+  Optional<List<Pane>> next(long nowMs) {
+    List<PaneBuffer> originals = feeds.subList(0, shards);
+    if (!originals.stream().allMatch(feed -> feed.wanted().isPresent() || feed.hasLostWanted())) {
+      return Optional.empty();
+    }
+    if (feeds.size() == shards) {
+      return Optional.of(IntStream.range(0, shards).mapToObj(this::paneIn).toList());
+    }
+    if (originals.stream().anyMatch(PaneBuffer::hasLostWanted)) {
+      return unrecountable(UnrecountableReason.NO_DECISION);
+    }
+    int[] exact =
+        IntStream.range(0, shards)
+            .map(s -> feeds.get(s).wanted().orElseThrow().need() == Need.NONE ? s : shards + s)
+            .toArray();
+    if (IntStream.of(exact).allMatch(feed -> feeds.get(feed).wanted().isPresent())) {
+      return Optional.of(IntStream.of(exact).mapToObj(this::paneIn).toList());
+    }
+    return nowMs - paneMs > RECOUNT_PATIENCE_MS
+        ? unrecountable(UnrecountableReason.INPUT_DELETED)
+        : Optional.empty();
+  }
+
+  private Pane paneIn(int feed) {
+    return feeds
+        .get(feed)
+        .wanted()
+        .flatMap(message -> message.pane(layout))
+        .orElseGet(() -> Pane.lost(paneMs, feed % shards));
+  }
+
+  private Optional<List<Pane>> unrecountable(UnrecountableReason why) {
+    return Optional.of(List.of(Pane.unrecountable(paneMs, 0, why)));
+  }
+
+  /** Moves on to another pane. */
+  void want(long nextPaneMs, ComposerLog log) {
+    paneMs = nextPaneMs;
+    for (int feed = 0; feed < feeds.size(); feed++) {
+      int each = feed;
+      feeds.get(feed).want(paneMs).ifPresent(offset -> log.readFrom(each, offset));
+    }
+  }
+
+  /** Stops reading the feeds that are ahead, and goes on with the others. */
+  void throttle(ComposerLog log) {
+    for (int feed = 0; feed < feeds.size(); feed++) {
+      log.hold(feed, feeds.get(feed).isSatisfied());
+    }
+  }
+
+  List<Long> resumeOffsets() {
+    return feeds.stream().map(PaneBuffer::resumeOffset).toList();
+  }
+
+  /** The size of the next pane, as it was read. */
+  long bytesOfNext() {
+    return feeds.stream().mapToLong(f -> f.wanted().map(PaneMessage::bytes).orElse(0)).sum();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.merge.Result;
+import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.core.recount.UnsampledJob;
+import dev.weir.core.wire.Fragments;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.List;
+import java.util.Optional;
+
+/** A {@link Pane} in its topic, with what can be told of it without reading its rows. */
+public final class PaneMessage {
+
+  private static final int VERSION = 1;
+
+  private final long paneMs;
+  private final Need need;
+  private final long settledBeforeMs;
+  private final byte[] pane;
+
+  private PaneMessage(long paneMs, Need need, long settledBeforeMs, byte[] pane) {
+    this.paneMs = paneMs;
+    this.need = need;
+    this.settledBeforeMs = settledBeforeMs;
+    this.pane = pane;
+  }
+
+  /** From a merger's result, with the answers to all the job's queries. */
+  public static PaneMessage of(Result result) {
+    return new PaneMessage(result.windowMs(), needOf(result), 0, Pane.of(result).toBytes());
+  }
+
+  public static PaneMessage ofRecount(Pane pane) {
+    return new PaneMessage(pane.result().windowMs(), Need.NONE, 0, pane.toBytes());
+  }
+
+  /** A pane that is merely sampled counts as degraded, since it may be part of a window that is. */
+  private static Need needOf(Result result) {
+    if (result.eventsMissing().orElse(1) > 0) {
+      return Need.OPEN;
+    }
+    return result.answers().stream().allMatch(UnsampledJob::isExact) ? Need.NONE : Need.DEGRADED;
+  }
+
+  /** Adds that the shard's panes before a time are all in this message or in earlier ones. */
+  public PaneMessage settledBefore(long timeMs) {
+    return new PaneMessage(paneMs, need, timeMs, pane);
+  }
+
+  public long paneMs() {
+    return paneMs;
+  }
+
+  /** How badly the pane needs a recount. */
+  public Need need() {
+    return need;
+  }
+
+  long settledBeforeMs() {
+    return settledBeforeMs;
+  }
+
+  int bytes() {
+    return pane.length;
+  }
+
+  Optional<Pane> pane(CompiledJob layout) {
+    return Pane.parse(layout, pane);
+  }
+
+  /** The values of its records, which {@link Fragments} joins again. */
+  public List<byte[]> toRecords() {
+    WireWriter out = new WireWriter(pane.length + 64).number(VERSION).number(paneMs);
+    return Fragments.split(out.text(need.name()).number(settledBeforeMs).bytes(pane).seal());
+  }
+
+  public static Optional<PaneMessage> parse(byte[] joined) {
+    return WireReader.parse(
+        joined,
+        in ->
+            in.number() == VERSION
+                ? in.last(
+                    new PaneMessage(in.number(), Need.valueOf(in.text()), in.number(), in.bytes()))
+                : null);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What the columns of a pane's rows are, for one composed query. Measures are numbered as mergers
+ * give them, so a signed sum is two sums that are never negative. Measure 0 counts events.
+ */
+final class PaneShape {
+
+  /** A measure that divides one sum by another, and the numbers of all three. */
+  record Ratio(int measure, int top, int bottom) {}
+
+  final CompiledJob layout;
+  final Job job;
+  final Query query;
+  final Composition composition;
+  final boolean breakdown;
+
+  /** The standard errors in an arm of a pane's bound. */
+  final double z;
+
+  /** The measures that are sums or counts. */
+  final int[] sums;
+
+  /** The measures that are a MIN or a MAX. */
+  final int[] extremes;
+
+  final List<Ratio> ratios = new ArrayList<>();
+
+  /** By measure, the most that one event can add. */
+  final double[] caps;
+
+  PaneShape(CompiledJob layout, CompiledJob.Output output) {
+    this.layout = layout;
+    job = layout.job();
+    query = output.query();
+    composition = query.composition().orElseThrow();
+    breakdown = output.breakdown();
+    z = ConfidenceConstants.stated(query.confidence()).z();
+    List<Measure> measures = query.measures();
+    sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();
+    extremes =
+        IntStream.range(0, measures.size()).filter(m -> measures.get(m).isExtreme()).toArray();
+    caps = new double[measures.size()];
+    for (int m : sums) {
+      int source = output.sourceOf().get(measures.get(m).numerator());
+      caps[m] = layout.cap(output.sources().get(source).channel());
+    }
+    for (int m = 0; m < measures.size(); m++) {
+      Measure measure = measures.get(m);
+      if (measure.denominator().isPresent()) {
+        ratios.add(new Ratio(m, sumOf(measure.numerator()), sumOf(measure.denominator().get())));
+      }
+    }
+  }
+
+  private int sumOf(Aggregate aggregate) {
+    return IntStream.of(sums)
+        .filter(m -> query.measures().get(m).numerator().equals(aggregate))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  int measures() {
+    return caps.length;
+  }
+
+  String nameOf(int measure) {
+    return query.measures().get(measure).name();
+  }
+
+  /** A pane's group without its slot. */
+  List<String> groupOf(List<String> paneGroup) {
+    int fields = composition.stated().groupBy().size();
+    return paneGroup.size() == fields ? paneGroup : new ArrayList<>(paneGroup.subList(0, fields));
+  }
+
+  /** The whole of which a breakdown's group is a part: its values of the stratum's fields. */
+  List<String> wholeOf(List<String> group) {
+    List<String> whole = new ArrayList<>();
+    List<Integer> fields = composition.stated().groupBy();
+    for (int i = 0; i < fields.size(); i++) {
+      if (job.strata().contains(fields.get(i))) {
+        whole.add(group.get(i));
+      }
+    }
+    return whole;
+  }
+
+  boolean hasSlotInStratum() {
+    return composition.eventTime().filter(t -> job.strata().contains(t.slotField())).isPresent();
+  }
+}

@@ -1,0 +1,193 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.Windows;
+import dev.weir.core.merge.Result;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Adds panes into the {@linkplain Slice slices} of one query, and slices into its windows. A
+ * tumbling window is one slice. A cumulative one folds each slice into its first as it closes, and
+ * so only a hopping window keeps many.
+ */
+final class QueryComposer {
+
+  private final PaneShape shape;
+  private final Composition composition;
+  private final Windows windows;
+  private final int shards;
+  private final long bytesPerSlice;
+  private final WindowBuilder builder;
+  private final NavigableMap<Long, Slice> slices = new TreeMap<>();
+  private final ArrivalHistory history;
+
+  /** The start of the first pane that it was given. */
+  private long sinceMs;
+
+  /** The windows that end by this time are not owed. */
+  private long startedMs;
+
+  QueryComposer(PaneShape shape, int shards, long mostBytes, long sinceMs, long startedMs) {
+    this.startedMs = startedMs;
+    this.shape = shape;
+    this.shards = shards;
+    this.sinceMs = sinceMs;
+    composition = shape.composition;
+    windows = composition.windows();
+    long endMs = windows.endAfter(0);
+    long beyondMs = composition.closeMs(0) + windows.startOf(endMs) - composition.openMs(endMs);
+    long heldMs =
+        windows.kind() == Windows.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
+    bytesPerSlice = mostBytes / ((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
+    builder = new WindowBuilder(shape);
+    history = new ArrivalHistory(shape);
+  }
+
+  String name() {
+    return shape.query.name();
+  }
+
+  /** Takes every shard's result for the next pane. */
+  void add(long paneMs, List<Pane> panes) {
+    Arrivals arrivals = Arrivals.of(shape, panes);
+    for (Pane pane : panes) {
+      pane.answerTo(name())
+          .ifPresent(answer -> add(paneMs, new PaneAnswer(shape, pane.result(), answer), arrivals));
+    }
+    history.add(paneMs, arrivals);
+  }
+
+  private void add(long paneMs, PaneAnswer answer, Arrivals arrivals) {
+    Map<Long, List<Result.Row>> bySlice =
+        composition.eventTime().isEmpty()
+            ? Map.of(windows.sliceOf(paneMs), answer.rows())
+            : placeByEventTime(paneMs, answer.rows(), arrivals);
+    bySlice.forEach((sliceMs, rows) -> slice(sliceMs).addRows(answer, rows));
+    if (answer.listsEveryGroup()) {
+      return;
+    }
+    // Otherwise a group with a row in one slice of a window may have been missed in another.
+    boolean rowsSettle = composition.eventTime().isEmpty() || windows.sliceMs() == windows.sizeMs();
+    for (long sliceMs : oneSliceOfEachWindow(paneMs)) {
+      List<Result.Row> settled = rowsSettle ? bySlice.getOrDefault(sliceMs, List.of()) : List.of();
+      slice(sliceMs).allowForAbsent(answer, settled);
+    }
+  }
+
+  private Map<Long, List<Result.Row>> placeByEventTime(
+      long paneMs, List<Result.Row> rows, Arrivals arrivals) {
+    Map<Long, List<Result.Row>> bySlice = new TreeMap<>();
+    for (Result.Row row : rows) {
+      String value = row.group().get(row.group().size() - 1);
+      long slot = value == null ? EventTime.WILD : Long.parseLong(value);
+      double events = row.measures().get(0).estimate();
+      if (slot == EventTime.WILD) {
+        arrivals.wild += events;
+        continue;
+      }
+      long sliceMs = EventTime.sliceOf(windows, slot, paneMs);
+      if (slot == EventTime.LATE || isClosed(windows.endAfter(sliceMs), paneMs)) {
+        arrivals.late += events;
+      }
+      if (slot != EventTime.LATE && !isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
+        bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new ArrayList<>()).add(row);
+      }
+    }
+    return bySlice;
+  }
+
+  private boolean isClosed(long endMs, long nowMs) {
+    return composition.closeMs(endMs) <= nowMs;
+  }
+
+  /** The slice itself, unless it has been folded into the first of its cumulative window. */
+  private long holderOf(long sliceMs, long nowMs) {
+    long endMs = windows.endAfter(sliceMs);
+    return isCumulative() && isClosed(endMs, nowMs) ? windows.startOf(endMs) : sliceMs;
+  }
+
+  private boolean isCumulative() {
+    return windows.kind() == Windows.Kind.CUMULATE;
+  }
+
+  /** Slices such that each window which can take events of a pane holds one, and no other does. */
+  private List<Long> oneSliceOfEachWindow(long paneMs) {
+    if (composition.eventTime().isEmpty()) {
+      return List.of(windows.sliceOf(paneMs));
+    }
+    long latestMs =
+        paneMs + shape.job.windowLengthMs() + composition.eventTime().get().earlinessMs() - 1;
+    long sliceMs = isCumulative() ? windows.startOf(latestMs + 1) : windows.sliceOf(latestMs);
+    List<Long> found = new ArrayList<>();
+    for (; !isClosed(windows.lastEndHolding(sliceMs), paneMs); sliceMs -= windows.sizeMs()) {
+      found.add(sliceMs);
+    }
+    return found;
+  }
+
+  private Slice slice(long startMs) {
+    return slices.computeIfAbsent(startMs, ms -> new Slice(shape, shards, bytesPerSlice));
+  }
+
+  /** Closes the window, if there is one, that takes no more events once a pane has ended. */
+  Optional<ComposedWindow> close(long paneEndMs, Composer.Demand demand) {
+    long endMs = paneEndMs - composition.closeMs(0);
+    if (!windows.isEnd(endMs)) {
+      return Optional.empty();
+    }
+    long startMs = windows.startOf(endMs);
+    if (isCumulative()) {
+      Slice first = slice(startMs);
+      Map<Long, Slice> others = slices.subMap(startMs, false, endMs, false);
+      others.values().forEach(first::add);
+      others.clear();
+    }
+    Optional<ComposedWindow> window =
+        endMs > startedMs ? window(startMs, endMs, demand) : Optional.empty();
+    slices.headMap(windows.startOf(endMs + windows.slideMs())).clear();
+    history.closed(endMs);
+    return window;
+  }
+
+  private Optional<ComposedWindow> window(long startMs, long endMs, Composer.Demand demand) {
+    long closeMs = composition.closeMs(endMs);
+    Arrivals drawnOn = history.between(history.firstPaneMs(endMs), closeMs);
+    if (history.firstPaneMs(endMs) < sinceMs) {
+      drawnOn.missUncounted();
+    }
+    if (!demand.wants(closeMs, drawnOn.recounted || drawnOn.missing > 0)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        builder.build(
+            endMs,
+            Slice.sum(shape, shards, List.copyOf(slices.subMap(startMs, endMs).values())),
+            drawnOn,
+            history.between(startMs, endMs),
+            history.between(closeMs - windows.slideMs(), closeMs)));
+  }
+
+  void write(WireWriter out) {
+    out.number(sinceMs).number(startedMs).number(slices.size());
+    slices.forEach((startMs, slice) -> slice.write(out.number(startMs)));
+    history.write(out);
+  }
+
+  /** Takes over what {@link #write} wrote, in place of having been given those panes. */
+  void read(WireReader in) {
+    sinceMs = in.number();
+    startedMs = in.number();
+    for (int left = in.count(); left > 0; left--) {
+      slice(in.number()).read(in);
+    }
+    history.read(in);
+  }
+}

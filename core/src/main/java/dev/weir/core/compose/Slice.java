@@ -1,0 +1,234 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.merge.Result;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The groups' totals for a stretch of a query's time.
+ *
+ * <p>It also keeps totals for the groups that it has not met: one for each shard and, in a
+ * breakdown, one for the other parts of each whole. Those are absent from every pane, so a group
+ * that turns up later starts from a copy.
+ *
+ * <p>Its size is limited by a count of bytes that is the same on every node, so that replay drops
+ * the same groups. What it drops becomes a worst case for every group that it does not hold.
+ */
+final class Slice {
+
+  private static final int BYTES_PER_VALUE = 48;
+
+  private final PaneShape shape;
+  private final long mostBytes;
+  private final int bytesPerTotal;
+  private final Map<List<String>, GroupTotal> groups = new LinkedHashMap<>();
+  private final Map<List<String>, GroupTotal> otherParts = new LinkedHashMap<>();
+  private final GroupTotal[] otherGroups;
+
+  /** By measure, the most that the dropped groups add up to. */
+  private final double[] dropped;
+
+  private long bytes;
+
+  Slice(PaneShape shape, int shards, long mostBytes) {
+    this.shape = shape;
+    this.mostBytes = mostBytes;
+    bytesPerTotal = GroupTotal.bytes(shape);
+    otherGroups = new GroupTotal[shards];
+    Arrays.setAll(otherGroups, shard -> new GroupTotal(shape, shard));
+    dropped = new double[shape.measures()];
+  }
+
+  /** Adds some of an answer's rows. */
+  void addRows(PaneAnswer answer, List<Result.Row> rows) {
+    for (Result.Row row : rows) {
+      List<String> group = shape.groupOf(row.group());
+      GroupTotal total = admit(group, answer.shard());
+      if (total == null) {
+        drop(row.measures());
+      } else {
+        total.addRow(row.measures(), answer.kindOf(row));
+      }
+    }
+  }
+
+  /** Null if the group is new and there is no room for it. */
+  private GroupTotal admit(List<String> group, int shard) {
+    GroupTotal total = groups.get(group);
+    if (total == null && makeRoom(group)) {
+      total = withDropped(unmet(wholeOf(group), shard));
+      groups.put(group, total);
+    }
+    return total;
+  }
+
+  /** Once it has refused one group it takes no other, so no group is both held and dropped. */
+  private boolean makeRoom(List<String> key) {
+    if (bytes >= mostBytes) {
+      return false;
+    }
+    bytes += bytesPerTotal;
+    for (String value : key) {
+      bytes += BYTES_PER_VALUE + (value == null ? 0 : value.length());
+    }
+    return true;
+  }
+
+  private void drop(List<Bound> row) {
+    Absence most = Absence.upTo(shape, row, false);
+    Arrays.setAll(dropped, measure -> dropped[measure] + most.most(measure));
+  }
+
+  private List<String> wholeOf(List<String> group) {
+    return shape.breakdown ? shape.wholeOf(group) : null;
+  }
+
+  /** A new total for a group that it does not hold, but for what it has dropped. */
+  private GroupTotal unmet(List<String> whole, int shard) {
+    return otherParts.getOrDefault(whole, otherGroups[shard]).copy();
+  }
+
+  private GroupTotal withDropped(GroupTotal total) {
+    if (hasDropped()) {
+      total.allowFor(new Absence(shape, measure -> dropped[measure], false));
+    }
+    return total;
+  }
+
+  /**
+   * Allows for what an answer's shard may have had without a row. Call it after {@link #addRows}.
+   *
+   * @param settled the rows whose bounds leave their groups nothing more to allow for
+   */
+  void allowForAbsent(PaneAnswer answer, List<Result.Row> settled) {
+    int shard = answer.shard();
+    for (List<String> whole : answer.wholes()) {
+      if (otherParts.containsKey(whole)) {
+        continue;
+      }
+      if (makeRoom(whole)) {
+        otherParts.put(whole, otherGroups[shard].copy());
+      } else {
+        answer.allowForAbsent(whole, otherGroups[shard]);
+      }
+    }
+    Set<List<String>> present = new HashSet<>();
+    settled.forEach(row -> present.add(shape.groupOf(row.group())));
+    groups.forEach(
+        (group, total) -> {
+          if (total.shard == shard && !present.contains(group)) {
+            answer.allowForAbsent(wholeOf(group), total);
+          }
+        });
+    otherParts.forEach(
+        (whole, total) -> {
+          if (total.shard == shard) {
+            answer.allowForAbsent(whole, total);
+          }
+        });
+    answer.allowForAbsent(null, otherGroups[shard]);
+  }
+
+  /** Adds the totals of another stretch of time, which it leaves as they are. */
+  void add(Slice other) {
+    other.groups.forEach(
+        (group, theirs) -> {
+          if (!groups.containsKey(group) && !makeRoom(group)) {
+            drop(theirs.bounds(0));
+          } else {
+            groups.computeIfAbsent(group, g -> withDropped(unmet(wholeOf(g), theirs.shard)));
+          }
+        });
+    groups.forEach(
+        (group, total) -> {
+          GroupTotal theirs = other.groups.get(group);
+          total.add(
+              theirs != null
+                  ? theirs
+                  : other.withDropped(other.unmet(wholeOf(group), total.shard)));
+        });
+    other.otherParts.forEach(
+        (whole, theirs) -> {
+          if (otherParts.containsKey(whole) || makeRoom(whole)) {
+            otherParts.computeIfAbsent(whole, w -> otherGroups[theirs.shard].copy());
+          } else {
+            otherGroups[theirs.shard].add(theirs);
+          }
+        });
+    otherParts.forEach((whole, total) -> total.add(other.unmet(whole, total.shard)));
+    for (GroupTotal total : otherGroups) {
+      total.add(other.otherGroups[total.shard]);
+    }
+    Arrays.setAll(dropped, measure -> dropped[measure] + other.dropped[measure]);
+  }
+
+  /**
+   * The totals of some slices, which it leaves as they are. It adds halves, since each addition
+   * visits every group of both sides.
+   */
+  static Slice sum(PaneShape shape, int shards, List<Slice> slices) {
+    if (slices.size() == 1) {
+      return slices.get(0);
+    }
+    if (slices.size() <= 3) {
+      Slice sum = new Slice(shape, shards, Long.MAX_VALUE);
+      slices.forEach(sum::add);
+      return sum;
+    }
+    Slice sum = sum(shape, shards, slices.subList(0, slices.size() / 2));
+    sum.add(sum(shape, shards, slices.subList(slices.size() / 2, slices.size())));
+    return sum;
+  }
+
+  /** In the order in which they were met. */
+  Map<List<String>, GroupTotal> groups() {
+    return groups;
+  }
+
+  /** Every group that it does not hold is bounded by one of these. */
+  List<GroupTotal> others() {
+    List<GroupTotal> others = new ArrayList<>(List.of(otherGroups));
+    others.addAll(otherParts.values());
+    others.replaceAll(total -> withDropped(total.copy()));
+    return others;
+  }
+
+  boolean hasDropped() {
+    return dropped[0] > 0;
+  }
+
+  double dropped(int measure) {
+    return dropped[measure];
+  }
+
+  void write(WireWriter out) {
+    for (Map<List<String>, GroupTotal> totals : List.of(groups, otherParts)) {
+      out.number(totals.size());
+      totals.forEach((key, total) -> total.write(out.list(key, (value, to) -> to.text(value))));
+    }
+    Arrays.stream(otherGroups).forEach(total -> total.write(out));
+    Arrays.stream(dropped).forEach(out::real);
+    out.number(bytes);
+  }
+
+  /** Fills an empty slice with what {@link #write} wrote. */
+  Slice read(WireReader in) {
+    for (Map<List<String>, GroupTotal> totals : List.of(groups, otherParts)) {
+      for (int left = in.count(); left > 0; left--) {
+        totals.put(in.list(WireReader::text), GroupTotal.read(shape, in));
+      }
+    }
+    Arrays.setAll(otherGroups, shard -> GroupTotal.read(shape, in));
+    Arrays.setAll(dropped, measure -> in.real());
+    bytes = in.number();
+    return this;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.weir.engine.compose;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.ComposerLedger;
+import dev.weir.core.compose.ComposerLog;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.Job;
+import dev.weir.core.wire.Fragments;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.merge.DecisionsTopicReader;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.merge.TransactionalPublisher;
+import dev.weir.kafka.KafkaFutures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * A composer's topics in Kafka. All its replicas use one transactional id, so Kafka lets only the
+ * last to claim it commit.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any send did.
+final class KafkaComposerLog implements ComposerLog, AutoCloseable {
+
+  private static final long FIRST_LOOK_BACK_MS = 600_000;
+
+  private final NodeContext context;
+  private final Job job;
+  private final ComposerTopics topics;
+  private final ComposerConsumer consumer;
+
+  /** It is made before it is needed, so that a takeover waits for no connection. */
+  private Producer<byte[], byte[]> producer;
+
+  private long heardMs;
+
+  KafkaComposerLog(NodeContext context, ComposerTopics topics) {
+    this.context = context;
+    this.topics = topics;
+    job = context.layout().job();
+    consumer = new ComposerConsumer(context.kafka(), topics);
+    heardMs = nowMs();
+  }
+
+  @Override
+  public long nowMs() {
+    return context.clock().nowMs();
+  }
+
+  @Override
+  public Optional<byte[]> open(Listener listener) {
+    Optional<byte[]> snapshot = consumer.latestSnapshot();
+    consumer.readLedgerToEnd(listener);
+    return snapshot;
+  }
+
+  @Override
+  public void readFrom(int feed, long offset) {
+    consumer.readFrom(topics.feed(feed), offset);
+  }
+
+  @Override
+  public void hold(int feed, boolean hold) {
+    consumer.hold(topics.feed(feed), hold);
+  }
+
+  @Override
+  public void poll(long timeoutMs, Listener listener) {
+    prepareProducer();
+    long paneMs = job.windowLengthMs();
+    long dueMs = new DeadlineSchedule(job).abandonMs(job.windowOf(heardMs));
+    if (consumer.poll(Duration.ofMillis(timeoutMs), listener)) {
+      heardMs = nowMs();
+    } else if (nowMs() > dueMs + (topics.ofRecounts() ? 30 * paneMs : 0)) {
+      reconnect();
+    }
+  }
+
+  /** For when the broker that it reads from may have been deposed without knowing it. */
+  void reconnect() {
+    consumer.reconnect();
+    heardMs = nowMs();
+  }
+
+  private void prepareProducer() {
+    if (producer == null) {
+      producer = TransactionalPublisher.producer(context.kafka(), topics.transactionalId());
+      for (TopicPartition each : List.of(topics.ledger(), topics.decisions(), topics.output())) {
+        producer.partitionsFor(each.topic());
+      }
+    }
+  }
+
+  @Override
+  public void claim(Listener listener) {
+    prepareProducer();
+    producer.initTransactions();
+    producer.beginTransaction();
+    var claim = send(topics.ledger(), ComposerConsumer.CLAIM_KEY, context.node().getBytes(UTF_8));
+    producer.commitTransaction();
+    consumer.readLedgerToClaim(KafkaFutures.await(claim).offset(), listener);
+    if (producer != null && consumer.ledgerIsInDoubt()) {
+      ComposerLedger recovered = recoverLedger();
+      listener.published(recovered);
+      producer.beginTransaction();
+      send(topics.ledger(), ComposerConsumer.LEDGER_KEY, recovered.toBytes());
+      producer.commitTransaction();
+    }
+  }
+
+  /** The ledger's topic is new, or its last record is unreadable, so it looks for the last copy. */
+  private ComposerLedger recoverLedger() {
+    long knownMs = Math.max(consumer.latestClosedMs(), context.manifest().firstWindowMs());
+    try (var decisions = DecisionsTopicReader.ofShard(context.kafka(), context.topics(), 0)) {
+      for (long backMs = FIRST_LOOK_BACK_MS; ; backMs *= 8) {
+        long fromMs = Math.max(knownMs, nowMs() - backMs);
+        Map.Entry<Long, ComposerLedger> last =
+            decisions.composed(topics.ofRecounts(), fromMs).lastEntry();
+        if (last != null && last.getKey() >= knownMs) {
+          return last.getValue();
+        } else if (fromMs == knownMs) {
+          return new ComposerLedger(knownMs, List.of());
+        }
+      }
+    }
+  }
+
+  @Override
+  public long write(List<ComposedWindow> windows, ComposerLedger ledger) {
+    producer.beginTransaction();
+    send(topics.decisions(), topics.decisionKey(), ledger.toBytes());
+    Future<RecordMetadata> last =
+        send(topics.ledger(), ComposerConsumer.LEDGER_KEY, ledger.toBytes());
+    for (ComposedWindow window : windows) {
+      List<byte[]> records =
+          topics.ofRecounts()
+              ? ResultJson.composedRecount(job, window)
+              : ResultJson.composed(job, window, ledger.marksLate(window));
+      for (byte[] record : records) {
+        last = send(topics.output(), null, record);
+      }
+    }
+    producer.flush();
+    return KafkaFutures.await(last).timestamp();
+  }
+
+  @Override
+  public void commit() {
+    producer.commitTransaction();
+  }
+
+  @Override
+  public void abort() {
+    producer.abortTransaction();
+  }
+
+  /** Each fragment's key is its number, so compaction keeps only the latest snapshot. */
+  @Override
+  public void save(byte[] snapshot) {
+    producer.beginTransaction();
+    int number = 0;
+    for (byte[] fragment : Fragments.split(snapshot)) {
+      send(topics.snapshots(), Integer.toString(number++).getBytes(UTF_8), fragment);
+    }
+    producer.commitTransaction();
+  }
+
+  private Future<RecordMetadata> send(TopicPartition to, byte[] key, byte[] value) {
+    return producer.send(new ProducerRecord<>(to.topic(), to.partition(), key, value));
+  }
+
+  @Override
+  public void resign() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    resign();
+    consumer.close();
+  }
+}
