@@ -20,7 +20,10 @@ public final class LatestSamplePlans implements SampleAllocation {
    */
   public static final double AIM = 0.75;
 
-  /** Keyed events need no decode to be counted. A few get one anyway, to find invalid input. */
+  /**
+   * Events with a key are counted without being decoded. A few are decoded anyway, so that invalid
+   * input is noticed.
+   */
   private static final float KEYED_COUNT_SHARE = 1 / 64f;
 
   private final CompiledJob layout;
@@ -52,7 +55,9 @@ public final class LatestSamplePlans implements SampleAllocation {
     return layout.countsNeedDecodes() ? 1 : KEYED_COUNT_SHARE;
   }
 
-  /** What the strictest query needs if sizes predict values perfectly. */
+  /**
+   * The capacity that the strictest query would need if peeked sizes predicted values perfectly.
+   */
   public static double unplannedCapacity(CompiledJob layout) {
     return layout.job().queries().stream()
         .mapToDouble(
@@ -61,7 +66,7 @@ public final class LatestSamplePlans implements SampleAllocation {
         .orElseThrow();
   }
 
-  /** A plan that was made for another job is left out. */
+  /** A copy with one shard's new plan. A plan that was made for another job is ignored. */
   public LatestSamplePlans with(int shard, SamplePlan plan) {
     if (plan.channels() != layout.channels()) {
       return this;

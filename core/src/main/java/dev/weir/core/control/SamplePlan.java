@@ -81,7 +81,10 @@ public final class SamplePlan {
     return partitionEvents.clone();
   }
 
-  /** Sizes a reservoir at a share of its planned capacity, unless the stratum is new. */
+  /**
+   * Sets a reservoir to a share of its planned capacity. Returns false if the plan does not know
+   * the stratum.
+   */
   boolean size(PpsReservoir reservoir, Stratum stratum, int channel, float share) {
     int index = Arrays.binarySearch(hashes, stratum.hash());
     if (index < 0) {

@@ -20,7 +20,7 @@ public final class ThreadBalancer {
   /** Reader threads are numbered by their place in the list given. */
   public record Move(int partition, int to) {}
 
-  /** The weight of the latest figure in a partition's remembered demand. */
+  /** The weight of the newest measurement in the moving average of a partition's demand. */
   private static final double FORGETTING = 0.3;
 
   /** A move must take at least this share off the busiest reader thread. */

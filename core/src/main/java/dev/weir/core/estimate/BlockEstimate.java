@@ -5,7 +5,7 @@ import dev.weir.core.wire.WireWriter;
 
 /**
  * What the offsets that one block skipped are estimated to add to one {@link RatioEstimator}, in
- * the form in which it travels.
+ * the form in which a partial carries it.
  *
  * <p>Each event that was read stands for a skipped ones, where a is the odds that it had of being
  * skipped. Over those events, G = Σa·g is the weighted size. Over the ones that were decoded, with
@@ -17,8 +17,9 @@ import dev.weir.core.wire.WireWriter;
  */
 public final class BlockEstimate {
 
-  // The worth is sent as a float without its last nine bits, and with one that says whether G − Ĝ
-  // follows. That is the upper half of a float, since it matters only as far as r is not 1.
+  // The block's estimate is sent as a float without its last nine bits, plus one bit that says
+  // whether G − Ĝ follows. G − Ĝ is sent as only the upper half of a float, since it matters only
+  // as far as r differs from 1.
   private static final int DROPPED_OF_WORTH = 9;
   private static final int DROPPED_OF_UNDECODED = 16;
 

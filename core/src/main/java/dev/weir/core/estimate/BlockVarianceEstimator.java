@@ -71,7 +71,7 @@ public final class BlockVarianceEstimator {
   private final double[] perOdds;
   private final double[] lengths;
 
-  /** Its length over that of its neighbours. */
+  /** For each block, its length divided by the total length of its neighbours. */
   private final double[] ofNeighbours;
 
   /**
@@ -80,10 +80,13 @@ public final class BlockVarianceEstimator {
    */
   private final double[] correction;
 
-  /** Scales the chance part of a residual down to that of a block of the usual length. */
+  /**
+   * For each block, a factor that scales the random part of its residual down to that of a block of
+   * the usual length.
+   */
   private final double[] shortening;
 
-  /** For the group in hand, the sum of y over the blocks before each. */
+  /** Prefix sums of y over the blocks, for the group that is being estimated. */
   private final double[] worthBefore;
 
   /**
@@ -145,8 +148,8 @@ public final class BlockVarianceEstimator {
   }
 
   /**
-   * A phantom's reach for each unit of its worth: 1 / −ln(1 − q) if all ranges kept a share q. This
-   * many things, times c, all escape the sample with probability e^−c.
+   * The factor that turns a phantom's value into its reach: 1 / −ln(1 − q), if every range kept a
+   * share q. The probability that c times this many blocks are all skipped is e^−c.
    */
   public double exposure() {
     return exposure;
@@ -184,7 +187,8 @@ public final class BlockVarianceEstimator {
       slots[firstSlot + i] = residual;
       squares += residual * residual;
       direct += odds[i] * (odds[i] + 1) * residual * residual;
-      // Chance grows with a block's length, but one event could be in a block of any length.
+      // Random variation grows with a block's length, so it is scaled. A single event could be in a
+      // block of any length, so it is not.
       double scaled = shortening[i] * residual;
       if (scaled < lowest) {
         lowest = scaled;

@@ -17,7 +17,8 @@ public record Bound(double estimate, double low, double high, double standardErr
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.NaN);
 
   /**
-   * Stands for no lower limit, since a result whose bound is all null says that it has no value.
+   * The low end of a bound that has no lower limit. It cannot be null, since a bound that is all
+   * null means that the measure has no value.
    */
   public static final double NO_LOW = -Double.MAX_VALUE;
 
@@ -75,7 +76,10 @@ public record Bound(double estimate, double low, double high, double standardErr
     return worstCase == 0 ? this : new Bound(estimate, low, high + worstCase);
   }
 
-  /** For a sum: null if it surely has no values, and not exactly 0 if it may have none. */
+  /**
+   * Applies SQL's rule that a sum of no values is null, given a bound on the number of values. The
+   * result is null if there are surely none, and is never exactly 0 if there may be none.
+   */
   public Bound ofValues(Bound count) {
     if (count.high == 0) {
       return UNDEFINED;
@@ -83,7 +87,10 @@ public record Bound(double estimate, double low, double high, double standardErr
     return count.low == 0 && high == 0 ? new Bound(0, 0, 1) : this;
   }
 
-  /** For a sum: each end is rounded once, and outwards if whole numbers could be lost. */
+  /**
+   * Multiplies a sum by a constant. Each end is rounded only once, and outwards if it is too large
+   * for a double to hold exactly.
+   */
   public Bound times(RationalFactor scale) {
     Bound scaled = over(ONE, scale);
     return scaled.isExact() && scaled.high >= LARGEST_EXACT_SUM
@@ -91,7 +98,10 @@ public record Bound(double estimate, double low, double high, double standardErr
         : scaled.withStandardError(standardError * scale.apply(1, 1));
   }
 
-  /** Holds whenever both this bound and the denominator's do. */
+  /**
+   * The bound on a ratio, by interval arithmetic. It holds whenever both this bound and the
+   * denominator's do.
+   */
   public Bound over(Bound denominator) {
     return over(denominator, RationalFactor.ONE);
   }

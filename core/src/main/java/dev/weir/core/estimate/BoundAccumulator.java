@@ -64,9 +64,9 @@ public final class BoundAccumulator {
     SHARED;
 
     /**
-     * Whether an inexact row's error is luck alone, and whose. Groups share the luck of a skipped
-     * block. A sampled row that is off target may rest on too few decodes to be unbiased, except in
-     * a breakdown, whose estimator is unbiased at any size.
+     * The kind of an inexact row. If ranges were skipped, all groups' errors come from the same
+     * draw, and so are shared. A sampled row that is off target may rest on too few decodes to be
+     * unbiased, except in a breakdown, whose estimator is unbiased at any size.
      *
      * @param skipped whether ranges of its window were skipped
      * @param troubled whether it is flagged for its input
@@ -121,14 +121,17 @@ public final class BoundAccumulator {
     }
   }
 
-  /** Allows for an amount that may or may not be there. */
+  /** Raises the upper end by a worst case, which adds linearly. */
   public static void addCeiling(double[] sums, int measure, double ceiling) {
     sums[WIDTH * measure + ABOVE] += ceiling;
     sums[WIDTH * measure + WORST_ABOVE] += ceiling;
     sums[WIDTH * measure + INEXACT] += ceiling > 0 ? 1 : 0;
   }
 
-  /** Allows for an amount that only bad luck could hide. It is one more phantom. */
+  /**
+   * Raises the upper end by an amount that the sample could have missed only by chance. It adds as
+   * one more phantom does.
+   */
   public static void addAllowance(double[] sums, int measure, double allowance) {
     sums[WIDTH * measure + ABOVE] += allowance;
     sums[WIDTH * measure + PHANTOMS_ABOVE] += square(square(allowance));

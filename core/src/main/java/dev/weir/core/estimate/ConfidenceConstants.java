@@ -31,7 +31,8 @@ public record ConfidenceConstants(double z, double phantoms) {
   }
 
   /**
-   * One arm, from the variance that was seen and the {@link RatioEstimator#reach} of what was not.
+   * The length of one arm, from the sample's variance and the {@link RatioEstimator#reach} of the
+   * events that were not sampled.
    */
   public double arm(double variance, double reach) {
     double phantom = phantoms * reach;

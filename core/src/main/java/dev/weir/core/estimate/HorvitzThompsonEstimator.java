@@ -37,7 +37,7 @@ public final class HorvitzThompsonEstimator {
    * Adds a row.
    *
    * @param worth what the row stands for, over all stages
-   * @param ownVariance its share of the variance, but for the luck of its block
+   * @param ownVariance its share of the variance, apart from the variance of skipping its block
    * @param block identifies the row's sampled range, whose rows were read or skipped together
    */
   public void add(double x, double worth, double ownVariance, long block, double blockKeep) {
@@ -55,7 +55,7 @@ public final class HorvitzThompsonEstimator {
     }
   }
 
-  /** What the rows themselves add up to. */
+  /** The plain sum of the rows, without their weights. */
   public double value() {
     return value;
   }
@@ -105,7 +105,8 @@ public final class HorvitzThompsonEstimator {
       between -= 2 * (1 - own.keep) * own.worth * expected;
       largestResidual = Math.max(largestResidual, (own.worth - expected) * (1 - own.keep / 2));
     }
-    // The share is too high if the group's other rows were unlucky, even when its own are exact.
+    // Sampling error in the group's other rows also moves this share, even if its own rows are
+    // exact.
     double sampling = variance + share * share * (all.variance - variance);
     double within =
         varianceWithinBlocks + share * share * (all.varianceWithinBlocks - varianceWithinBlocks);

@@ -73,12 +73,15 @@ public final class LargeEventRateEstimator {
     return bins.values().stream().anyMatch(bin -> bin.surprises > 0);
   }
 
-  /** From a rate for each event, to the size that surprises exceed at only that rate. */
+  /** A function from a rate for each event to the size that surprises exceed at that rate. */
   public DoubleUnaryOperator sizeByRate() {
     return sizeBy(size -> 1);
   }
 
-  /** From a share of the whole amount, to the size above which surprises hold only that share. */
+  /**
+   * A function from a share of the whole amount to the size above which surprises make up that
+   * share.
+   */
   public DoubleUnaryOperator sizeByShareOfAmount() {
     double meanEvent = amount / events();
     return sizeBy(size -> size / meanEvent);

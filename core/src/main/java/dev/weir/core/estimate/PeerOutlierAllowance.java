@@ -120,9 +120,9 @@ public final class PeerOutlierAllowance {
   }
 
   /**
-   * What the groups that rest on a floor need for the outliers that would exceed it: the mean and
-   * spread of a compound Poisson sum, and one outlier as large as all but the rarest. Those rarest
-   * are the misses that are allowed, so they count for no more than the floor.
+   * The allowance that the groups which rely on a floor need for outliers above it. It is the mean
+   * and spread of a compound Poisson sum, plus one outlier as large as all but the rarest. The
+   * rarest are the misses that the confidence permits, so each counts as no more than the floor.
    *
    * @param outliers the largest first
    */

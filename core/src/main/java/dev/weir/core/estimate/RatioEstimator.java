@@ -22,7 +22,7 @@ import dev.weir.core.wire.WireWriter;
  */
 public final class RatioEstimator {
 
-  // The parts that a written estimator may have.
+  // Flags that say which parts a serialized estimator has.
   private static final int SHORTFALL = 1;
   private static final int SHED = 2;
   private static final int DRAWN = 4;
@@ -63,7 +63,9 @@ public final class RatioEstimator {
     decodedSize += known;
   }
 
-  /** Adds events that were not decoded, given their total size and the largest of their reaches. */
+  /**
+   * Adds events that were not decoded, given their total size and the largest reach of any of them.
+   */
   public void addShed(double size, double mostReach) {
     shedSize += size;
     if (mostReach > reach) {
@@ -114,8 +116,8 @@ public final class RatioEstimator {
    * The estimate for the offsets that were read, with the error from decoding only some of their
    * events.
    *
-   * @param scale how many events each one that was scanned stands for. The variance takes it only
-   *     once, because the differences between blocks hold the rest.
+   * @param scale how many events each one that was scanned stands for. The variance is multiplied
+   *     by it once and not twice, because the variance between blocks already includes the rest.
    */
   public ErrorMargins arms(ConfidenceConstants confidence, double scale) {
     double r = ratio();
@@ -135,7 +137,7 @@ public final class RatioEstimator {
     return uu + 2 * k * uv + k * k * vv;
   }
 
-  /** Value for each unit of size among shed events, as far as the sample shows. */
+  /** The estimated ratio of value to size among the shed events. */
   public double ratio() {
     if (ag > 0) {
       return ax / ag;

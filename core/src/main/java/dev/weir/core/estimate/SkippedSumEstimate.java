@@ -14,10 +14,15 @@ public final class SkippedSumEstimate {
   /** A block this many times further above the average than any other is an outlier. */
   private static final double OUTLIER = 4;
 
-  /** A group's mean event is drawn towards the typical one as if it had so many of those. */
+  /**
+   * A group's mean event is shrunk towards the mean of all groups, which has the weight of this
+   * many events.
+   */
   private static final double TYPICAL_EVENTS = 2;
 
-  /** What the dispersion of many other groups is worth to a thin sample, in degrees of freedom. */
+  /**
+   * The weight, in degrees of freedom, that a thin sample gives to the dispersion of other groups.
+   */
   private static final double BORROWED_DEGREES = 8;
 
   private double amount;
@@ -32,7 +37,8 @@ public final class SkippedSumEstimate {
   private double linear;
   private double quadratic;
 
-  // The two largest residuals, and of the first one's block, how many it stands for and its worth.
+  // The two largest residuals; and for the block with the largest, how many skipped blocks it
+  // stands for and its value.
   private double highest;
   private double secondHighest;
   private double highestStandsFor;
@@ -105,8 +111,9 @@ public final class SkippedSumEstimate {
   }
 
   /**
-   * Lets a variance that rests on a few blocks lean on other groups', as in empirical Bayes. It is
-   * then at least what their dispersion implies, and needs less of Student's correction.
+   * Lets a variance that rests on a few blocks borrow strength from other groups, as in empirical
+   * Bayes. The variance is then at least what their dispersion implies, and needs less of Student's
+   * correction.
    */
   public void borrow(double dispersion) {
     borrowedDispersion = unsteadiness * BORROWED_DEGREES > variance * variance ? dispersion : 0;
@@ -122,7 +129,10 @@ public final class SkippedSumEstimate {
     reachBelow = Math.max(reachBelow, lowest * partitionExposure);
   }
 
-  /** Allows for runs of some length, in partitions with such an exposure. */
+  /**
+   * Widens the reach to allow for a skipped run of this many of the group's events, in partitions
+   * with the given exposure.
+   */
   public void allowForRuns(double events, double partitionExposure) {
     exposure = Math.max(exposure, partitionExposure);
     reachAbove = Math.max(reachAbove, events * eventWorth * partitionExposure);
@@ -133,12 +143,17 @@ public final class SkippedSumEstimate {
     reachAbove = Math.max(reachAbove, events * eventWorth / confidence.phantoms());
   }
 
-  /** Noise from decoding can make blocks' estimates negative, but nothing skipped is. */
+  /**
+   * The estimate, floored at 0. Error from decoding can make it negative, but a true sum cannot be.
+   */
   public double amount() {
     return Math.max(0, amount);
   }
 
-  /** The variance over what independent events would cause, which runs of n raise about n times. */
+  /**
+   * The index of dispersion: the variance divided by what independent events would cause. If events
+   * come in runs of n, it is about n.
+   */
   public double dispersion() {
     return variance / (eventWorth * linear);
   }
@@ -155,7 +170,8 @@ public final class SkippedSumEstimate {
    */
   public ErrorMargins arms(ConfidenceConstants confidence, double reach) {
     double raised = variance(confidence);
-    // A sum of a few things is skewed, and needs a little more above than the two parts give.
+    // A sum of few events is skewed to the right, so the upper arm gets a little more than variance
+    // and phantoms give.
     double skew = Math.max(0, reachAbove - reachBelow) / 2;
     return new ErrorMargins(
         amount(), confidence.arm(raised, reachBelow), confidence.arm(raised, reach) + skew);
@@ -182,8 +198,8 @@ public final class SkippedSumEstimate {
   }
 
   /**
-   * The variance of this sum less a mean times the count of its events, raised as for the sum. What
-   * is left is how values differ from that mean, and not how many of them there are.
+   * The variance of (this sum − mean × count), raised for few degrees of freedom as the sum's is.
+   * It measures how values differ from the mean, and leaves out the variance of their number.
    */
   public double varianceAbout(
       double mean, SkippedSumEstimate count, double covariance, ConfidenceConstants confidence) {
@@ -209,7 +225,7 @@ public final class SkippedSumEstimate {
     return exposure;
   }
 
-  /** The group's mean event, drawn towards the typical one if it has few. */
+  /** The group's mean event, shrunk towards the mean of all groups if it has few events. */
   public double eventWorth() {
     return eventWorth;
   }

@@ -24,7 +24,10 @@ final class ElectionBackoff {
     extend(nowMs, BASE_MS);
   }
 
-  /** Gives the other replica its turn, since most often a request fails by being fenced. */
+  /**
+   * Starts a backoff so that the other replica can lead, since a request most often fails because
+   * this one was fenced.
+   */
   void requestFailed(long nowMs) {
     extend(nowMs, BASE_MS / 4 + random.nextLong(BASE_MS / 2));
   }

@@ -1,7 +1,7 @@
 package dev.weir.core.failover;
 
 /**
- * What one replica makes of its shard's heartbeats. One thread owns an instance.
+ * Decides from a shard's heartbeats whether its leader has failed. One thread owns an instance.
  *
  * <p>A standby times the leader's silence by its own heartbeats coming back, not by a clock. Both
  * take the same way through the log, so a slow broker, or a standby that was itself paused, does
@@ -38,7 +38,7 @@ public final class FailureDetector {
     }
   }
 
-  /** A new claim or result in the ledger is a sign of life too. */
+  /** Notes a new claim or result in the ledger, which also shows that the leader is alive. */
   public void ledgerMoved() {
     unanswered = 0;
   }

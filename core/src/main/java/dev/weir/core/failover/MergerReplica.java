@@ -45,7 +45,10 @@ public final class MergerReplica {
 
   private static final long LEDGER_TIMEOUT_MS = 5000;
 
-  /** If writing takes this long, readers were held up too, and what is missing may yet come. */
+  /**
+   * If writing a result takes this long, Kafka probably delayed the readers too, so their missing
+   * partials may still arrive.
+   */
   private static final long HELD_UP_MS = 1500;
 
   /** The most by which a slow log widens the margin before the deadline. */
@@ -71,7 +74,7 @@ public final class MergerReplica {
       long startedMs,
       long seed) {}
 
-  /** Hears what an operator or a test would want to know. */
+  /** Is told of the changes that an operator or a test would want to know about. */
   public interface Observer {
     void changed(ReplicaState from, ReplicaState to);
 
@@ -202,7 +205,9 @@ public final class MergerReplica {
       return;
     }
     if (replacedMs != log.inputReplacedMs()) {
-      return; // The count may be that of either topic.
+      // The input was just replaced, so the partition count may be that of the old topic or the
+      // new.
+      return;
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     merger.inputHas(partitions.getAsInt());
@@ -220,7 +225,9 @@ public final class MergerReplica {
       return;
     }
     Merger.Draft draft = merger.draft(due.get());
-    render(draft); // A standby does so too: then it is ready, and its code is compiled.
+    // A standby serializes the result too, so that it is ready to take over and its code is
+    // compiled.
+    render(draft);
     if (state == LEADER) {
       write(draft);
     } else if (state == STANDBY && merger.standbyShouldPublish(due.get(), nowMs)) {
@@ -264,7 +271,8 @@ public final class MergerReplica {
 
   private void claimWasSaved(long offset) {
     ownClaimOffset = offset;
-    // Reading may turn up a later claim, and then it has already backed off.
+    // Reading the ledger may reveal a later claim by the other replica, in which case this one has
+    // already backed off.
     if (hasReadLedgerTo(offset + 1) && state == CLAIMING) {
       become(LEADER);
     }
@@ -294,13 +302,16 @@ public final class MergerReplica {
   private void commitOrAbort(long stampMs) {
     long nowMs = log.nowMs();
     long writingMs = nowMs - transaction.beganMs();
-    // A commit shows after two replicated writes in a row, so it is about as slow as writing was.
+    // A commit becomes visible after two replicated writes in a row, so it takes about as long as
+    // writing did.
     long showsMs = nowMs + Math.min(MOST_COMMIT_ALLOWANCE_MS, writingMs);
-    // A suspended machine's clock stands still until it is next set, but the log's does not.
+    // After a machine is suspended its clock is behind until it is next set, so the log's stamp is
+    // taken into account too.
     commitNoEarlierThanMs = Math.max(commitNoEarlierThanMs, Math.max(showsMs, stampMs));
     Merger.Draft draft = transaction.draft();
     long windowMs = draft.result().windowMs();
-    // It waits for missing input only once, since writing may always be that slow.
+    // It aborts to wait for missing input only once for each window, since writing may always be
+    // this slow.
     boolean awaitsInput = !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
     if (awaitsInput || !decide(draft).equals(transaction.decision())) {
       abortedWindowMs = windowMs;
@@ -314,7 +325,7 @@ public final class MergerReplica {
     }
   }
 
-  /** Whether the result in hand was aborted only so that it can be marked late. */
+  /** Whether the current result was aborted only so that it can be written again, marked late. */
   public boolean isMarkingLate() {
     return state == ABORTING && rewrite.isPresent();
   }
@@ -398,7 +409,8 @@ public final class MergerReplica {
     public void published(PublicationLedger ledger) {
       if (state == CATCHING_UP) {
         ledgerAtStart = ledger;
-      } else if (ledger.windowsMs() > merger.ledger().windowsMs()) { // Else it is its own.
+      } else if (ledger.windowsMs() > merger.ledger().windowsMs()) {
+        // A ledger with no more windows than it already knows of is one that it wrote itself.
         settle(ledger);
       }
     }

@@ -13,15 +13,18 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
- * All that a {@link MergerReplica} asks of the log, for one shard. Kafka and the simulator both
- * implement it.
+ * The operations that a {@link MergerReplica} needs from the log, for one shard. Kafka and the
+ * simulator both implement it.
  *
  * <p>At most one request is outstanding. Any method may throw, and so may a {@link Reply}. The
  * request may then have taken effect or not, and the host calls {@link MergerReplica#failed}.
  */
 public interface ShardLog {
 
-  /** The answer to a request. An implementation that blocks gives one that has already come. */
+  /**
+   * The answer to a request. An implementation that blocks returns a reply that is already
+   * complete.
+   */
   interface Reply {
     /** Empty until the answer has come. */
     OptionalLong value();
@@ -31,7 +34,7 @@ public interface ShardLog {
     }
   }
 
-  /** Hears committed records, in order within the ledger and in order within the partials. */
+  /** Receives committed records. Those of the ledger are in order, and so are the partials. */
   interface Listener {
     void claimed(String node, long offset);
 
@@ -69,8 +72,8 @@ public interface ShardLog {
   void poll(long timeoutMs, Listener listener);
 
   /**
-   * Says that nothing is urgent for this long. A log for which a poll is dear may wait meanwhile,
-   * so that the next poll takes many records at once.
+   * Says that nothing is urgent for this long. If polling is expensive the log may sleep meanwhile,
+   * so that the next poll gets many records at once.
    */
   default void letGather(long waitMs) {}
 

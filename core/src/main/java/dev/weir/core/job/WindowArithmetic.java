@@ -12,7 +12,7 @@ public final class WindowArithmetic {
 
   /** The first boundary at or after a time. */
   public static long ceiling(long timeMs, long lengthMs) {
-    return floor(timeMs + lengthMs - 1, lengthMs);
+    return -floor(-timeMs, lengthMs);
   }
 
   /** The first boundary after a time, which is the end of the window that holds it. */

@@ -19,7 +19,7 @@ import java.util.function.Function;
 final class BreakdownEstimator {
 
   /**
-   * What the rows of a group leave unknown about one source.
+   * What is unknown about one source of a group, because some events have no row.
    *
    * @param reach the most that one shed event could stand for
    * @param rowless the most that the events without a row can add up to
@@ -50,7 +50,7 @@ final class BreakdownEstimator {
       return group;
     }
 
-    /** When no block was skipped. */
+    /** The bound for a window in which no block was skipped. */
     Bound bound(int source, ConfidenceConstants confidence) {
       return possible(estimators[source].arms(confidence, shed[source].reach()), source);
     }
@@ -67,7 +67,7 @@ final class BreakdownEstimator {
       return arms.within(seen, seen + shed[source].rowless());
     }
 
-    /** Its share of its group, as the rows have it. */
+    /** Its share of its group, as estimated from the sampled rows. */
     double share(int source) {
       double all =
           shed[source].all().estimate() > 0 ? shed[source].all().estimate() : whole(source);
@@ -158,7 +158,8 @@ final class BreakdownEstimator {
     CompiledJob.Source source = output.sources().get(s);
     RatioEstimator whole = group.estimator(s);
     double cap = layout.cap(source.channel());
-    // A shed event's own size is not its whole reach here, since nothing stands in for it.
+    // Unlike in a ratio estimator, nothing is imputed for a shed event here, so its reach is more
+    // than its own size.
     double scale = unopened.events() > 0 ? group.scale(s) : 1 / unopened.leastKeep();
     double reach = 2 * whole.largestReach() * scale;
     HorvitzThompsonEstimator all = new HorvitzThompsonEstimator();

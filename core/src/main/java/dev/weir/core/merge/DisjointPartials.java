@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Partials of one window, no two of which share an offset or disagree about an edge. */
+/**
+ * Partials of one window, no two of which share an offset or disagree about where the window begins
+ * or ends.
+ */
 final class DisjointPartials {
 
   private record Claim(Partial partial, OffsetSpan span) {}
@@ -22,12 +25,15 @@ final class DisjointPartials {
   private long skipped;
   private long edges;
 
-  /** In the lossy partitions, edges mean nothing, and only offsets can clash. */
+  /**
+   * In a partition that lost input, the window's start and end are not compared. Only overlapping
+   * offsets conflict.
+   */
   DisjointPartials(Set<Integer> lossy) {
     this.lossy = lossy;
   }
 
-  /** The partials that clash with some other. */
+  /** The partials that conflict with at least one other. */
   static Set<Partial> contested(List<Partial> partials, Set<Integer> lossy) {
     Map<Integer, List<Claim>> claims = new HashMap<>();
     Set<Partial> contested = new HashSet<>();
@@ -109,7 +115,7 @@ final class DisjointPartials {
     return new WindowExtent(opened ? first : WindowExtent.UNKNOWN_START, to, closed);
   }
 
-  /** The first offset of a partition that any span has, or the largest there is if none. */
+  /** The lowest offset of a partition in any span, or {@code Long.MAX_VALUE} if there is none. */
   long firstOffset(int partition) {
     return spansOf(partition).stream().mapToLong(OffsetSpan::from).min().orElse(Long.MAX_VALUE);
   }

@@ -9,13 +9,13 @@ import java.util.TreeMap;
 
 /**
  * What earlier windows say of one query's groups, as far as bounds over skipped offsets use it.
- * Groups are named by their places in this window, so that it is small enough to record.
+ * Groups are identified by their indexes in this window, so that it is small enough to record.
  *
  * @param newGroups those that had no row in the window before
  * @param outliers by {@link #place}, the residual of a block that was once an outlier
  * @param spreads by {@link #place}, what a group's largest events add to the standard deviation of
  *     each
- * @param tails by source, how often groups have had events that nothing foretold
+ * @param tails by source, how often groups have had events far larger than their history predicted
  * @param emptyShare the highest share of a recent window's offsets that held no event
  */
 public record GroupHistory(

@@ -33,7 +33,10 @@ final class GroupSums {
     strata.add(stratum);
   }
 
-  /** Adds up each source, once it has all its strata. Says whether it may have any event. */
+  /**
+   * Adds up each source, once all the group's strata have been added. Returns whether the group may
+   * have any event.
+   */
   boolean total(List<CompiledJob.Source> sources) {
     estimators = new RatioEstimator[sources.size()];
     for (int source = 0; source < estimators.length; source++) {
@@ -42,7 +45,9 @@ final class GroupSums {
     return estimators[0].most() > 0;
   }
 
-  /** Often a source has one stratum, whose own estimator will do. */
+  /**
+   * A source often has only one stratum, and then that stratum's estimator is used without a copy.
+   */
   private RatioEstimator total(int source, int term) {
     RatioEstimator total = NOTHING;
     int added = 0;
@@ -86,7 +91,7 @@ final class GroupSums {
     number = place;
   }
 
-  /** Its place among its query's groups in this window. */
+  /** Its index among its query's groups in this window. */
   int number() {
     return number;
   }
@@ -132,7 +137,7 @@ final class GroupSums {
     return extrapolations[source];
   }
 
-  /** Between the extrapolations of a ratio's two sums. */
+  /** The covariance between the extrapolations of a ratio's two sums. */
   double covariance(int measure) {
     return covariances[measure];
   }
@@ -143,7 +148,7 @@ final class GroupSums {
     return estimators[source].scannedEstimate() + skipped;
   }
 
-  /** How much each value that was scanned stands for. */
+  /** The factor from the offsets that were read to all offsets, read or skipped. */
   double scale(int source) {
     double scanned = estimators[source].scannedEstimate();
     return scanned > 0 ? estimate(source) / scanned : 1 + extrapolations[source].exposure();

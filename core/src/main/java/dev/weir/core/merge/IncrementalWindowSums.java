@@ -54,7 +54,8 @@ final class IncrementalWindowSums {
   }
 
   /**
-   * The sums of the chosen partials. It starts again if a later one has overturned any it added.
+   * The sums of the chosen partials. They are added up afresh if one that was added earlier was not
+   * chosen.
    */
   WindowSums take(long ofWindowMs, List<Partial> chosen) {
     boolean carriesOn =

@@ -11,10 +11,16 @@ final class KeyPartitioningDetector {
 
   static final int NONE = -1;
 
-  /** A stratum has a home if no more of its events are strays. The same makes a topic hashed. */
+  /**
+   * A stratum has a home partition if at most this share of its events are strays. The same limit,
+   * over all strata, makes a topic hashed.
+   */
   private static final double MOST_STRAYS = 0.1;
 
-  /** A lack of strays shows something only if spread keys would have caused this many. */
+  /**
+   * Seeing no strays is evidence of hashed keys only if spread keys would have caused at least this
+   * many.
+   */
   private static final int TELLING_STRAYS = 30;
 
   private final OffsetCoverage coverage;
@@ -54,7 +60,8 @@ final class KeyPartitioningDetector {
     if (!canTell || stratum.events() == 0) {
       return stratum.estimatedEvents();
     }
-    // Its own partition may have been read far more fully than those where it strayed.
+    // The stratum's home partition may have had a far higher keep probability than the partitions
+    // of its strays.
     long coveredElsewhere = coverage.covered() - coverage.covered(stratum.home());
     double each = (double) coveredElsewhere / Math.max(1, readElsewhere(stratum));
     return Math.min(stratum.estimatedEvents(), each * (stratum.events() - stratum.eventsAtHome()));

@@ -29,10 +29,11 @@ final class LargeEventAllowance {
   }
 
   /**
-   * For a group with a row. If its largest of H events was L, and its tail falls with the square of
-   * the size, then one of M more exceeds L·sqrt(M / (α·H)) with probability about α. Any group may
-   * also have what surprised the others. Where such surprises hold much of the whole amount, it
-   * allows for them however unlikely they are for it alone.
+   * The allowance for a group that has a row. If the largest of its H past events was L, and its
+   * tail falls with the square of the size, then one of M more exceeds L·sqrt(M / (α·H)) with
+   * probability about α. Any group may also have an event like the surprises of other groups. If
+   * such surprises make up much of the whole amount, they are allowed for even if they are unlikely
+   * in this group.
    */
   double of(GroupSums group, double seen, double unseen) {
     double ofItsOwn =
@@ -42,7 +43,7 @@ final class LargeEventAllowance {
     return Math.max(ofItsOwn, Math.max(ofAnyGroup(unseen), ofAmount));
   }
 
-  /** For some events of which nothing else is known. */
+  /** The allowance for a number of events whose group is unknown. */
   double ofAnyGroup(double unseen) {
     return sizeByRate.applyAsDouble(BY_ROW * missRate / unseen);
   }

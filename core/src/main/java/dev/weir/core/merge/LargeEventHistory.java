@@ -30,7 +30,7 @@ public record LargeEventHistory(
    */
   private static final int MOST_RECORDS = 4096;
 
-  /** Each window leaves this much weight to those before it: half after about 60 windows. */
+  /** The weight that the history keeps after each window. It halves in about 60 windows. */
   private static final double KEPT = 0.9885;
 
   /** An event stands out if it is this many times the mean of its group's others. */
@@ -42,7 +42,10 @@ public record LargeEventHistory(
   /** A large event may come with others like it, up to this many in all. */
   private static final double LONGEST_RUN = 8;
 
-  /** The largest of so many events of one group, and what they were worth together. */
+  /**
+   * A group's largest event, the number of events among which it was the largest, and their total
+   * value.
+   */
   record Largest(float size, float events, float worth) {
 
     /** What such events add to the standard deviation of each event. */
@@ -59,7 +62,10 @@ public record LargeEventHistory(
       return Math.max(0, worth - size) / (events - 1);
     }
 
-    /** A window's largest event, with those that came with it if they swelled the window's sum. */
+    /**
+     * The size of a window's largest event, plus that of similar events beside it if the window's
+     * sum shows that there were some.
+     */
     double sizeOfRun(OfGroup seen) {
       double excess = seen.worth() - seen.events() * worth / events;
       return Math.max(seen.largest(), Math.min(excess, LONGEST_RUN * seen.largest()));

@@ -17,7 +17,8 @@ import java.util.List;
 final class LastPartialSums {
 
   /**
-   * A short partial is a poor guide to many more offsets, so it stands for at most twice its own.
+   * A short partial says little about a much longer stretch, so it is extrapolated to at most twice
+   * its own offsets.
    */
   private static final double MOST_STRETCH = 2;
 
@@ -39,7 +40,10 @@ final class LastPartialSums {
   private final double[] worths;
   private final double[] projected;
 
-  /** By stratum: over the last partials, its events squared for each of their offsets. */
+  /**
+   * By stratum: the sum, over the last partials, of its events squared divided by the partial's
+   * offsets.
+   */
   private final double[] squares;
 
   private final int partials;
@@ -119,8 +123,9 @@ final class LastPartialSums {
   }
 
   /**
-   * What the lagging partitions lack of a stratum without a home, if all that its last partials
-   * have over its earlier rate came in the window's last moments, to every partition alike.
+   * The most that a spread stratum could have in the unread offsets after a sudden surge. It
+   * assumes that all of the last partials' excess over the earlier rate came in the window's last
+   * moments, and to every partition alike.
    */
   double surge(StratumSums stratum, int term) {
     double last = worths[stratum.number() * terms + term];
@@ -134,8 +139,8 @@ final class LastPartialSums {
   }
 
   /**
-   * How many events of a source come together, from how unevenly the median group's events are
-   * divided between partials.
+   * Estimates how many events of a source arrive together, from how unevenly the median group's
+   * events are divided between partials.
    */
   double runLength(List<GroupSums> groups, int source) {
     double[] dispersions =
@@ -156,8 +161,8 @@ final class LastPartialSums {
   }
 
   /**
-   * The variance of a stratum's counts over what independent events would have; not finite if it
-   * cannot be told. Readers are compared if they can be, since drift does not set those apart.
+   * The index of dispersion of a stratum's counts; not finite if it cannot be estimated. It
+   * compares readers where possible, since a trend over time affects all readers alike.
    */
   private double dispersion(StratumSums stratum) {
     int home = sums.homes().of(stratum);

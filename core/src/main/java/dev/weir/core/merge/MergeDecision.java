@@ -33,15 +33,18 @@ public record MergeDecision(
     List<Boolean> late) {
 
   /**
-   * The version of the way from partials to a result. Raise it with any change that could move a
-   * digit, so that replay declines older windows instead of giving other rows for them. That
+   * The version of the computation from partials to a result. Raise it with any change that could
+   * move a digit, so that replay declines older windows instead of giving other rows for them. That
    * includes adding a field to the published records.
    */
   public static final int METHOD = 16;
 
   private static final int FIRST_METHOD_WITH_EXTENTS = 7;
 
-  /** Before there were methods, the room was written in that place, and it was at least this. */
+  /**
+   * Records from before {@link #METHOD} existed have the room in its place, and that was always at
+   * least this.
+   */
   private static final int LEAST_ROOM = 1000;
 
   /**
@@ -74,7 +77,8 @@ public record MergeDecision(
   }
 
   public byte[] toBytes() {
-    // Bills are checked against this first part long after an upgrade, so it must never change.
+    // `weir recount` reads this first part from records of any age, so its format must never
+    // change.
     WireWriter out = new WireWriter().number(windowMs).number(shard).number(method);
     out.text(inputId).number(used.size());
     used.forEach(each -> each.extent().write(out.number(each.partition()).flag(each.lossy())));
@@ -137,7 +141,10 @@ public record MergeDecision(
     return used;
   }
 
-  /** The layout of {@link #FIRST_METHOD_WITH_EXTENTS}, which had them among its spans. */
+  /**
+   * Reads the format of {@link #FIRST_METHOD_WITH_EXTENTS}, in which extents and spans were
+   * interleaved.
+   */
   private static List<Used> readInterleavedExtents(WireReader in) {
     in.integer(); // The room.
     List<Used> used = new ArrayList<>();

@@ -32,7 +32,10 @@ public final class Merger {
   /** How long late windows wait after the last sign of progress. */
   public static final long PATIENCE_MS = 15_000;
 
-  /** A new node may have started with all the readers, who need this long to find their places. */
+  /**
+   * After a node starts, it waits this long for readers, which may have started at the same time
+   * and must first find their offsets.
+   */
   private static final long START_GRACE_MS = 10_000;
 
   /**
@@ -41,16 +44,22 @@ public final class Merger {
    */
   private static final long UNREAD_AT_CUTOFF_MS = 250;
 
-  /** A merger that was held up until the cutoff gives leaders this long to say what is missing. */
+  /**
+   * If a merger only reaches a window at its cutoff, it waits this long for partition leaders to
+   * say what is missing.
+   */
   private static final long EDGES_WAIT_MS = 150;
 
-  /** The same for a window that is late already, and so in no hurry. */
+  /** The same wait for a window that is already late. */
   private static final long LATE_EDGES_WAIT_MS = 500;
 
-  /** Edges are looked up for the live window, and for so many of the oldest that are owed. */
+  /**
+   * Leaders are asked about the live window, and about this many of the oldest unpublished ones.
+   */
   private static final int OLD_WINDOWS_COUNTED = 16;
 
-  // For a publisher that is alive and stuck. A dead one is found sooner, by its silence.
+  // How long a standby waits for a leader that is alive but stuck. A dead leader is detected
+  // sooner, by its missing heartbeats.
   private static final long STANDBY_WAIT_MS = 1000;
   private static final long STANDBY_WAIT_WHEN_LATE_MS = 3000;
 
@@ -63,7 +72,7 @@ public final class Merger {
    */
   public record Settings(int shard, boolean waitsForAll, int room, long maxBytes) {}
 
-  /** A result that is ready to publish, but for its late marks. */
+  /** A result that is ready to publish, except that its late marks are not yet decided. */
   public record Draft(Result result, MergeDecision decision, WindowSums sums, boolean isWhole) {}
 
   private final CompiledJob layout;
@@ -156,14 +165,17 @@ public final class Merger {
 
   /**
    * Whether memory is so full that a partial must be dropped, which makes its offsets missing. The
-   * oldest window gets half as much again, so that it can always be published.
+   * oldest window may use 50% more, so that it can always be published.
    */
   private boolean isOverfull(long windowMs) {
     return bytesHeld > settings.maxBytes() * (windowMs == ledger.settledBeforeMs() ? 3 : 2) / 2
         && !pending.isEmpty();
   }
 
-  /** Tells it that it was cut off from the log, so that silence until now means nothing. */
+  /**
+   * Tells it that it was cut off from the log, so that readers' silence until now is not held
+   * against them.
+   */
   public void wasInterrupted(long nowMs) {
     progressMs = resumedMs = nowMs;
   }
@@ -192,7 +204,8 @@ public final class Merger {
       }
     }
     long oldest = ledger.settledBeforeMs();
-    // Once readers have moved on from it, progress in other windows will not fill its gaps.
+    // Once readers have moved past this window, their progress in later ones will not fill its
+    // gaps.
     PendingWindow window = pending(oldest);
     long heardMs = window.isClosed(partitions) ? Math.max(window.heardMs, resumedMs) : progressMs;
     long quietMs = readToMs - Math.max(heardMs, schedule.cutoffMs(oldest));
@@ -204,8 +217,9 @@ public final class Merger {
   }
 
   /**
-   * Whether the backlog should wait for a window that has just ended. A transaction cannot be
-   * overtaken, and after an outage one can take a second. The backlog keeps most of the time.
+   * Whether older windows should wait for the one that has just ended. Transactions commit in
+   * order, and after an outage each can take a second, so an old window could make the live one
+   * late. The wait is short, and most of the time still goes to the backlog.
    */
   private boolean awaitsLiveWindow(long nowMs) {
     long lastEnded = layout.job().windowOf(nowMs) - schedule.windowLengthMs();
@@ -222,7 +236,10 @@ public final class Merger {
         && nowMs >= pending(windowMs).askedMs + EDGES_WAIT_MS;
   }
 
-  /** From when the edges of an unfinished window are looked up. By then most have finished. */
+  /**
+   * The time at which it starts to ask leaders about an unfinished window. Most windows are
+   * finished by then.
+   */
   public long countsFromMs(long windowMs) {
     return (schedule.endMs(windowMs) + schedule.cutoffMs(windowMs)) / 2;
   }
@@ -263,9 +280,9 @@ public final class Merger {
   }
 
   /**
-   * Whether a standby has waited long enough for a live publisher to publish a due window. It is
-   * patient unless it could still be on time, since fencing one that is merely slow adds to the
-   * delay.
+   * Whether a standby has waited long enough for a leader that is alive to publish a due window. It
+   * waits longer if the window is already late, since fencing a leader that is merely slow adds to
+   * the delay.
    */
   public boolean standbyShouldPublish(long windowMs, long nowMs) {
     long dueSinceMs = pending(windowMs).dueSinceMs;
@@ -274,7 +291,10 @@ public final class Merger {
         : nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + STANDBY_WAIT_WHEN_LATE_MS;
   }
 
-  /** The same object until another partial of the window arrives. */
+  /**
+   * Drafts a window's result. It returns the same object until another partial of the window
+   * arrives.
+   */
   public Draft draft(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null) {
@@ -354,7 +374,10 @@ public final class Merger {
                 .toList());
   }
 
-  /** Takes what a recount has shown, for the next ledger to remember. Losing it is harmless. */
+  /**
+   * Takes the large events that a recount found, to be saved in the next ledger. It does no harm if
+   * they are lost.
+   */
   public void hear(LargestEvents recount) {
     ledger = ledger.remembering(ledger.outliers().after(recount));
   }
@@ -400,7 +423,8 @@ public final class Merger {
           rowsKeptShare = window.draft.sums().rowsKeptShare();
         }
       } else if (committed.boundaries().byTime().containsKey(windowMs)) {
-        pending.get(windowMs).draft = null; // It may not have known where the last one ends.
+        // That draft may have been made before the end of the previous window was known.
+        pending.get(windowMs).draft = null;
       }
     }
   }

@@ -20,7 +20,10 @@ final class OffsetCoverage {
   private final long[] gaps;
   private final long[] unread;
 
-  /** The place of the partial that has the partition's last covered offsets; negative if none. */
+  /**
+   * The index of the partial that has the partition's last covered offsets; negative if there is
+   * none.
+   */
   private final int[] lastPlace;
 
   private final long[] lastLength;
@@ -52,8 +55,8 @@ final class OffsetCoverage {
       int p = each.partition();
       WindowExtent extent = each.extent();
       long from = extent.hasStart() ? extent.from() : first[p];
-      // After a loss its spans may be of two different logs, and the distance between them is
-      // nothing.
+      // After a loss, a partition's spans may belong to two different logs, so the distance between
+      // them is meaningless.
       gaps[p] =
           each.lossy() || from > extent.to() ? 0 : Math.max(0, extent.to() - from - covered[p]);
       unread[p] = learns && each.isSafe() ? gaps[p] : 0;

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * that happen to show none. It is committed in the {@link PublicationLedger}, and so outlives any
  * merger. Immutable.
  *
- * <p>An outlying block fades only in windows that could have hidden another like it, and the more
+ * <p>The memory of an outlying block fades only in windows that skipped offsets, and it fades more
  * slowly the more they skipped. Light-tailed traffic has none.
  *
  * @param residuals of outlying blocks, by {@link LargestEvents#key}, the least recently seen first
@@ -47,7 +47,10 @@ public record OutlierMemory(
    */
   private static final double SHARE_RECALLED = 0.5;
 
-  /** The share of empty offsets that each window leaves of the last: half after 23 windows. */
+  /**
+   * The weight that the remembered share of empty offsets keeps after each window. It halves in 23
+   * windows.
+   */
   private static final double EMPTY_SHARE_KEPT = 0.97;
 
   /** What one query's groups must allow for. */
@@ -75,7 +78,7 @@ public record OutlierMemory(
     return recalled;
   }
 
-  /** What is known once a window has been seen too. */
+  /** The memory after one more window. */
   OutlierMemory after(CompiledJob layout, WindowSums sums) {
     return new OutlierMemory(
         sums.skipsAny() ? residualsAfter(layout, sums) : residuals,
@@ -83,7 +86,7 @@ public record OutlierMemory(
         (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare));
   }
 
-  /** What is known once a recount has been seen too. */
+  /** The memory after one more recount. */
   OutlierMemory after(LargestEvents recount) {
     return new OutlierMemory(residuals, tails.after(recount), emptyShare);
   }
@@ -128,7 +131,7 @@ public record OutlierMemory(
     out.bytes(entries.toBytes());
   }
 
-  /** What another version wrote is forgotten. */
+  /** Reads a saved memory. It is empty if another version wrote it. */
   static OutlierMemory read(WireReader in) {
     WireReader entries = new WireReader(in.bytes());
     if (entries.number() != VERSION) {

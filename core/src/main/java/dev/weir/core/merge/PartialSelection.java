@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class PartialSelection {
 
-  /** Offsets first, then known edges. Between equals, the sample that read more. */
+  /** Prefers more offsets, then more known window starts and ends, and then more events read. */
   private static final Comparator<DisjointPartials> BY_MERIT =
       Comparator.comparingLong(DisjointPartials::offsets)
           .thenComparingLong(DisjointPartials::edges)
@@ -32,7 +32,7 @@ public final class PartialSelection {
   private final List<Partial> candidates;
   private final Set<Integer> lossy = new HashSet<>();
 
-  /** For each partition whose log was cut back, the place of the last candidate that said so. */
+  /** For each partition whose log was cut back, the index of the last candidate that said so. */
   private final Map<Integer, Integer> voidedAt = new HashMap<>();
 
   private final DisjointPartials chosen;
@@ -96,7 +96,8 @@ public final class PartialSelection {
       }
     }
     bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(packing::add));
-    // When all readers have read a window again, no single move leads to their new partials.
+    // Tries the newest partials first as well. If all readers have read a window again, moving one
+    // reader at a time never finds that choice.
     DisjointPartials newestFirst = new DisjointPartials(lossy);
     for (int place = usable.size() - 1; place >= 0; place--) {
       newestFirst.add(usable.get(place));
@@ -104,7 +105,10 @@ public final class PartialSelection {
     return newestFirst.offsets() > packing.offsets() ? newestFirst : packing;
   }
 
-  /** Starts with the largest source first, and moves one to either end for as long as that pays. */
+  /**
+   * A local search for a good order of the sources. It starts with the largest first, and moves one
+   * to either end for as long as that covers more.
+   */
   private List<List<Partial>> bestOrder(List<List<Partial>> sources) {
     sources.sort(Comparator.comparing(source -> pack(List.of(source)), BY_MERIT.reversed()));
     List<List<Partial>> order = sources;
@@ -142,7 +146,10 @@ public final class PartialSelection {
     return voidedAt.containsKey(partition) ? WindowExtent.UNKNOWN : chosen.extent(partition);
   }
 
-  /** The first offset of a partition that they have, or the largest there is if none. */
+  /**
+   * The lowest offset of a partition in the chosen partials, or {@code Long.MAX_VALUE} if there is
+   * none.
+   */
   long firstOffset(int partition) {
     return chosen.firstOffset(partition);
   }
@@ -159,7 +166,8 @@ public final class PartialSelection {
 
   /** Whether every partition's reader has reported all that it will. */
   public boolean isFinished(int partitions) {
-    // Partials that are withdrawn for one partition's sake are not sent again for the others.
+    // A partial that is withdrawn because of one partition is not sent again for its other
+    // partitions.
     DisjointPartials reported = voidedAt.isEmpty() ? chosen : choose(candidates);
     return IntStream.range(0, partitions)
         .allMatch(p -> voidedAt.containsKey(p) || reported.isWhole(p));

@@ -40,7 +40,8 @@ final class PastBreakdownShares {
       BreakdownEstimator.Part part = breakdown.parts().get(i);
       double[] past = shares.get(part.key());
       for (int source : sources) {
-        // No luck takes a part from outside the target to well inside it: it has really grown.
+        // Chance cannot move a part from outside the target to well inside it, so such a part has
+        // really grown.
         boolean wellInside =
             part.canExpect(LatestSamplePlans.AIM * target, part.share(source), source, confidence);
         if (!wellInside

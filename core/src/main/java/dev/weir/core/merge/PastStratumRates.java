@@ -47,7 +47,10 @@ public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, Li
     }
   }
 
-  /** What is known once a window has been seen too. It replaces all that it covered enough of. */
+  /**
+   * The rates after one more window. A partition's rates are replaced if the window covered enough
+   * of it.
+   */
   static PastStratumRates of(CompiledJob layout, WindowSums sums) {
     OffsetCoverage coverage = sums.coverage();
     PastStratumRates kept = sums.past();
@@ -79,7 +82,7 @@ public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, Li
         : home < coverage.partitions() && coverage.unread(home) > coverage.covered(home);
   }
 
-  /** The part of it that a window needs. */
+  /** Only the rates that a window needs. */
   PastStratumRates neededBy(OffsetCoverage coverage) {
     if (IntStream.range(0, coverage.partitions()).noneMatch(p -> isMostlyUnread(coverage, p))) {
       return NONE;

@@ -23,7 +23,10 @@ final class PendingWindow {
   private final Set<Long> ids = new HashSet<>();
   private final Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
 
-  /** The partitions that some span closes. Until all are, there is no need to make a cover. */
+  /**
+   * The partitions in which some span reaches the window's end. No partials need be selected until
+   * all do.
+   */
   private final BitSet closed = new BitSet();
 
   private PartialSelection cover;
@@ -45,7 +48,9 @@ final class PendingWindow {
 
   Merger.Draft draft;
 
-  /** Says whether it keeps the partial. A finished window takes only news of a loss. */
+  /**
+   * Returns whether it keeps the partial. A finished window keeps only partials that report a loss.
+   */
   boolean add(Partial partial, long offset, int partitions) {
     boolean needless =
         finishedFor == partitions
@@ -99,7 +104,10 @@ final class PendingWindow {
     return finished;
   }
 
-  /** A partial that skipped offsets, or else any with strata unless only such a one is wanted. */
+  /**
+   * A partial for warming up. It prefers one that skipped offsets, and unless {@code mustSkip} it
+   * settles for any that has strata.
+   */
   Optional<Partial> sample(boolean mustSkip) {
     List<Partial> some = partials.stream().filter(partial -> partial.strata() > 0).toList();
     return some.stream()
@@ -108,7 +116,10 @@ final class PendingWindow {
         .or(() -> some.stream().filter(any -> !mustSkip).findFirst());
   }
 
-  /** In a large cluster few windows may be whole, and one that lacks a little teaches as much. */
+  /**
+   * Whether to plan from it. In a large cluster few windows are complete, and one that lacks a
+   * little is as good a guide.
+   */
   boolean isWorthLearning() {
     OffsetCoverage coverage = draft.sums().coverage();
     return draft.isWhole()
@@ -133,7 +144,10 @@ final class PendingWindow {
     return new LeaderWindowOffsets.Request(windowMs, wanted, lackingStart);
   }
 
-  /** All partitions. One is lossy if it does not carry on from the window before. */
+  /**
+   * What is known of every partition. One is marked lossy if it does not begin where the previous
+   * window ended.
+   */
   List<MergeDecision.Used> used(int partitions, IntFunction<WindowExtent> before) {
     List<MergeDecision.Used> all = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {

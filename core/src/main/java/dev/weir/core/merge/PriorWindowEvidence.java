@@ -13,14 +13,14 @@ import java.util.List;
  * replay.
  *
  * @param recentInvalid whether invalid events were seen lately
- * @param plannedTooSmall for each query, the rows, by their places in its answer, whose sample
+ * @param plannedTooSmall for each query, the rows, by their indexes in its answer, whose sample
  *     could meet the target only by luck
  * @param histories for each query; empty if the window was read in full
  */
 public record PriorWindowEvidence(
     boolean recentInvalid, List<BitSet> plannedTooSmall, List<GroupHistory> histories) {
 
-  /** What a merger has that knows of no earlier window. */
+  /** The evidence of a merger that has seen no earlier window. */
   public static PriorWindowEvidence none(CompiledJob layout) {
     int queries = layout.outputs().size();
     GroupHistory blank = GroupHistory.none();

@@ -10,12 +10,12 @@ import java.util.TreeMap;
 
 /**
  * Which windows a shard has published. A new one is written in the same transaction as each result,
- * and says everything, so only the last matters. Immutable.
+ * and is complete in itself, so only the last is needed. Immutable.
  *
  * @param published runs of published windows, from a start to the first start not in the run. The
  *     first run begins at 0. There is more than one only while a backlog is being worked off.
  * @param resumeOffset no partial before this offset is of a window that is still unpublished
- * @param outliers what those windows taught the bounds on later ones
+ * @param outliers the outliers in those windows, which later bounds allow for
  * @param boundaries where the runs end in the input
  */
 public record PublicationLedger(
@@ -63,7 +63,7 @@ public record PublicationLedger(
     return new PublicationLedger(published, resumeOffset, learned, boundaries);
   }
 
-  /** Notes the extents of a window that it has, by partition. */
+  /** A copy that records a published window's extent in each partition. */
   PublicationLedger reaching(long windowEndMs, List<WindowExtent> extents) {
     return new PublicationLedger(
         published,
@@ -72,12 +72,12 @@ public record PublicationLedger(
         boundaries.plus(windowEndMs, extents, published.values()));
   }
 
-  /** This one, for windows that may begin at any offset. */
+  /** A copy without end offsets, so that the next windows may begin at any offset. */
   public PublicationLedger withoutBoundaries() {
     return new PublicationLedger(published, resumeOffset, outliers, PublishedEndOffsets.NONE);
   }
 
-  /** This one with every window before a time, and these later ones. */
+  /** A copy that also holds every window before a time, and the given later ones. */
   public PublicationLedger including(long beforeMs, List<Long> windowsMs, long windowLengthMs) {
     NavigableMap<Long, Long> runs = new TreeMap<>(published.tailMap(beforeMs, false));
     runs.put(0L, Math.max(beforeMs, published.floorEntry(beforeMs).getValue()));
@@ -119,7 +119,7 @@ public record PublicationLedger(
     return in.last(new PublicationLedger(runs, resumeOffset, outliers, boundaries));
   }
 
-  /** Whether more than the checksum is left. Earlier versions wrote fewer parts. */
+  /** Whether anything but the checksum is left to read. Earlier versions wrote fewer parts. */
   private static boolean hasMore(WireReader in) {
     return in.remaining() > Integer.BYTES;
   }

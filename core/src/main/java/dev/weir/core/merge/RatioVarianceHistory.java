@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 final class RatioVarianceHistory {
 
-  /** Hears the capacity, over all partitions, that a group needs for one of its sources. */
+  /** Is told the capacity, over all partitions, that a group needs for one of its sources. */
   interface Needs {
     void atLeast(GroupSums group, int source, double capacity);
   }
@@ -28,16 +28,22 @@ final class RatioVarianceHistory {
   /** The weight of a new window in the remembered variance, when its own is lower. */
   private static final double FORGETTING = 0.2;
 
-  /** Thresholds climb through a window, so the variance is about half that of their last value. */
+  /**
+   * A threshold rises through a window, so the variance is about half of what its final value would
+   * give.
+   */
   private static final double VARIANCE_SHARE = 0.6;
 
-  /** The arm of a ratio is made of two, which only rarely point the same way in full. */
+  /**
+   * Each sum of a ratio may use this share of the target. It is more than half, since the two
+   * errors seldom add in full.
+   */
   private static final double AIM_IN_RATIO = 0.7;
 
-  /** An arm of this share of the one from skipping widens the whole by about 5%. */
+  /** If decoding's arm is this share of skipping's, it widens the combined arm by only about 5%. */
   private static final double SHARE_OF_SKIPPING = 1 / 3.0;
 
-  /** A source that some measure reads, with the arm that it must keep to. */
+  /** A source that some measure reads, and the relative arm that its sample should aim for. */
   private record Demand(int source, ConfidenceConstants confidence, double aim) {}
 
   private final Query query;
@@ -47,7 +53,7 @@ final class RatioVarianceHistory {
   /** By source. Holds the last window's groups only. */
   private Map<List<String>, double[]> byGroup = Map.of();
 
-  /** The mean, which stands in for a new group's. */
+  /** The mean variance of all groups, which is used for a new group. */
   private double[] typical;
 
   RatioVarianceHistory(CompiledJob.Output output) {
@@ -132,8 +138,9 @@ final class RatioVarianceHistory {
   }
 
   /**
-   * A factor on the aim, given the error that skipping alone causes. Within the target, decoding
-   * must fit in what that leaves. Far outside it, precise decoding would be wasted.
+   * The factor by which to scale the aim, given the error from skipping alone. If that error is
+   * within the target, decoding must fit in the rest. If it is far outside, precise decoding would
+   * be wasted.
    */
   private double leeway(GroupSums group, int source) {
     if (!group.isExtrapolated()) {

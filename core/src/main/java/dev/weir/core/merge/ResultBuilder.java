@@ -220,14 +220,17 @@ public final class ResultBuilder {
   }
 
   /**
-   * Whether there is a worst case that no flag reveals. Totals treat {@code likely} as random error
-   * unless the window is flagged as missing input, so it must then stay at the worst case.
+   * Whether a source has a worst case although the window is not flagged as missing input. Totals
+   * would then treat {@code likely} as a random error, so it must be kept at the worst case.
    */
   private boolean hasUnflaggedWorstCase(int source) {
     return worstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
   }
 
-  /** For all unlisted groups at once. It is a worst case, but for the unread offsets. */
+  /**
+   * The most that all unlisted groups can have together. It is a worst case, except for the part
+   * from unread offsets.
+   */
   private double unseen(int source) {
     return unopened.events() * caps[source] + unaccounted(source);
   }

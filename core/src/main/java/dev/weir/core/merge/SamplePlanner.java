@@ -22,8 +22,8 @@ public final class SamplePlanner {
   private static final double MOST_GROWTH = 8;
 
   /**
-   * The most by which skipping loosens a sample's aim. Smaller samples would save little, and the
-   * first window after a burst still has this plan.
+   * The largest factor by which skipping may loosen a sample's aim. Smaller samples would save
+   * little, and the first window after a burst still uses this plan.
    */
   private static final double MOST_LEEWAY = 5;
 
@@ -37,7 +37,7 @@ public final class SamplePlanner {
 
   private static final int INVALID_MEMORY_WINDOWS = 3;
 
-  /** What one stratum asks for. */
+  /** The capacities that one stratum needs. */
   private static final class Claim {
     final StratumSums sums;
 
@@ -93,9 +93,9 @@ public final class SamplePlanner {
         invalid > 0 ? 0 : Math.min(windowsSinceInvalid + 1, INVALID_MEMORY_WINDOWS);
     // One group's sample may be too small to show a broken producer; all of them together are not.
     double invalidShare = invalid / Math.max(1.0, (double) sums.counts().decoded());
-    // One window that skips may be a hiccup, and the plan after it must still meet the target.
-    // So must it while most of a hashed input is read, since any partition may be read in full
-    // next.
+    // The plan must still meet the target after a single window that skipped, which may have been a
+    // brief stall. The same holds while most of a hashed input is read, since any partition may be
+    // read in full next.
     boolean mayBeReadInFull =
         sums.homes().areKeysHashed() && 2 * sums.counts().eventsRead() > sums.counts().events();
     double mostLeeway = lastSkipped && !mayBeReadInFull ? MOST_LEEWAY : 1;
@@ -121,7 +121,10 @@ public final class SamplePlanner {
         sums.partitionEvents(), sums.homes().areKeysHashed(), layout.channels(), entries);
   }
 
-  /** A stratum claims the most that any of its groups needs, and a breakdown needs its rows. */
+  /**
+   * A stratum gets the largest capacity that any of its groups needs, and enough for a breakdown's
+   * rows.
+   */
   private RatioVarianceHistory.Needs raising(List<Claim> claims, CompiledJob.Output output) {
     return (group, source, capacity) -> {
       int channel = output.sources().get(source).channel();

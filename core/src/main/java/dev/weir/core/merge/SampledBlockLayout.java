@@ -13,10 +13,11 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A window's sampled ranges, arranged into {@link BlockVarianceEstimator} in two ways, with all
- * their slots in a row. A stratum that lives in one partition is judged by that partition's ranges.
- * Any other is judged reader by reader, each block being all the ranges that the reader drew at one
- * time.
+ * Arranges a window's sampled ranges into series of blocks, each with a {@link
+ * BlockVarianceEstimator}, and numbers all their blocks in one array of slots. There are two kinds
+ * of series. A stratum that lives in one partition uses the series of that partition's ranges. Any
+ * other stratum uses one series for each reader, in which a block is all the ranges that the reader
+ * drew at one time.
  */
 final class SampledBlockLayout {
 
@@ -39,7 +40,7 @@ final class SampledBlockLayout {
 
   private final Map<Integer, Integer> seriesOfPartition = new HashMap<>();
 
-  // By the partial's place in the window's sums.
+  // Indexed by the partial's position in the window's sums.
   private final int[][] readerSlots;
   private final List<Map<Integer, int[]>> partitionSlots = new ArrayList<>();
 
@@ -160,7 +161,10 @@ final class SampledBlockLayout {
     return readerSlots[place];
   }
 
-  /** The same in a partition's, or {@link #NONE} for a block without a range of it. May be null. */
+  /**
+   * For each block of a partial, its slot in a partition's series, or {@link #NONE} if the block
+   * has no range of that partition. May be null.
+   */
   int[] partitionSlots(int place, int partition) {
     return partitionSlots.get(place).get(partition);
   }

@@ -15,10 +15,10 @@ import java.util.Optional;
 /**
  * The bounds of one query's groups in a window that skipped some offsets.
  *
- * <p>They differ from other bounds in their phantom: the skipped block that is far dearer than the
- * estimate takes it to be. A learned phantom is the largest that the group's own blocks, its past
- * or its {@link PeerOutlierAllowance} suggest. A worst-case one is a whole block of the group's
- * events at the cap.
+ * <p>They differ from other bounds in their phantom: the skipped block that is worth far more than
+ * the estimate assumes. A learned phantom is the largest that the group's own blocks, its past or
+ * its {@link PeerOutlierAllowance} suggest. A worst-case one is a whole block of the group's events
+ * at the cap.
  */
 final class SkippedRangeBounds {
 
@@ -27,10 +27,16 @@ final class SkippedRangeBounds {
   /** Even if none was seen, this share of the skipped offsets may hold no event. */
   private static final double UNSEEN_EMPTY_SHARE = 0.0035;
 
-  /** The skipped offsets may be emptier than those read by this many times the most lately seen. */
+  /**
+   * The share of empty offsets among those skipped is allowed to be this many times the highest
+   * share seen recently.
+   */
   private static final double EMPTY_SHARE_MARGIN = 2;
 
-  /** An average allows for unseen events that are this many times the mean above it. */
+  /**
+   * The bound on an average allows for unseen events that exceed the mean by this many times the
+   * mean.
+   */
   private static final double LEAST_EXCESS = 2;
 
   private final boolean learned;
@@ -39,7 +45,10 @@ final class SkippedRangeBounds {
   /** By measure. */
   private final boolean[] averages;
 
-  /** The share of what skipped offsets are taken to be worth that aborts may have taken away. */
+  /**
+   * The share of the extrapolated amount that may not exist, because the skipped offsets hold
+   * aborted records.
+   */
   private final double abortedShare;
 
   /** The offsets in one phantom block, in the worst case. */
@@ -122,9 +131,9 @@ final class SkippedRangeBounds {
   }
 
   /**
-   * A group without a row may be in the partition that was read least. Its blocks are taken to be
-   * like a run of an average group's events, or like the average group that nearly had no row,
-   * whose worth was in a single block. With no group at all, nothing is known.
+   * The reach for a group that has no row. It may be in the partition that was read least. Its
+   * blocks are assumed to be like a run of an average group's events, or like the groups that were
+   * seen in only one block. If no group was seen at all, nothing is known.
    */
   private double unlistedReach(
       List<GroupSums> groups, int source, double meanExposure, LargeEventAllowance tail) {
@@ -177,9 +186,10 @@ final class SkippedRangeBounds {
   }
 
   /**
-   * Skipped offsets are extrapolated as events, but some may be aborted records or markers. If a
-   * group fills every offset that was read, its blocks all agree, and only this is left of its
-   * lower arm. In the worst case whole blocks are empty.
+   * The part of the lower arm that allows for empty offsets. Skipped offsets are extrapolated as
+   * events, but some may be aborted records or markers. If a group fills every offset that was
+   * read, its blocks show no variance, and this is its whole lower arm. In the worst case whole
+   * blocks are empty.
    */
   private double ofEmptyOffsets(SkippedSumEstimate skipped, ConfidenceConstants confidence) {
     double offsets = learned ? skipped.exposure() : worstReach;
@@ -206,8 +216,9 @@ final class SkippedRangeBounds {
   }
 
   /**
-   * The ratio of two sources, from their arms before those are cut: cut arms cover tiny groups far
-   * too seldom. Empty for a worst case, or if the denominator may be 0.
+   * The bound on the ratio of two sources. It uses their arms before those are clipped to the
+   * possible values, because clipped arms cover tiny groups far too seldom. Empty for a worst case,
+   * or if the denominator may be 0.
    */
   Optional<Bound> ratio(
       GroupSums group, int measure, int top, int bottom, ConfidenceConstants confidence) {
@@ -246,7 +257,8 @@ final class SkippedRangeBounds {
     double excess =
         Math.max(
             group.estimator(top).largest() - mean, LEAST_EXCESS * Math.max(mean, sum.eventWorth()));
-    // An outlier of the past or of peers is taken to be a dear event, unless counts had them too.
+    // An outlier from the past or from peers is assumed to be one large event, unless the counts
+    // had outliers too.
     double ofSum = reaches[top][group.number()];
     boolean isDear = ofSum > sum.reach() && reaches[bottom][group.number()] <= count.reach();
     double ofBlock = isDear ? ofSum : ofValues * ofSum;

@@ -30,13 +30,16 @@ final class SkippedRangeExtrapolator {
   /** A spread group may be this much more common in the skipped offsets than in all. */
   private static final double UNEVENNESS = 2;
 
-  /** Unequal prices can raise the dispersion this far without any runs. */
+  /** Unequal event values can raise the dispersion this far even if events do not come in runs. */
   private static final double DISPERSION_OF_PRICES = 4;
 
-  /** A few dear groups may raise the typical event to only this many times the median group's. */
+  /**
+   * A few groups with large values may raise the typical event to at most this many times the
+   * median group's.
+   */
   private static final double MOST_OVER_MEDIAN = 4;
 
-  /** It takes this many groups for their dispersion to say anything of one more. */
+  /** The dispersion of other groups is used only if there are at least this many of them. */
   private static final int ENOUGH_GROUPS = 20;
 
   private final CompiledJob.Output output;
@@ -57,13 +60,16 @@ final class SkippedRangeExtrapolator {
   private final double[] strayShare;
   private final int[] mostStrata;
 
-  // For the group in hand.
+  // Scratch space for the current group.
   private final BlockEstimate[] worths;
   private final double[][] slots;
   private final BitSet[] seenIn;
   private final double[] ratios;
 
-  /** By source, what was read of it: in each partition's series, and in the strata of no home. */
+  /**
+   * By source, the amount that was read: in each partition's series, and in the strata that have no
+   * home partition.
+   */
   private final double[][] worthAtHome;
 
   private final double[] worthSpread;
@@ -169,7 +175,7 @@ final class SkippedRangeExtrapolator {
 
   /**
    * The share of a source's events that were outside their stratum's home partition: 0 if keys are
-   * hashed. A stratum with one event says nothing, and with no other keys count as spread.
+   * hashed. Strata with a single event are ignored. If there are no others, keys count as spread.
    */
   private double strayShare(List<GroupSums> groups, int source) {
     double events = 0;
@@ -231,7 +237,10 @@ final class SkippedRangeExtrapolator {
     }
   }
 
-  /** A thin series is judged by what was expected of it, even if it saw nothing of the group. */
+  /**
+   * Notes the amount expected in a thin series, whose variance rests on that even if it saw nothing
+   * of the group.
+   */
   private void expect(int source, int home, double worth) {
     if (home == KeyPartitioningDetector.NONE) {
       worthSpread[source] += worth;
@@ -271,7 +280,8 @@ final class SkippedRangeExtrapolator {
   }
 
   /**
-   * Of a ratio's two sums. A thin sample's is uncertain, so it counts only if it widens the bound.
+   * The covariance of a ratio's two sums. That of a thin sample is uncertain, so it is used only if
+   * it widens the bound.
    */
   private double covariance(Measure measure) {
     if (measure.denominator().isEmpty()) {
@@ -314,7 +324,8 @@ final class SkippedRangeExtrapolator {
     } else {
       double limit = poissonLimit(strayShare[source] * skippedShare * events);
       sum.allowForRuns(1, home);
-      // A group that is only expected has no events here, and with no arm would get the worst case.
+      // A group that is expected from earlier windows has no events here. Without this allowance it
+      // would get the worst case.
       sum.allowForUpTo(Math.max(UNSEEN_STRAYS * Math.max(1, events), limit), confidence);
     }
   }

@@ -11,8 +11,8 @@ import java.util.Map;
  * Finds a window's strata by the names in a partial.
  *
  * <p>Every partial lists its strata in the same order, so each stratum is linked to the one that
- * followed it. Looking along those links first spares most cells a hash lookup, whose cache misses
- * were half the cost of adding a partial.
+ * followed it. Looking along those links first avoids a hash lookup for most cells, whose cache
+ * misses were half the cost of adding a partial.
  */
 final class StrataByName {
 

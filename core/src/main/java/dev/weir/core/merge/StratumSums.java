@@ -14,7 +14,7 @@ public final class StratumSums {
 
   private static final int NAME_BYTES_PER_ROW = 256;
 
-  // The columns of blocks.
+  // The columns of the {@code blocks} array.
   private static final int PLACE = 0;
   private static final int START = 1;
   private static final int LENGTH = 2;
@@ -32,7 +32,10 @@ public final class StratumSums {
   private final BreakdownRowReservoir[] rows;
   private final ExtremeTable[] extremes;
 
-  /** For each cell that has blocks, where their worths are. They stay in their partial's bytes. */
+  /**
+   * For each cell that has blocks, where in its partial's bytes their estimates are. They are not
+   * copied out.
+   */
   private int[] blocks = NO_BLOCKS;
 
   private int cellsWithBlocks;
@@ -75,7 +78,7 @@ public final class StratumSums {
   /**
    * Adds a reader's cell.
    *
-   * @param place the partial's place among those of the window
+   * @param place the partial's index among those of the window
    */
   void add(WireReader cell, Partial partial, int place) {
     for (RatioEstimator estimator : estimators) {
@@ -127,12 +130,12 @@ public final class StratumSums {
     return cellsWithBlocks;
   }
 
-  /** Of the nth cell with blocks, its partial's place. */
+  /** The index of the partial that the nth cell with blocks came from. */
   int placeOf(int cell) {
     return blocks[COLUMNS * cell + PLACE];
   }
 
-  /** Where in that partial's sums the worths of its blocks begin. */
+  /** The position in that partial's sums at which the cell's block estimates begin. */
   int startOf(int cell) {
     return blocks[COLUMNS * cell + START];
   }
@@ -166,7 +169,7 @@ public final class StratumSums {
     events = eventsSkipped = 0;
   }
 
-  /** Its place among its window's strata. */
+  /** Its index among its window's strata. */
   int number() {
     return number;
   }
@@ -183,7 +186,10 @@ public final class StratumSums {
     return rows[division];
   }
 
-  /** Each row repeats the stratum's name in a result, so one with long names counts as several. */
+  /**
+   * How many rows it counts as against the memory limit. Each row repeats the stratum's name in a
+   * result, so a row with a long name counts as several.
+   */
   long rowsHeld() {
     long held = 0;
     for (BreakdownRowReservoir reservoir : rows) {
@@ -191,7 +197,8 @@ public final class StratumSums {
       held += reservoir.size() * (1 + nameBytes / NAME_BYTES_PER_ROW);
     }
     for (ExtremeTable table : extremes) {
-      held += Math.max(0, table.size() - 1); // One entry is part of the stratum's own room.
+      // The first entry is already counted as part of the stratum.
+      held += Math.max(0, table.size() - 1);
     }
     return held;
   }

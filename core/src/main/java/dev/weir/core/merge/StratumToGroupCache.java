@@ -9,13 +9,17 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A cache of each stratum's place in each query: its group, and the sources that it adds to. That
- * follows from its name alone, and strata mostly come back, so it is kept from window to window and
- * not worked out again against a deadline. Being only a cache, it cannot change a result.
+ * A cache of the group that each stratum belongs to in each query, and of the sources that it adds
+ * to. Both follow from the stratum's name alone, and most strata recur, so they are kept from
+ * window to window instead of being worked out just before a deadline. The cache cannot change a
+ * result.
  */
 final class StratumToGroupCache {
 
-  /** One stratum's place in every query. Queries are counted as in {@link CompiledJob#outputs}. */
+  /**
+   * One stratum's group and sources in every query. Queries are numbered as in {@link
+   * CompiledJob#outputs}.
+   */
   static final class Member {
     private final Stratum stratum;
     private final int nameBytes;
@@ -43,7 +47,7 @@ final class StratumToGroupCache {
       return keys[query];
     }
 
-    /** By query and source. Most members share one, so that it stays in the cache. */
+    /** By query and source. Most members share one array, so that it stays in the CPU's cache. */
     boolean[][] addsTo() {
       return addsTo;
     }
@@ -97,7 +101,7 @@ final class StratumToGroupCache {
     return member;
   }
 
-  /** The room that a stratum takes, which is 1 unless its name is long. */
+  /** How many strata this one counts as against the limit, which is 1 unless its name is long. */
   int roomFor(Member member) {
     return 1 + layout.outputs().size() * member.nameBytes / NAME_BYTES_PER_ROOM;
   }

@@ -87,7 +87,10 @@ public final class UnreadInputBounds {
     }
   }
 
-  /** The least upper arm, relative to the estimate, that takes a ratio's lower one off target. */
+  /**
+   * The smallest upper arm, relative to the estimate, that puts the lower arm of a ratio outside
+   * the target.
+   */
   public static double leastArm(double target) {
     return JUST_OVER * target / Math.max(1 - target, 1 / MULTIPLE);
   }
@@ -181,7 +184,7 @@ public final class UnreadInputBounds {
     double expected = atHome * unread / Math.max(1, covered) + strayShare * ifSpread;
     double highest = Math.max(expected, last.projected(stratum, term));
     if (past != null) {
-      // The past makes the evidence up to as many offsets as are unread.
+      // Past rates are blended in until the evidence covers as many offsets as are unread.
       double rate = past.perOffset().get(term);
       expected = atHome + rate * (unread - covered) + strayShare * ifSpread;
       highest = Math.max(highest, Math.max(expected, rate * unread));

@@ -32,7 +32,7 @@ public record WindowExtent(long from, long to, boolean closed) {
     return next.from == UNKNOWN_START || (closed ? next.from == to : next.from >= to);
   }
 
-  /** What two mergers know of the same window between them. */
+  /** Combines what two mergers know of the same window. */
   public WindowExtent with(WindowExtent other) {
     return new WindowExtent(
         Math.max(from, other.from), Math.max(to, other.to), closed || other.closed);

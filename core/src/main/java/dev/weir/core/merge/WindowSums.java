@@ -47,7 +47,7 @@ public final class WindowSums {
   private long rowsHeld;
   private Capacity rowCapacity;
 
-  // Once it is closed.
+  // Set by {@link #close}.
   private OffsetCoverage coverage;
   private KeyPartitioningDetector homes;
   private PastStratumRates past;
@@ -79,7 +79,7 @@ public final class WindowSums {
     close(used, past);
   }
 
-  /** Has no partial yet. */
+  /** Sums to which no partial has been added yet. */
   WindowSums(CompiledJob layout, StratumToGroupCache groupMappings, int room) {
     this.layout = layout;
     this.groupMappings = groupMappings;
@@ -99,7 +99,10 @@ public final class WindowSums {
     partials.add(partial);
   }
 
-  /** Ends the adding. A stratum that is likely to be in the unread offsets alone gets sums too. */
+  /**
+   * Called after the last partial. It also makes sums for strata that were not seen, but are likely
+   * to be in the unread offsets.
+   */
   void close(List<MergeDecision.Used> used, PastStratumRates known) {
     coverage = new OffsetCoverage(partials, used, layout.job().bounds() == Job.Bounds.LEARNED);
     homes = new KeyPartitioningDetector(strata.all(), coverage);
@@ -254,12 +257,12 @@ public final class WindowSums {
     return homes;
   }
 
-  /** What earlier windows stand in for in this one. */
+  /** The rates from earlier windows that this window's estimates use. */
   PastStratumRates past() {
     return past;
   }
 
-  /** Null unless the past stands in for the stratum. */
+  /** The stratum's past rate, or null if its estimate does not use one. */
   PastStratumRates.Rate pastRate(StratumSums stratum) {
     return pastRates.isEmpty() ? null : pastRates.get(stratum);
   }

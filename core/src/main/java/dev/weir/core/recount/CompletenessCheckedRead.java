@@ -7,8 +7,8 @@ import java.util.function.LongFunction;
 
 /**
  * Hands over every batch that one partition holds for a run of windows, and judges whether that is
- * all that the partition was given. Recounts and bills both rest on it. It does no I/O: the host
- * asks the log what it needs to know, and reports back.
+ * all that the partition was given. Nodes' recounts and {@code weir recount} both use it. It does
+ * no I/O: the host asks the log what it needs to know, and reports back.
  *
  * <p>It ends either with proof that it saw all of the range, or with an {@link
  * UnrecountableReason}. The start is proven by an earlier batch, by a live reader, or by offset 0
@@ -31,7 +31,10 @@ public final class CompletenessCheckedRead {
   public record Range(
       int partition, long fromMs, long toMs, long windowMs, LongFunction<WindowExtent> known) {}
 
-  /** What it has been given is void if the read then meets an obstacle. */
+  /**
+   * Receives the batches. It must discard them if the read ends with an {@link
+   * UnrecountableReason}.
+   */
   public interface Receiver {
     void take(long windowMs, EventBatch batch);
 
@@ -66,7 +69,7 @@ public final class CompletenessCheckedRead {
     return range;
   }
 
-  /** The window that it is reading, or in which it met its obstacle. */
+  /** The window that it is reading, or in which the read failed. */
   public long windowMs() {
     return windowMs;
   }
@@ -81,7 +84,8 @@ public final class CompletenessCheckedRead {
   }
 
   /**
-   * Gives it a place, one record early, so that it sees for itself what came before.
+   * Sets its position to one record before the range, so that it can check that record's stamp
+   * itself.
    *
    * @param offset what a search for the range's start found
    * @param originalTopic false if the topic has been created again since the job began
@@ -93,7 +97,7 @@ public final class CompletenessCheckedRead {
     } else if (knownStart >= logStart) {
       position = logStart;
     } else if (knownLast.closed() && knownLast.to() == knownStart) {
-      position = knownStart; // It had no events, so retention has taken none of them.
+      position = knownStart; // The window had no events, so retention cannot have deleted any.
       close();
     } else {
       fail(UnrecountableReason.INPUT_DELETED);
@@ -126,7 +130,10 @@ public final class CompletenessCheckedRead {
     }
   }
 
-  /** Ends at the position every window that is over by a time, unless results had more of one. */
+  /**
+   * Ends, at the current position, every window that is over by the given time. It fails if a
+   * published result covered more offsets of one.
+   */
   private boolean reaches(long timeMs) {
     if (!hasStarted()) {
       if (position < knownStart || !(startIsProven || position == knownStart)) {
@@ -159,7 +166,10 @@ public final class CompletenessCheckedRead {
     close();
   }
 
-  /** Tells it that the offset at its position cannot be read, which is no loss after the range. */
+  /**
+   * Tells it that the offset at its position cannot be read. That is no loss if the range has
+   * already ended.
+   */
   public void cannotGoOn(UnrecountableReason why) {
     if (isAtKnownEnd()) {
       close();

@@ -35,7 +35,8 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
    * Begins a scan, which the host feeds through its {@link #read}.
    *
    * @param spanId is the source of all its partials, to tell them from those of other attempts
-   * @param sink gets each span's partials, one for each shard; they are void if an obstacle follows
+   * @param sink gets each span's partials, one for each shard; they must be discarded if the read
+   *     then fails
    */
   public ExactPartitionScan(
       BatchScanner.Setup setup,

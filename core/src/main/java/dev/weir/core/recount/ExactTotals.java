@@ -195,7 +195,10 @@ public final class ExactTotals {
     return invalid;
   }
 
-  /** A group's sums. Each is kept in a long, and carried over when that would overflow. */
+  /**
+   * A group's sums. Each is kept in a long, and is moved into a wider total when the long would
+   * overflow.
+   */
   private static final class Group {
     private final List<String> values;
     private final long[] recent;

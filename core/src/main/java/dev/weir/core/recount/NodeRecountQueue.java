@@ -20,7 +20,8 @@ public final class NodeRecountQueue {
   public record Task(long requestId, long windowMs, int partition, WindowExtent known) {}
 
   /**
-   * A coordinator repeats its requests every few seconds. Without one, work would be for nothing.
+   * A coordinator repeats its requests every few seconds. If none has come for this long, there is
+   * no coordinator to use the work.
    */
   private static final long STALE_MS = 5000;
 
@@ -82,7 +83,7 @@ public final class NodeRecountQueue {
         .anyMatch(each -> each.id() == task.requestId && each.wanted().containsKey(task.partition));
   }
 
-  /** Whether it was reported or given up. */
+  /** Notes that a task has ended, whether it was reported or abandoned. */
   public void ended(Task task, long nowMs) {
     notBeforeMs.put(task, nowMs + REDO_AFTER_MS);
   }

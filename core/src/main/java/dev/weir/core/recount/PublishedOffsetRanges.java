@@ -10,8 +10,8 @@ import java.util.TreeMap;
 
 /**
  * What the results of a run of windows, and of the window before it, say about its input. The log
- * alone cannot show that it has lost its tail, but a {@link CompletenessCheckedRead} can hold it to
- * the offsets that readers saw at the time.
+ * alone cannot show that it has lost its tail, but a {@link CompletenessCheckedRead} can compare it
+ * with the offsets that readers saw at the time.
  */
 public final class PublishedOffsetRanges {
 
@@ -69,7 +69,7 @@ public final class PublishedOffsetRanges {
         before.closed() ? before.to() : own.from(), Math.max(before.to(), own.to()), own.closed());
   }
 
-  /** What the previous window's result can be relied on for. */
+  /** The previous window's extent, as far as it can be relied on. */
   private WindowExtent before(long startMs, int partition) {
     Window previous = windows.get(startMs - windowMs);
     if (previous == null || previous.isReplaced) {

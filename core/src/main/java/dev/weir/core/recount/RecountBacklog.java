@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * Which windows await a recount, in what order, and which are settled: recounted, or in no need of
- * it. It is saved in the same transaction as each recount, and says everything, so only the last
- * one saved matters. Seeing a result again changes nothing. One thread owns an instance.
+ * it. It is saved in the same transaction as each recount, and is complete in itself, so only the
+ * last one saved is needed. Seeing a result again changes nothing. One thread owns an instance.
  */
 public final class RecountBacklog {
 
@@ -154,8 +154,8 @@ public final class RecountBacklog {
   }
 
   /**
-   * Empty if the bytes are anything else, or are about a recounts topic that has been deleted. What
-   * they call settled would then have to be recounted again.
+   * Empty if the bytes are not a backlog, or belong to a recounts topic that has been deleted. In
+   * that case the windows that they list as settled must be recounted again.
    */
   public static Optional<RecountBacklog> parse(
       Job job, int shards, String recountsId, byte[] bytes) {

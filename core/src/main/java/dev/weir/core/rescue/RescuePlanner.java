@@ -22,15 +22,18 @@ import java.util.TreeMap;
  * same reports make the same plans, and either may die. A node's silence is counted in rounds in
  * which others were heard, so a stalled broker makes nobody look dead.
  *
- * <p>No promise rests on a plan. A rescue starts at a checkpoint, so its partials tile with those
- * before it, and if the reader reports the same offsets after all, mergers use each offset once.
+ * <p>No guarantee depends on a plan. A rescue starts at a checkpoint, so its partials adjoin the
+ * earlier ones, and if the reader reports the same offsets after all, mergers use each offset once.
  */
 public final class RescuePlanner {
 
   /** Under a CPU quota a healthy node often misses two rounds, and a needless rescue hurts. */
   private static final int SILENT_ROUNDS = 3;
 
-  /** A partition of a node's own costs it about this much of a rescued one, near a close. */
+  /**
+   * Near a close, one of a node's own partitions costs it about this share of what a rescued one
+   * does.
+   */
   private static final double OWN_PARTITION_WEIGHT = 0.25;
 
   private static final long FORGET_AFTER_MS = 60_000;
@@ -102,7 +105,10 @@ public final class RescuePlanner {
     return changed ? Optional.of(new RescuePlan(nowMs, next)) : Optional.empty();
   }
 
-  /** The furthest checkpoint in the window of each partition that nobody has read past it. */
+  /**
+   * For each partition that has not been read to the window's end, its furthest checkpoint in the
+   * window.
+   */
   private Map<Integer, Checkpoint> unfinished(long window) {
     Map<Integer, Checkpoint> furthest = new TreeMap<>();
     for (int partition = 0; partition < partitions; partition++) {
@@ -154,7 +160,7 @@ public final class RescuePlanner {
     return nodes.values().stream().map(Heard::progress).filter(n -> isAlive(n.node())).toList();
   }
 
-  /** The round that has just begun is not yet missed. */
+  /** The current round has only begun, so it does not count as missed. */
   private boolean isAlive(String node) {
     Heard heard = nodes.get(node);
     return heard != null && round - heard.round() <= SILENT_ROUNDS;

@@ -19,7 +19,7 @@ import java.util.Map;
  */
 public final class BatchScanner {
 
-  /** Hears of each invalid event that is seen. */
+  /** Is told of each invalid event that is seen. */
   public interface Rejects {
     void invalid(int partition, long offset, String reason);
   }
@@ -40,7 +40,7 @@ public final class BatchScanner {
   private final Map<Integer, EventsAwaitingWeights> openRanges = new HashMap<>();
   private final List<EventsAwaitingWeights> spareRanges = new ArrayList<>();
 
-  // The partial in hand.
+  // The state of the partial that is being built.
   private final List<SamplingRecord.Step> steps = new ArrayList<>();
   private final List<SampledRange> ranges = new ArrayList<>();
   private long windowMs = -1;
@@ -172,12 +172,12 @@ public final class BatchScanner {
     return !ranges.isEmpty() && ranges.get(ranges.size() - 1).block() == block;
   }
 
-  /** The window of the partial in hand, or of the last one. */
+  /** The window of the partial that is being built, or else of the last one. */
   public long windowMs() {
     return windowMs;
   }
 
-  /** The events that the partial in hand has read. */
+  /** The number of events read for the partial that is being built. */
   public long eventsRead() {
     return eventsRead;
   }
@@ -212,7 +212,8 @@ public final class BatchScanner {
         strata.shares(sampler.invalid, !sampled.isEmpty()).stream()
             .map(share -> new Partial(header, counts, sampled, share))
             .toList();
-    // Reservoirs decide draws, and the size of an invalid event. Otherwise replay needs none.
+    // Replay needs the reservoirs' states only if an event was sampled or invalid, or if rows were
+    // limited.
     boolean isNeeded = sampledAny || sampler.invalid > 0 || strata.shrankRows();
     byte[] reservoirs = isNeeded ? strata.record() : new byte[0];
     return new Output(

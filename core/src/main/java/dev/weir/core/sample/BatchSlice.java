@@ -35,7 +35,10 @@ public record BatchSlice(EventBatch whole, long baseOffset, long nextOffset) imp
     return whole.leaderEpoch();
   }
 
-  /** Leaves the batch's own view just before the slice. It would go on past the slice's end. */
+  /**
+   * Returns the whole batch's view, positioned just before the slice. It does not stop at the
+   * slice's end.
+   */
   private Events skipToStart() {
     Events events = whole.open();
     for (long skipped = whole.baseOffset(); skipped < baseOffset && events.next(); ) {

@@ -35,7 +35,10 @@ final class BreakdownRow {
     variance += other.variance;
   }
 
-  /** Counts it as a survivor of a sample that ended at a threshold. */
+  /**
+   * Adds the row to an estimator, weighted by its keep probability under its reservoir's final
+   * threshold.
+   */
   void addTo(HorvitzThompsonEstimator estimator, double threshold) {
     double worth = value / SamplingStage.keep(value, weight, threshold);
     double survival = weight / worth;

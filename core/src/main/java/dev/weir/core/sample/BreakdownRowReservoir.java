@@ -81,7 +81,10 @@ public final class BreakdownRowReservoir {
     }
   }
 
-  /** The lightest sums join the sample, which is left as if it had always been this small. */
+  /**
+   * Reduces the capacity. The lightest label sums become sampled rows, and the sample ends up as if
+   * it had always been this small.
+   */
   public void shrinkTo(Capacity smaller) {
     capacity = smaller;
     evict();
@@ -109,7 +112,7 @@ public final class BreakdownRowReservoir {
     survivors().forEach(row -> row.addTo(estimators.apply(row.label.values()), threshold));
   }
 
-  /** In an order that does not depend on how the queue is built. */
+  /** The sampled rows, in an order that does not depend on the queue's implementation. */
   private List<BreakdownRow> survivors() {
     List<BreakdownRow> survivors = new ArrayList<>(sample);
     survivors.removeIf(row -> row.priority() <= threshold);
@@ -148,7 +151,7 @@ public final class BreakdownRowReservoir {
     return into;
   }
 
-  /** How long, in a result, the longest label is that was merged into it. */
+  /** The length that its longest label will have in a result. */
   public int longestLabelBytes() {
     return longestLabelBytes;
   }

@@ -61,7 +61,9 @@ final class BreakdownRowSampler {
     }
   }
 
-  /** Weights and offers the rows of a range that has ended. The name tells it from all others. */
+  /**
+   * Weights and offers the rows of a range that has ended. {@code rangeName} identifies the range.
+   */
   void offerAll(List<PendingRow> pending, long rangeName, double keep) {
     for (PendingRow each : pending) {
       BreakdownRow weighted = each.row();

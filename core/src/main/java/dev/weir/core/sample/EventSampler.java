@@ -22,21 +22,24 @@ final class EventSampler {
   private final int[] fieldOfChannel;
   private final boolean testsFields;
 
-  /** Whether a valid event's values are all that its cell needs to know of it. */
+  /**
+   * Whether a valid event's values equal its sizes in every term, so that its cell needs nothing
+   * else.
+   */
   private final boolean valuesAreSizes;
 
-  // The event in hand: its fields, and its size in each channel.
+  // The current event: its fields, and its size in each channel.
   private final Event event;
   private final double[] sizes;
 
-  // The batch in hand.
+  // The current batch.
   private int partition;
   private long decodeStream;
   private long rowStream;
   private boolean decodesAll;
   private EventsAwaitingWeights range;
 
-  // The partial in hand.
+  // The partial that is being built.
   long decoded;
   long invalid;
 
@@ -126,7 +129,8 @@ final class EventSampler {
     } else if (decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
       number = strata.numberOfFields(event);
     } else {
-      addUnpeeked(null, decode(at), at.offset()); // No event of unknown group is shed.
+      // An event whose group is unknown is always decoded.
+      addUnpeeked(null, decode(at), at.offset());
       return;
     }
     takeSizes();
@@ -139,7 +143,7 @@ final class EventSampler {
     }
   }
 
-  /** Decodes or sheds a peeked event that its gate could not settle. */
+  /** Decodes or sheds a peeked event that the cached thresholds did not shed. */
   private void draw(EventBatch.Events at, boolean keyed, double rank) {
     StratumCell cell = keyed ? cellOfKey(at, numberOfKey(at)) : strata.ofFields(event, partition);
     if (cell.sheds(sizes, rank)) {
@@ -170,7 +174,7 @@ final class EventSampler {
     leave(cell);
   }
 
-  /** Finishes with a cell that has taken an event, and lets its gate take the next ones. */
+  /** Called once a cell has taken an event. It caches the cell's thresholds for the next ones. */
   private void leave(StratumCell cell) {
     if (strata.isOverflow(cell)) {
       return;
@@ -215,7 +219,8 @@ final class EventSampler {
       cell.invalid++;
     }
     if (keyed && testsFields && !anyGroup) {
-      cell.stratum.copyTo(layout.job(), event); // The key is the authority.
+      // The key overrides the value for the stratum's fields.
+      cell.stratum.copyTo(layout.job(), event);
     }
     if (range != null) {
       range.add(cell.number);
@@ -238,7 +243,7 @@ final class EventSampler {
     }
   }
 
-  /** Notes, for the range in hand, an event that is worth its size in every term. */
+  /** Notes, for the current sampled range, an event whose value equals its size in every term. */
   private void noteWhole(int number) {
     if (range != null) {
       range.add(number);
@@ -248,7 +253,7 @@ final class EventSampler {
     }
   }
 
-  /** Notes an event that was not decoded. A key settles the plain count all the same. */
+  /** Notes an event that was not decoded. If it has a key, it is still counted exactly. */
   private void noteShed(int number, boolean keyed) {
     if (range != null) {
       range.add(number);

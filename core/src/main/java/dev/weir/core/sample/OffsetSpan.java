@@ -18,7 +18,10 @@ public record OffsetSpan(
     return to - from;
   }
 
-  /** Whether it says that nothing is known of the window, whatever other spans claim. */
+  /**
+   * Whether this span reports that the log lost the window's input, which overrides what other
+   * spans say.
+   */
   public boolean voidsWindow() {
     return lossy && opens && closes && from == to;
   }

@@ -75,7 +75,10 @@ public final class Partial {
     return out.number(share.invalid()).number(share.strata()).compressed(share.sums()).seal();
   }
 
-  /** Tells apart two readings of the same offsets that would lead to different results. */
+  /**
+   * A checksum that differs between two readings of the same offsets if they would lead to
+   * different results.
+   */
   static long checksum(List<Partial> partials) {
     CRC32C crc = new CRC32C();
     for (Partial partial : partials) {

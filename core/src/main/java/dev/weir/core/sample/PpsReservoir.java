@@ -59,12 +59,12 @@ public final class PpsReservoir {
     eventsSoFar += events;
   }
 
-  /** The threshold that the last event met. */
+  /** The threshold that was applied to the last event. */
   double threshold() {
     return threshold(sizeSoFar, eventsSoFar);
   }
 
-  /** The threshold that the next event meets, which counts its own size. */
+  /** The threshold for the next event, which includes that event's own size. */
   double thresholdFor(double size) {
     return threshold(sizeSoFar + size, eventsSoFar + 1);
   }

@@ -13,8 +13,8 @@ final class StratumCell {
   private static final int FIRST_BLOCK_BYTES = 64;
 
   /**
-   * Peeking first pays only if fewer than about half of the events are then decoded, which is so
-   * once a reservoir has seen this many times its capacity.
+   * Peeking saves CPU only if fewer than about half of the events are then decoded. That is so once
+   * a reservoir has seen this many times its capacity.
    */
   private static final double CAPACITIES_DECODED_UNPEEKED = 2;
 
@@ -30,10 +30,10 @@ final class StratumCell {
   private final List<CompiledJob.Term> terms;
   private final boolean sizesArePeeked;
 
-  /** Its place among its scanner's cells. */
+  /** Its index among its scanner's cells. */
   int number;
 
-  /** Its place among the cells of the current partial, in the order of their first events. */
+  /** Its index among the cells of the current partial, in the order of their first events. */
   int entry;
 
   /** Whether it has events in the current partial. */
@@ -68,7 +68,10 @@ final class StratumCell {
         layout.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[layout.extremes().size()];
   }
 
-  /** Whether every channel would shed the next event. Sizes go by channel, here and below. */
+  /**
+   * Whether every channel would shed the next event. Here and below, {@code sizes} is indexed by
+   * channel.
+   */
   boolean sheds(double[] sizes, double rank) {
     for (int channel = 0; channel < sizes.length; channel++) {
       double threshold = reservoirs[channel].thresholdFor(sizes[channel]);
@@ -79,7 +82,7 @@ final class StratumCell {
     return true;
   }
 
-  /** The keep probability of the event last filled in: the highest that any channel asks for. */
+  /** The keep probability of the event last passed to {@link #fill}: the highest of any channel. */
   double keep(double[] sizes) {
     double keep = 0;
     for (int channel = 0; channel < sizes.length; channel++) {
@@ -88,7 +91,9 @@ final class StratumCell {
     return Math.min(1, keep);
   }
 
-  /** How many more of its events are so likely to be drawn that a peek would be wasted. */
+  /**
+   * How many of its next events are so likely to be sampled that peeking at them would be wasted.
+   */
   double eventsNotWorthPeeking() {
     double events = 0;
     for (PpsReservoir reservoir : reservoirs) {
@@ -131,7 +136,8 @@ final class StratumCell {
       } else {
         estimators[term].addShed(sizes[channel], channel == 0 ? threshold - 0.5 : threshold);
       }
-      if (sizesArePeeked && term == channel) { // Then the size is the value, if it is valid.
+      // If the term is the channel itself, a valid event's value equals its peeked size.
+      if (sizesArePeeked && term == channel) {
         estimators[term].noteEvent(largest[channel]);
       }
     }

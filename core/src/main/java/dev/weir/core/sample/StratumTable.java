@@ -31,12 +31,17 @@ final class StratumTable {
 
   private static final int NAME_BYTES_PER_ROOM = 64;
 
-  /** With fewer names than this, the table and the gates stay in the cache by themselves. */
+  /**
+   * With fewer names than this, the table and the gates fit in the CPU's cache without prefetching.
+   */
   private static final int MANY = 2048;
 
   private static final int AHEAD = 64;
 
-  /** Two cells can have one name, and replay must order them alike whichever is the older. */
+  /**
+   * Two cells can have the same name, so the order must not depend on which is older, or replay
+   * would differ.
+   */
   private static final Comparator<StratumCell> BY_NAME =
       (one, other) -> {
         int byName = Arrays.compareUnsigned(one.stratum.name(), other.stratum.name());
@@ -54,10 +59,10 @@ final class StratumTable {
   private final Event keyFields;
   private final byte[] name = new byte[Stratum.MAX_BYTES + Decoder.PADDING];
 
-  /** By number. */
+  /** Indexed by cell number. */
   private final List<StratumCell> cells = new ArrayList<>();
 
-  /** As they were last sorted, so that sorting them again takes one pass. */
+  /** Kept in the order of the last sort, so that sorting again takes one pass. */
   private final List<StratumCell> byName = new ArrayList<>();
 
   private final List<StratumCell> entered = new ArrayList<>();
@@ -106,7 +111,10 @@ final class StratumTable {
     shrankRows = false;
   }
 
-  /** Drops the other cells, if they are enough to be worth rebuilding the tables for. */
+  /**
+   * Drops the cells that are not wanted, if there are enough of them to justify rebuilding the
+   * tables.
+   */
   private void retain(Predicate<StratumCell> wanted) {
     List<StratumCell> kept =
         cells.stream().filter(cell -> cell == overflow || wanted.test(cell)).toList();
@@ -275,7 +283,7 @@ final class StratumTable {
     return rows;
   }
 
-  /** Whether the partial has a reservoir of rows that is not as the job says. */
+  /** Whether the partial's reservoirs of rows are smaller than the job asks for. */
   boolean shrankRows() {
     return shrankRows;
   }
@@ -300,7 +308,7 @@ final class StratumTable {
         IntStream.range(0, shards).mapToObj(shard -> new WireWriter()).toArray(WireWriter[]::new);
     int[] strata = new int[shards];
     long[] invalid = new long[shards];
-    invalid[0] = allInvalid; // Shard 0 counts those that belong to no group.
+    invalid[0] = allInvalid; // Invalid events that belong to no group are counted by shard 0.
     byName.sort(BY_NAME);
     for (StratumCell cell : byName) {
       if (!cell.inPartial) {

@@ -24,10 +24,13 @@ final class ThresholdCache {
   private static final int LARGEST = 2;
   private static final int PER_CHANNEL = 3;
 
-  /** Every count is 1, so channel 0 uses this column for how many decoded events may pass. */
+  /**
+   * In channel 0 every size is 1, so it needs no largest size. It uses that column for the number
+   * of decoded events that may pass.
+   */
   private static final int DECODE_LIMIT = LARGEST;
 
-  // What the threshold of channel 0 can be instead of a threshold.
+  // Special values of channel 0's threshold.
   private static final double CLOSED = 0;
   private static final double DECODING = -1;
 
@@ -71,7 +74,7 @@ final class ThresholdCache {
     return rows[row + THRESHOLD] == DECODING && rows[row + PASSED] < rows[row + DECODE_LIMIT];
   }
 
-  /** Whether the gate is sure that an event is shed. */
+  /** Whether the cached thresholds are enough to show that an event is shed. */
   boolean sheds(int cell, double[] sizes, double rank) {
     int row = cell * width;
     boolean sheds = PpsReservoir.sheds(1, rank, rows[row + THRESHOLD]);
@@ -97,9 +100,10 @@ final class ThresholdCache {
   }
 
   /**
-   * Sets the gate of a cell that is up to date.
+   * Caches the thresholds of a cell that is up to date.
    *
-   * @param decodes how many decoded events it should take; if under 1, it sheds instead
+   * @param decodes how many decoded events the gate should take; if under 1, it takes shed events
+   *     instead
    */
   void open(StratumCell cell, double decodes) {
     int row = cell.number * width;
@@ -116,7 +120,7 @@ final class ThresholdCache {
     rows[row + home] = cell.home;
   }
 
-  /** Brings a cell up to date with what has passed its gate. */
+  /** Adds to a cell the events that its gate has taken. */
   void collect(StratumCell cell) {
     int row = cell.number * width;
     if (rows[row + PASSED] == 0) {
@@ -138,7 +142,10 @@ final class ThresholdCache {
     }
   }
 
-  /** Brings every cell up to date, and sends the next event of each to its cell. */
+  /**
+   * Brings every cell up to date and closes every gate, so that each stratum's next event goes to
+   * its cell.
+   */
   void closeAll() {
     for (int i = 0; i < opened.size(); i++) {
       collect(opened.get(i));

@@ -24,7 +24,7 @@ import java.util.Set;
  */
 public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnlisted) {
 
-  /** Takes an answer as a merger gave it. One with no signed sum stays as it is. */
+  /** Puts together the signed sums of a merger's answer. An answer without any is unchanged. */
   public static SignedSumAnswer of(Job job, Result.Answer split) {
     Query query = stated(job, split.query());
     if (query.measures().stream().noneMatch(job::isSigned)) {

@@ -26,14 +26,16 @@ public final class WireReader {
     this.bytes = bytes;
   }
 
-  /** Reads on from here without moving this one. */
+  /** A second reader at the same position. Reading from it does not move this one. */
   public WireReader ahead() {
     WireReader ahead = new WireReader(bytes);
     ahead.position = position;
     return ahead;
   }
 
-  /** Opens a sealed message, unless it is null or its checksum is wrong. */
+  /**
+   * A reader of a message that ends with a checksum; empty if it is null or the checksum is wrong.
+   */
   public static Optional<WireReader> unseal(byte[] bytes) {
     if (bytes == null || bytes.length <= Integer.BYTES) {
       return Optional.empty();
@@ -161,7 +163,7 @@ public final class WireReader {
     return start;
   }
 
-  /** Gives back what was read from a sealed message, and throws if there was more to it. */
+  /** Returns its argument, after checking that the whole message has been read. */
   public <T> T last(T read) {
     if (remaining() != Integer.BYTES) {
       throw new IllegalArgumentException("The message is of another kind");

@@ -100,7 +100,7 @@ public final class WireWriter {
     return size;
   }
 
-  /** Takes back what was written since it had an earlier size. */
+  /** Discards everything after an earlier size. */
   public void cutTo(int earlierSize) {
     size = earlierSize;
   }
