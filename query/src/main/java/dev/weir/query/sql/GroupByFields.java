@@ -32,6 +32,12 @@ final class GroupByFields {
         : SqlParsing.unquote(item.getAlias().getName());
   }
 
+  static SqlException oneGroupingOnly() {
+    return new SqlException(
+        "all the rows of a result have the same group columns, so a query has one grouping",
+        "Give the job a query for each.");
+  }
+
   void groupBy(Expression expression) {
     int field = scope.fieldOf(expression, where);
     if (!fields.contains(field)) {

@@ -24,21 +24,7 @@ import net.sf.jsqlparser.statement.select.Join;
  */
 record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) {
 
-  /** A quoted string or name, or Flink's clause for the version of a table (group 1). */
-  private static final Pattern VERSION_CLAUSE =
-      Pattern.compile(
-          "'[^']*+'|\"[^\"]*+\"|`[^`]*+`|--.*+|(?i)\\b(FOR\\s+SYSTEM_TIME\\s+AS\\s+OF\\s+"
-              + "(?:[\\w$.]|`[^`]*+`|\"[^\"]*+\")++(?:\\s*+\\(\\s*+\\))?)");
-
   private static final Pattern KEYWORDS = Pattern.compile("(INNER |LEFT (OUTER )?)?JOIN ");
-
-  /**
-   * Blanks out each FOR SYSTEM_TIME AS OF. A table changes only with its job, between windows, so
-   * the clause has one version to choose from.
-   */
-  static String withoutVersionClauses(String sql) {
-    return SqlParsing.blankOut(VERSION_CLAUSE, sql);
-  }
 
   /** A scope that also has the columns of a query's joins, which are null if it has none. */
   static FieldResolver joinAll(FieldResolver events, List<Join> joins) {

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.AnalyticExpression;
 import net.sf.jsqlparser.expression.AnalyticType;
 import net.sf.jsqlparser.expression.DoubleValue;
@@ -32,18 +30,6 @@ final class SqlParsing {
   /** Each view can double an expression's length, so a few dozen could fill any memory. */
   private static final int LONGEST_EXPRESSION = 100_000;
 
-  /**
-   * A quoted string or name, or (group 1) words that the parser lacks and that change nothing:
-   * TABLE in a named argument, and the ways to ask for one final result, which is all that Weir
-   * gives.
-   */
-  private static final Pattern NEEDLESS_WORDS =
-      Pattern.compile(
-          "'[^']*+'|\"[^\"]*+\"|`[^`]*+`|--.*+|(?i)((?<==>)\\s*+TABLE\\b"
-              + "|\\bEMIT\\s+(?:FINAL|ON\\s+WINDOW\\s+CLOSE)\\b)");
-
-  private static final Pattern SESSION = Pattern.compile("(?i)\\bSESSION(_WINDOW)?\\s*\\(");
-
   /** Says what a column stands for. */
   interface ColumnMeaning {
     Expression of(Column column);
@@ -54,11 +40,9 @@ final class SqlParsing {
   static PlainSelect parse(String sql) {
     Statements statements;
     try {
-      statements = statements(blankOut(NEEDLESS_WORDS, LookupJoin.withoutVersionClauses(sql)));
+      statements = statements(FlinkSpelling.respell(sql));
     } catch (ParseException e) {
-      if (SESSION.matcher(sql).find()) {
-        throw WindowCall.sessionsAreRefused();
-      }
+      FlinkSpelling.explainFailure(sql);
       Token token = e.currentToken == null ? null : e.currentToken.next;
       String where =
           token == null || token.image.isEmpty()
@@ -82,17 +66,6 @@ final class SqlParsing {
     return new SqlException(
         "a query is one plain SELECT, with no UNION, INSERT or CREATE",
         "Give each SELECT a name under `queries`.");
-  }
-
-  /** Replaces what a pattern's first group matches with spaces, so that no position changes. */
-  static String blankOut(Pattern pattern, String sql) {
-    return pattern
-        .matcher(sql)
-        .replaceAll(
-            match ->
-                match.group(1) == null
-                    ? Matcher.quoteReplacement(match.group())
-                    : match.group().replaceAll("\\S", " "));
   }
 
   static Expression expression(String text) {

@@ -94,7 +94,7 @@ public record SqlQuery(
       if (WindowCall.isWindow(term)) {
         windows.add(WindowCall.of((Function) term));
       } else if (term.toString().matches("(?is)(ROLLUP|CUBE) ?\\(.*")) {
-        throw new SqlException("a query has one grouping", "Give the job a query for each.");
+        throw GroupByFields.oneGroupingOnly();
       }
     }
     if (windows.size() != 1) {

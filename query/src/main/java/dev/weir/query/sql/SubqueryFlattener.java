@@ -214,9 +214,7 @@ final class SubqueryFlattener {
           "Use GROUP BY with COUNT(*).");
     }
     if (select.getKsqlWindow() != null) {
-      throw new SqlException(
-          "the WINDOW clause is ksqlDB's, and Weir's dialect is Flink's",
-          "Write GROUP BY TUMBLE(rowtime, size) or HOP(rowtime, slide, size), with INTERVALs.");
+      throw FlinkSpelling.otherDialect();
     }
     // JSqlParser knows dozens of dialects' clauses. Rebuilding from the ones that Weir honours
     // finds all the others without naming them.
