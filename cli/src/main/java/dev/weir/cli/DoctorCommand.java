@@ -7,6 +7,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.KafkaState;
 import dev.weir.gateway.health.TroubleDetector;
+import dev.weir.gateway.health.WatchedInput;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -45,7 +46,8 @@ final class DoctorCommand implements Callable<Integer> {
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames topics = jobOptions.topics();
     String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
-    KafkaState state = BrokerLivenessProbe.look(kafka, topics, Optional.of(likelyInput));
+    KafkaState state =
+        BrokerLivenessProbe.look(kafka, topics, Optional.of(new WatchedInput(likelyInput, true)));
     List<Finding> findings = new ArrayList<>();
     if (!state.brokers().isEmpty()) { // Else none of the topics exists yet.
       TroubleDetector.ofBrokers(state).map(Finding::of).ifPresent(findings::add);
@@ -57,19 +59,25 @@ final class DoctorCommand implements Callable<Integer> {
     Optional<JobManifest> manifest = JobManifest.read(kafka, topics);
     String input =
         topic == null && manifest.isPresent() ? manifest.get().job().topic() : likelyInput;
-    List<TopicSpec> own = TopicSpec.all(topics, manifest.map(JobManifest::shards).orElse(1));
+    boolean byArrival = manifest.map(JobManifest::byArrival).orElse(true);
+    List<TopicSpec> own =
+        TopicSpec.all(topics, manifest.map(JobManifest::shards).orElse(1), byArrival);
     List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));
     own.forEach(spec -> names.add(spec.name()));
     ClusterFacts survey;
     try (Admin admin = kafka.admin()) {
       survey = ClusterFacts.take(admin, names);
     }
-    findings.addAll(ClusterSettingsRules.of(survey, input, own));
+    findings.addAll(ClusterSettingsRules.of(survey, input, byArrival, own));
     String survival =
         survey.topics().stream()
             .filter(found -> found.name().equals(input))
             .findAny()
-            .map(ClusterSettingsRules::survivalOf)
+            .map(
+                found ->
+                    ClusterSettingsRules.windowsOf(found, manifest.map(JobManifest::byArrival))
+                        + "\n"
+                        + ClusterSettingsRules.survivalOf(found))
             .orElse("The input topic '" + input + "' does not exist yet.");
     print(
         findings,

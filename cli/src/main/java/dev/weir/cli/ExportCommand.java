@@ -62,7 +62,7 @@ final class ExportCommand implements Runnable {
     if (into == null) {
       into = topics.namespace() + ".rows." + query.name();
     }
-    if (topics.all().contains(into) || into.equals(job.topic())) {
+    if (topics.isOwn(into) || into.equals(job.topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     ResultFlattener rows = new ResultFlattener(job, query, withSchema);

@@ -1,7 +1,5 @@
 package dev.weir.cli;
 
-import static dev.weir.kafka.KafkaFutures.await;
-
 import dev.weir.cli.author.JobDraft;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
@@ -13,9 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import picocli.CommandLine.Command;
@@ -105,10 +102,10 @@ final class InitCommand implements Callable<Integer> {
   }
 
   private Optional<String> fault(KafkaSettings settings) {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+
     try (Admin admin = settings.admin()) {
-      Config config = await(admin.describeConfigs(List.of(resource)).values().get(resource));
-      return InputSettingsWatcher.faultOf(config, topic, settings);
+      return InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
+          .flatMap(config -> InputSettingsWatcher.faultOf(config, topic, settings, true));
     }
   }
 }

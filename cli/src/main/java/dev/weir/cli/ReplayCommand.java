@@ -50,7 +50,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
     KafkaSettings settings = kafka.connect();
     JobManifest manifest = job.manifest(settings);
     TopicNames topics = job.topics();
-    if (topics.all().contains(into) || into.equals(manifest.job().topic())) {
+    if (topics.isOwn(into) || into.equals(manifest.job().topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);

@@ -21,7 +21,7 @@ import org.apache.kafka.common.PartitionInfo;
  * <p>Windows follow the log's clock, so this node's own is never consulted: the time is what most
  * brokers say, carried forward by the monotonic clock.
  */
-public final class BrokerClock implements WorkerThread.Task {
+public final class BrokerClock implements LogClock {
 
   private static final long RETRY_MS = 20;
 
@@ -50,23 +50,23 @@ public final class BrokerClock implements WorkerThread.Task {
     placement = new ClockPartitionAssigner(admin, topics.clock());
   }
 
-  /** The time by the log's clock. For any thread. */
+  @Override
   public long nowMs() {
     return monotonicMs() + readings.offsetMs();
   }
 
-  /** A time that a broker's clock is known to have passed. For any thread. */
+  @Override
   public long passedMs(int broker) {
     Dial dial = dials.get(broker);
     return dial == null ? 0 : dial.passedMs;
   }
 
-  /** When a broker last answered after a silence. For any thread. */
+  @Override
   public long recoveredMs() {
     return recoveredMs;
   }
 
-  /** Waits a little for a broker's stamp, before which the time is only this machine's guess. */
+  @Override
   public void awaitFirstReading() {
     long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
     while (dials.values().stream().noneMatch(dial -> dial.passedMs > 0)

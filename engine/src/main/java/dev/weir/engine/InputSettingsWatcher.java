@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +36,7 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
   private final Admin admin;
   private final String topic;
   private final JobManifest manifest;
-  private final BrokerClock clock;
+  private final LogClock clock;
 
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
@@ -44,7 +46,7 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
 
   /** The topic must have been found fit just now. */
   public InputSettingsWatcher(
-      KafkaSettings kafka, Admin admin, String topic, JobManifest manifest, BrokerClock clock) {
+      KafkaSettings kafka, Admin admin, String topic, JobManifest manifest, LogClock clock) {
     this.kafka = kafka;
     this.admin = admin;
     this.topic = topic;
@@ -53,14 +55,37 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
     lookedMs = clock.nowMs();
   }
 
-  /** Why a topic with these settings cannot be a job's input, and the command that fixes it. */
-  public static Optional<String> faultOf(Config config, String topic, KafkaSettings kafka) {
+  /** A topic's settings, or empty if this principal may not see them. */
+  public static Optional<Config> settingsOf(
+      Admin admin, String topic, DescribeConfigsOptions options) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      return Optional.of(
+          await(admin.describeConfigs(List.of(resource), options).values().get(resource)));
+    } catch (TopicAuthorizationException hidden) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether a new job can follow the brokers' stamps, and so need not cut windows by arrival. */
+  public static boolean isStampedByBrokers(Config config) {
+    ConfigEntry stamps = config.get("message.timestamp.type");
+    return stamps != null && "LogAppendTime".equals(stamps.value());
+  }
+
+  /**
+   * Why a topic with these settings cannot be a job's input, and the command that fixes it.
+   *
+   * @param byArrival true unless the job has begun, and follows the brokers' stamps
+   */
+  public static Optional<String> faultOf(
+      Config config, String topic, KafkaSettings kafka, boolean byArrival) {
     String fix =
         "Fix it with: kafka-configs.sh --bootstrap-server %s --alter --topic %s --add-config "
             .formatted(kafka.bootstrap(), topic);
-    if (!config.get("message.timestamp.type").value().equals("LogAppendTime")) {
+    if (!byArrival && !isStampedByBrokers(config)) {
       return Optional.of(
-          "Topic %s is stamped by its producers, but windows follow the log's clock. %s%s"
+          "Topic %s is stamped by its producers, but this job began on its brokers' stamps. %s%s"
               .formatted(topic, fix, "message.timestamp.type=LogAppendTime"));
     }
     if (config.get("cleanup.policy").value().contains("compact")) {
@@ -80,7 +105,12 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
    * the batch there is {@linkplain dev.weir.core.sample.EventBatch#isSound sound}.
    */
   public boolean mayTrustUnseen(long windowMs) {
-    return windowMs > unfitUntilMs && clock.nowMs() - lookedMs < STALE_MS;
+    return !wasUnfitSince(windowMs) && clock.nowMs() - lookedMs < STALE_MS;
+  }
+
+  /** Whether the settings were wrong at any look since a window began. For any thread. */
+  public boolean wasUnfitSince(long windowMs) {
+    return windowMs <= unfitUntilMs;
   }
 
   /** Whether the settings were right at the last look. For any thread. */
@@ -101,12 +131,19 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
   @Override
   public void step() {
     WorkerThread.rest(EVERY_MS);
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    look();
+  }
+
+  /** Looks at the settings now. Windows by arrival do without them if they are hidden. */
+  public void look() {
     var options = new DescribeConfigsOptions().timeoutMs(ANSWER_MS);
     try {
-      Config config =
-          await(admin.describeConfigs(List.of(resource), options).values().get(resource));
-      heard(faultOf(config, topic, kafka), clock.nowMs());
+      Optional<Config> config = settingsOf(admin, topic, options);
+      if (config.isPresent() || manifest.byArrival()) {
+        heard(
+            config.flatMap(seen -> faultOf(seen, topic, kafka, manifest.byArrival())),
+            clock.nowMs());
+      }
       if (steps++ % STEPS_BETWEEN_IDS == 0) {
         var soon = new DescribeTopicsOptions().timeoutMs(ANSWER_MS);
         var found = await(admin.describeTopics(List.of(topic), soon).allTopicNames());

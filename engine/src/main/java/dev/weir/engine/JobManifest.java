@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.TopicPartition;
  * @param firstWindowMs the start of the first window that is owed a result
  * @param inputId Kafka's id for the input topic that the job began on; null if that is not known
  * @param format the {@link #FORMAT} of the Weir that began the job; 0 if that had none
+ * @param arrival null unless its windows are by arrival
  */
 public record JobManifest(
     @JsonProperty("job_file") String jobFile,
@@ -31,17 +33,34 @@ public record JobManifest(
     long seed,
     int shards,
     @JsonProperty("input_id") String inputId,
-    int format) {
+    int format,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Arrival arrival) {
+
+  /**
+   * Says that windows are cut at recorded offsets, since brokers did not stamp the input when the
+   * job began.
+   *
+   * @param fromLogStart whether the first window begins with the oldest record, however stamped
+   */
+  public record Arrival(boolean fromLogStart) {}
 
   /**
    * The newest kind of job that this build can take part in. Raise it with any change that an older
    * node would misread, in the manifest or in the records that nodes exchange. Every later manifest
    * must keep this field, whatever else it changes.
    */
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   public JobManifest(String jobFile, long firstWindowMs, long seed, int shards, String inputId) {
-    this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT);
+    this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT, null);
+  }
+
+  public boolean byArrival() {
+    return arrival != null;
+  }
+
+  public JobManifest withArrival(Arrival how) {
+    return new JobManifest(jobFile, firstWindowMs, seed, shards, inputId, format, how);
   }
 
   /** The job, unless its file uses something that this build does not have. */
@@ -74,7 +93,7 @@ public record JobManifest(
   }
 
   public JobManifest withInputId(String topicId) {
-    return new JobManifest(jobFile, firstWindowMs, seed, shards, topicId, format);
+    return new JobManifest(jobFile, firstWindowMs, seed, shards, topicId, format, arrival);
   }
 
   /** A later format may not even parse, and must not be passed over as junk. */

@@ -27,8 +27,9 @@ public record NodeContext(
     Admin admin,
     Producer<byte[], byte[]> producer,
     Producer<byte[], byte[]> bulkProducer,
-    BrokerClock clock,
+    LogClock clock,
     InputSettingsWatcher input,
+    InputSource source,
     WindowCloseTimeRecorder closeTimes,
     MeterRegistry meters,
     CompletableFuture<Void> failure) {
@@ -47,6 +48,7 @@ public record NodeContext(
         other,
         clock,
         input,
+        source,
         new WindowCloseTimeRecorder(),
         meters,
         failure);

@@ -142,7 +142,8 @@ public final class Gateway implements AutoCloseable {
     follower = new FollowerSupervisor(kafka, store, cluster, cpus, router::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
-    healthFollower = new BrokerAndDeadLetterWatcher(kafka, job, cluster, clock);
+    healthFollower =
+        new BrokerAndDeadLetterWatcher(kafka, job, manifest.byArrival(), cluster, clock);
     healthFollower.start();
   }
 

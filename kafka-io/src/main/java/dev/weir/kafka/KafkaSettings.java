@@ -3,6 +3,7 @@ package dev.weir.kafka;
 import dev.weir.core.job.SetupException;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /**
  * How to reach Kafka, and the one place where clients are made. Settings apply in this order:
@@ -85,9 +87,18 @@ public final class KafkaSettings {
   }
 
   public Admin admin() {
+    return admin(5000);
+  }
+
+  /** One that soon gives up on a frozen broker, for questions whose answers are needed at once. */
+  public Admin promptAdmin() {
+    return admin(1000);
+  }
+
+  private Admin admin(int requestTimeoutMs) {
     try {
       return Admin.create(
-          with(Map.of("request.timeout.ms", 5000, "default.api.timeout.ms", 15_000)));
+          with(Map.of("request.timeout.ms", requestTimeoutMs, "default.api.timeout.ms", 15_000)));
     } catch (KafkaException e) {
       Throwable reason = e.getCause() == null ? e : e.getCause();
       throw new SetupException(
@@ -130,13 +141,24 @@ public final class KafkaSettings {
 
   /** A consumer of committed records that commits no offsets and creates no topics. */
   public KafkaConsumer<byte[], byte[]> consumer(Map<String, ?> required) {
+    return new KafkaConsumer<>(
+        ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** The same, with keys and values left where they are in the consumer's own buffers. */
+  public KafkaConsumer<ByteBuffer, ByteBuffer> bufferConsumer(Map<String, ?> required) {
+    return new KafkaConsumer<>(
+        ofConsumer(required), new ByteBufferDeserializer(), new ByteBufferDeserializer());
+  }
+
+  private Map<String, Object> ofConsumer(Map<String, ?> required) {
     Map<String, Object> all = with(Map.of("isolation.level", "read_committed"));
     all.put("enable.auto.commit", false);
     all.put("allow.auto.create.topics", false);
     all.put("auto.offset.reset", "earliest");
     all.remove("group.id");
     all.putAll(required);
-    return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return all;
   }
 
   /** Closes without waiting for a broker that may be gone. */

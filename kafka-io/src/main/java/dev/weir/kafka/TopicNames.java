@@ -100,6 +100,11 @@ public record TopicNames(String namespace) {
     return namespace + ".clock";
   }
 
+  /** For windows by arrival, in place of the clock topic: each boundary's offsets, as JSON. */
+  public String cuts() {
+    return namespace + ".cuts";
+  }
+
   /**
    * A {@code NodeStatus} as JSON from every node, every two seconds, and its {@code NodeNote}s and
    * {@code WindowCloseReport}s, keyed by node.
@@ -143,7 +148,12 @@ public record TopicNames(String namespace) {
     return List.of(panes(), paneRecounts(), composerLedger(), composerSnapshots());
   }
 
-  /** The topics that nodes make for every job. */
+  /** Whether nodes write to a topic. */
+  public boolean isOwn(String topic) {
+    return all().contains(topic) || ofComposers().contains(topic) || topic.equals(cuts());
+  }
+
+  /** The topics that nodes make for every job whose input brokers stamp. */
   public List<String> all() {
     return List.of(
         job(),

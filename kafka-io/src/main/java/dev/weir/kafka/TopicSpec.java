@@ -29,11 +29,13 @@ public record TopicSpec(
   }
 
   /** The topics that are needed to agree a manifest. */
-  public static List<TopicSpec> unsharded(TopicNames topics) {
+  public static List<TopicSpec> unsharded(TopicNames topics, boolean byArrival) {
     return List.of(
-        keptFor(Duration.ofMinutes(10), topics.clock(), 1)
-            .preferring("min.insync.replicas", "1")
-            .preferring("unclean.leader.election.enable", "true"),
+        byArrival
+            ? keptFor(Duration.ofDays(7), topics.cuts(), 1).flushed()
+            : keptFor(Duration.ofMinutes(10), topics.clock(), 1)
+                .preferring("min.insync.replicas", "1")
+                .preferring("unclean.leader.election.enable", "true"),
         keptForEver(topics.job()).flushed(),
         keptFor(Duration.ofHours(1), topics.status(), 1),
         keptFor(Duration.ofDays(7), topics.deadLetters(), 1));
@@ -63,8 +65,8 @@ public record TopicSpec(
         compacted(topics.composerSnapshots(), 2));
   }
 
-  public static List<TopicSpec> all(TopicNames topics, int shards) {
-    List<TopicSpec> all = new ArrayList<>(unsharded(topics));
+  public static List<TopicSpec> all(TopicNames topics, int shards, boolean byArrival) {
+    List<TopicSpec> all = new ArrayList<>(unsharded(topics, byArrival));
     all.addAll(sharded(topics, shards));
     return all;
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The rules that turn a {@link ClusterFacts} into findings. */
@@ -67,14 +68,19 @@ public final class ClusterSettingsRules {
     this.survey = survey;
   }
 
-  /** What is worth changing, the worst first. */
-  public static List<Finding> of(ClusterFacts survey, String inputTopic, List<TopicSpec> own) {
+  /**
+   * What is worth changing, the worst first.
+   *
+   * @param byArrival true unless a job has begun that follows the brokers' stamps
+   */
+  public static List<Finding> of(
+      ClusterFacts survey, String inputTopic, boolean byArrival, List<TopicSpec> own) {
     ClusterSettingsRules diagnosis = new ClusterSettingsRules(survey);
     diagnosis.checkBrokers();
     for (Topic topic : survey.topics()) {
       if (topic.name().equals(inputTopic)) {
         diagnosis.checkDurability(topic);
-        diagnosis.checkInput(topic);
+        diagnosis.checkInput(topic, byArrival);
       } else if (topic.name().equals(TopicNames.TRANSACTION_LOG)) {
         diagnosis.checkFlush(
             topic,
@@ -85,6 +91,15 @@ public final class ClusterSettingsRules {
           .forEach(spec -> diagnosis.checkOwn(topic, spec));
     }
     return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::cost)).toList();
+  }
+
+  /** How a topic is divided into windows, by the job that runs on it if there is one. */
+  public static String windowsOf(Topic input, Optional<Boolean> jobIsByArrival) {
+    boolean isStamped = has(input, "message.timestamp.type", "LogAppendTime");
+    return jobIsByArrival.orElse(!isStamped)
+        ? "Windows of '%s' are by arrival, cut at the offsets that nodes record at each boundary."
+            .formatted(input.name())
+        : "Windows of '%s' follow its brokers' stamps.".formatted(input.name());
   }
 
   /**
@@ -204,14 +219,14 @@ public final class ClusterSettingsRules {
     }
   }
 
-  private void checkInput(Topic topic) {
-    if (!has(topic, "message.timestamp.type", "LogAppendTime")) {
+  private void checkInput(Topic topic, boolean byArrival) {
+    if (!byArrival && !has(topic, "message.timestamp.type", "LogAppendTime")) {
       change(
           FATAL,
           topic,
           "message.timestamp.type",
           "LogAppendTime",
-          "Windows follow the log's clock.");
+          "The job began on its brokers' stamps, and its windows follow them.");
     }
     if (topic.settings().getOrDefault("cleanup.policy", "").contains("compact")) {
       change(

@@ -11,6 +11,7 @@ import dev.weir.gateway.health.HealthEvidence;
 import dev.weir.gateway.health.KafkaState;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
+import dev.weir.gateway.health.WatchedInput;
 import dev.weir.gateway.health.WindowHealth;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -51,7 +52,9 @@ public record ClusterStatus(
   /** Reads the job's topics, which takes a Kafka that works. */
   public static ClusterStatus read(KafkaSettings kafka, Job job, JobManifest manifest) {
     TopicNames topics = new TopicNames(job.namespace());
-    KafkaState state = BrokerLivenessProbe.look(kafka, topics, Optional.of(job.topic()));
+    KafkaState state =
+        BrokerLivenessProbe.look(
+            kafka, topics, Optional.of(new WatchedInput(job.topic(), manifest.byArrival())));
     long nowMs = System.currentTimeMillis();
     ClusterState cluster = new ClusterState();
     readAll(

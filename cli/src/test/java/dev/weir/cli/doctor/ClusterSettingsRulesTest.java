@@ -10,6 +10,7 @@ import dev.weir.kafka.TopicSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,20 @@ class ClusterSettingsRulesTest {
   }
 
   @Test
+  void producersMayStampATopicWhoseWindowsAreByArrival() {
+    Topic input =
+        new Topic(
+            "in",
+            1,
+            3,
+            Map.of("message.timestamp.type", "CreateTime", "compression.type", "producer"));
+    var survey = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), List.of(input));
+
+    assertThat(ClusterSettingsRules.of(survey, "in", true, List.of())).isEmpty();
+    assertThat(ClusterSettingsRules.windowsOf(input, Optional.empty())).contains("by arrival");
+  }
+
+  @Test
   void aBrokerThatIsDownIsNoReasonToReplicateLess() {
     Map<String, String> threeCopies = Map.of("offsets.topic.replication.factor", "3");
 
@@ -76,7 +91,9 @@ class ClusterSettingsRulesTest {
             .toList();
     ClusterFacts survey = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), found);
 
-    assertThat(ClusterSettingsRules.of(survey, "in", TopicSpec.all(new TopicNames("w"), 2)))
+    assertThat(
+            ClusterSettingsRules.of(
+                survey, "in", false, TopicSpec.all(new TopicNames("w"), 2, false)))
         .extracting(finding -> finding.fix().replaceAll(".* --topic | --add-config", ""))
         .containsExactly(
             "w.clock message.timestamp.type=LogAppendTime",
@@ -113,6 +130,7 @@ class ClusterSettingsRulesTest {
     return ClusterSettingsRules.of(
         new ClusterFacts(settingsById, List.of(new Topic("in", 1, replicas, settings))),
         "in",
+        false,
         List.of());
   }
 }

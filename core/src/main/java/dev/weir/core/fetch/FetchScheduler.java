@@ -318,7 +318,11 @@ final class FetchScheduler {
     Fetched<?> fetched = arrival.fetched();
     switch (fetched.outcome()) {
       case READ -> {
-        if (deliver(arrival, meanwhile, untilMs) && fetched.endsInCorruption()) {
+        long endsAt =
+            log.recordedOffset(cursor.partition(), cursor.windowEndMs()).orElse(Long.MAX_VALUE);
+        if (cursor.position() > endsAt) {
+          truncate(cursor, endsAt); // Its partials hold events of the next window.
+        } else if (deliver(arrival, meanwhile, untilMs) && fetched.endsInCorruption()) {
           lose(cursor, fetched.resumeOffset(arrival.fetch().offset()), Loss.CORRUPT);
         }
       }
@@ -381,7 +385,9 @@ final class FetchScheduler {
 
   private void place(PartitionCursor cursor, Place place) {
     outOfRange.remove(cursor);
-    if (!cursor.isLocated()) {
+    if (!cursor.isLocated() && place.isRecorded()) {
+      cursor.locatedExactly(place.offset());
+    } else if (!cursor.isLocated()) {
       // A search by time passes over gaps and over records that their producers stamped long ago.
       // So the cursor starts one record early, and sees for itself what came before its window.
       cursor.located(place.offset() - 1, place.logStart(), log.nowMs());

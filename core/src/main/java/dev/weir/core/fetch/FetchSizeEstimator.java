@@ -43,13 +43,16 @@ final class FetchSizeEstimator {
    * @return the bytes in the batches
    */
   double learn(int partition, List<? extends EventBatch> batches) {
-    if (batches.isEmpty()) {
+    double bytes = batches.stream().mapToInt(EventBatch::bytes).sum();
+    long offsets =
+        batches.isEmpty()
+            ? 0
+            : batches.get(batches.size() - 1).nextOffset() - batches.get(0).baseOffset();
+    if (offsets == 0) {
       return 0;
     }
     Sizes old = byPartition.getOrDefault(partition, Sizes.UNKNOWN);
-    double bytes = batches.stream().mapToInt(EventBatch::bytes).sum();
     double largest = batches.stream().mapToInt(EventBatch::bytes).max().orElseThrow();
-    long offsets = batches.get(batches.size() - 1).nextOffset() - batches.get(0).baseOffset();
     double batchBytes =
         Math.max(LEAST_BATCH_BYTES, largest + KEPT * Math.max(0, old.batchBytes() - largest));
     byPartition.put(partition, new Sizes(bytes / (double) offsets, batchBytes));

@@ -4,6 +4,7 @@ import dev.weir.core.sample.EventBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -37,8 +38,14 @@ public interface InputLog {
    * @param offset the first that is stamped at or after the time, or if none is visible yet, one
    *     that no such record can come before
    * @param stampMs that of the record which was found; negative if none was
+   * @param isRecorded whether the offset is a recorded cut, and so needs no batch to confirm it
    */
-  record Place(long offset, long stampMs, long logStart, long visibleEnd) {}
+  record Place(long offset, long stampMs, long logStart, long visibleEnd, boolean isRecorded) {
+    /** One that a search by time found. */
+    public Place(long offset, long stampMs, long logStart, long visibleEnd) {
+      this(offset, stampMs, logStart, visibleEnd, false);
+    }
+  }
 
   /**
    * Where to read a partition from.
@@ -124,6 +131,11 @@ public interface InputLog {
 
   /** False for a topic that has replaced the one on which the job began. */
   boolean isOriginal(String topicId);
+
+  /** Where a window starts in a partition, if windows are cut at recorded offsets and it is. */
+  default OptionalLong recordedOffset(int partition, long boundaryMs) {
+    return OptionalLong.empty();
+  }
 
   /** Fetches committed batches without waiting for any, and fills the response in order. */
   void fetch(

@@ -257,7 +257,8 @@ public final class WindowOffsetFinder {
   /** What came just before the log's start is gone, and may have been stamped later. */
   private boolean isUsable(Attempt attempt, Place place) {
     boolean isUsable =
-        place != null && (place.logStart() == 0 || place.offset() > place.logStart());
+        place != null
+            && (place.isRecorded() || place.logStart() == 0 || place.offset() > place.logStart());
     if (!isUsable) {
       attempt.finish();
     }
@@ -324,6 +325,10 @@ public final class WindowOffsetFinder {
 
   private void hearStart(Attempt attempt, Place place, Map<Integer, Want> wants) {
     if (!isUsable(attempt, place)) {
+      return;
+    } else if (place.isRecorded()) {
+      record(attempt, place.offset());
+      attempt.finish();
       return;
     }
     // In a topic that has replaced another, offset 0 says nothing of where a window began.

@@ -19,6 +19,7 @@ import java.util.Optional;
  * @param room how many strata the merger had room for
  * @param past what earlier windows stood in for
  * @param late for each query, whether its answer is marked late
+ * @param cutByTimestamps whether the result says that producers' timestamps placed its edges
  */
 public record MergeDecision(
     long windowMs,
@@ -30,7 +31,8 @@ public record MergeDecision(
     int room,
     PriorWindowEvidence priorEvidence,
     PastStratumRates past,
-    List<Boolean> late) {
+    List<Boolean> late,
+    boolean cutByTimestamps) {
 
   /**
    * The version of the computation from partials to a result. Raise it with any change that could
@@ -66,14 +68,54 @@ public record MergeDecision(
     }
   }
 
+  /** One whose window was not cut by timestamps. */
+  public MergeDecision(
+      long windowMs,
+      int shard,
+      int method,
+      String inputId,
+      List<Used> used,
+      List<Long> partials,
+      int room,
+      PriorWindowEvidence priorEvidence,
+      PastStratumRates past,
+      List<Boolean> late) {
+    this(windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, false);
+  }
+
+  public MergeDecision withCutByTimestamps(boolean isSo) {
+    return new MergeDecision(
+        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, isSo);
+  }
+
   MergeDecision withLate(List<Boolean> marks) {
     return new MergeDecision(
-        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, marks);
+        windowMs,
+        shard,
+        method,
+        inputId,
+        used,
+        partials,
+        room,
+        priorEvidence,
+        past,
+        marks,
+        cutByTimestamps);
   }
 
   public MergeDecision withInputId(String topicId) {
     return new MergeDecision(
-        windowMs, shard, method, topicId, used, partials, room, priorEvidence, past, late);
+        windowMs,
+        shard,
+        method,
+        topicId,
+        used,
+        partials,
+        room,
+        priorEvidence,
+        past,
+        late,
+        cutByTimestamps);
   }
 
   public byte[] toBytes() {
@@ -88,6 +130,9 @@ public record MergeDecision(
     priorEvidence.write(out);
     past.write(out);
     late.forEach(out::flag);
+    if (cutByTimestamps) {
+      out.flag(true); // Absent otherwise, so other jobs' records are as they always were.
+    }
     return out.seal();
   }
 
@@ -129,8 +174,9 @@ public record MergeDecision(
     PastStratumRates past = PastStratumRates.read(in);
     List<Boolean> late = new ArrayList<>();
     priorEvidence.plannedTooSmall().forEach(query -> late.add(in.flag()));
+    boolean cut = in.remaining() > Integer.BYTES && in.flag();
     return new MergeDecision(
-        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late);
+        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, cut);
   }
 
   private static List<Used> readExtents(WireReader in) {

@@ -176,6 +176,12 @@ public final class PartitionCursor {
     beginSpan(true);
   }
 
+  /** Gives an unlocated cursor the offset that is known to be its window's first. */
+  public void locatedExactly(long offset) {
+    position = offset;
+    beginSpan(true);
+  }
+
   /**
    * Reads the batch at its position.
    *

@@ -104,6 +104,12 @@ public final class CompletenessCheckedRead {
     }
   }
 
+  /** Gives it the offset that is recorded as the range's first. */
+  public void locatedExactly(long offset) {
+    position = offset;
+    startIsProven = true;
+  }
+
   /** Takes the next batch of the log. */
   public void take(EventBatch batch) {
     boolean follows = batch.isSound() && batch.baseOffset() <= position;

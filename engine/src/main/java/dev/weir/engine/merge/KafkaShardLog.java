@@ -29,7 +29,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
-      MergeDecision decision, List<byte[]> records, Optional<PaneMessage> pane) {}
+      MergeDecision decision,
+      boolean cutByTimestamps,
+      List<byte[]> records,
+      Optional<PaneMessage> pane) {}
 
   private final NodeContext context;
   private final int shard;
@@ -82,7 +85,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public long inputReplacedMs() {
-    return width.replacedMs();
+    return Math.max(width.replacedMs(), context.source().lostByMs());
   }
 
   @Override
@@ -200,10 +203,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (rendered == null || !rendered.decision().equals(decision)) {
       int shards = context.manifest().shards();
       Job job = context.layout().job();
+      long windowMs = decision.windowMs();
+      boolean cut = context.source().isCutByTimestamps(windowMs, windowMs + job.windowLengthMs());
       rendered =
           new Rendered(
               decision,
-              ResultJson.records(job, shards, result, decision.late()),
+              cut,
+              ResultJson.records(job, shards, result, decision.withCutByTimestamps(cut)),
               job.composes() ? Optional.of(PaneMessage.of(result)) : Optional.empty());
     }
   }
@@ -216,8 +222,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             .pane()
             .map(message -> message.settledBefore(ledger.settledBeforeMs()).toRecords())
             .orElse(List.of());
-    return Reply.of(
-        publisher.write(rendered.records(), pane, decision.withInputId(width.topicId()), ledger));
+    MergeDecision recorded =
+        decision.withInputId(width.topicId()).withCutByTimestamps(rendered.cutByTimestamps());
+    return Reply.of(publisher.write(rendered.records(), pane, recorded, ledger));
   }
 
   @Override

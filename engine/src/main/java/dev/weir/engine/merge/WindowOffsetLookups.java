@@ -2,10 +2,9 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.fetch.WindowOffsetFinder;
 import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.engine.InputConnection;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.read.KafkaInputLog;
-import dev.weir.kafka.log.BrokerClient;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,22 +22,18 @@ final class WindowOffsetLookups implements WorkerThread.Task {
   /** By window and partition. */
   private final Map<Long, Map<Integer, LeaderWindowOffsets>> found = new ConcurrentHashMap<>();
 
-  private final BrokerClient brokers;
+  private final InputConnection input;
   private final WindowOffsetFinder finder;
 
   WindowOffsetLookups(NodeContext context) {
-    brokers = new BrokerClient(context.kafka(), context.layout().job().topic());
-    finder =
-        new WindowOffsetFinder(
-            new KafkaInputLog(brokers, context.clock(), context.input()),
-            context.layout().job().windowLengthMs(),
-            () -> {});
+    input = context.source().connect();
+    finder = new WindowOffsetFinder(input.log(), context.layout().job().windowLengthMs(), () -> {});
   }
 
   /** For any thread. */
   Map<Integer, LeaderWindowOffsets> find(LeaderWindowOffsets.Request request) {
     if (requests.put(request, System.nanoTime()) == null) {
-      brokers.wakeUp();
+      input.wakeUp();
     }
     return Map.copyOf(found.getOrDefault(request.windowMs(), Map.of()));
   }
@@ -52,16 +47,17 @@ final class WindowOffsetLookups implements WorkerThread.Task {
     }
     found.putAll(latest);
     found.keySet().retainAll(latest.keySet());
-    brokers.poll(finder.step() ? BUSY_MS : IDLE_MS);
+    input.exchange(finder.step() ? BUSY_MS : IDLE_MS);
+    input.recycle();
   }
 
   @Override
   public void wakeUp() {
-    brokers.wakeUp();
+    input.wakeUp();
   }
 
   @Override
   public void finish() {
-    brokers.close();
+    input.close();
   }
 }

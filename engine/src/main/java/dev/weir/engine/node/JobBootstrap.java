@@ -5,9 +5,10 @@ import static dev.weir.kafka.KafkaFutures.await;
 import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.BrokerClock;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.arrival.TimestampProbe;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
@@ -21,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
@@ -30,10 +32,13 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a node does before it can work: checks the input, makes the topics, agrees the manifest. */
 final class JobBootstrap {
 
+  private static final Logger LOG = LoggerFactory.getLogger(JobBootstrap.class);
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
 
   /**
@@ -42,6 +47,9 @@ final class JobBootstrap {
    * every reader a record and every window a transaction.
    */
   private static final int PARTITIONS_PER_SHARD = 50;
+
+  /** A producer's timestamp that is older than this does not say where a job begins. */
+  private static final Duration OLDEST_BELIEVED = Duration.ofDays(31);
 
   private static final int MOST_DEFAULT_SHARDS = 8;
   private static final int SESSION_TIMEOUT_MS = 1500;
@@ -53,9 +61,10 @@ final class JobBootstrap {
   private final StartupRetrier retrier;
   private final TopicNames topics;
   private final JobTopicMaintainer ownTopics;
+  private final boolean byArrival;
   private final int partitions;
+  private final Optional<JobManifest> existing;
   private boolean waitedForInput;
-  private Optional<JobManifest> existing = Optional.empty();
 
   /** Returns once Kafka answers, and the input topic exists and is fit to read. */
   JobBootstrap(KafkaSettings kafka, Admin admin, Job job, StartupRetrier retrier) {
@@ -68,13 +77,14 @@ final class JobBootstrap {
     List<TopicPartitionInfo> input =
         retrier.waitFor("the input topic " + job.topic(), this::inputPartitions);
     partitions = input.size();
-    checkInput();
+    existing = readManifest();
+    byArrival = checkInput();
     int replicas = input.get(0).replicas().size();
     ownTopics =
         new JobTopicMaintainer(
             admin,
             kafka.bootstrap(),
-            new TopicReplicaPlacement(admin, topics, awaitBrokers(), replicas));
+            new TopicReplicaPlacement(admin, topics, awaitBrokers(), replicas, !byArrival));
   }
 
   private List<Integer> awaitBrokers() {
@@ -90,12 +100,41 @@ final class JobBootstrap {
     }
   }
 
-  private void checkInput() {
-    Config config = persist(() -> config(ConfigResource.Type.TOPIC, job.topic()));
-    Optional<String> fault = InputSettingsWatcher.faultOf(config, job.topic(), kafka);
+  private Optional<JobManifest> readManifest() {
+    try {
+      return persist(() -> JobManifest.read(kafka, topics));
+    } catch (AuthorizationException e) {
+      return Optional.empty(); // Making the topics will meet the same refusal, and explain it.
+    }
+  }
+
+  /** Says whether windows are by arrival: as when the job began, or else as the input needs. */
+  private boolean checkInput() {
+    var options = new DescribeConfigsOptions();
+    Optional<Config> config =
+        persist(() -> InputSettingsWatcher.settingsOf(admin, job.topic(), options));
+    boolean cuts =
+        existing
+            .map(JobManifest::byArrival)
+            .orElse(config.filter(InputSettingsWatcher::isStampedByBrokers).isEmpty());
+    if (config.isEmpty()) {
+      String hidden = "Kafka will not show the settings of topic " + job.topic();
+      if (!cuts) {
+        throw new SetupException(hidden + ". Allow DescribeConfigs on it.");
+      }
+      LOG.warn("{}, so it is taken not to be compacted. Allow DescribeConfigs on it.", hidden);
+    }
+    Optional<String> fault =
+        config.flatMap(seen -> InputSettingsWatcher.faultOf(seen, job.topic(), kafka, cuts));
     if (fault.isPresent()) {
       throw new SetupException(fault.get());
     }
+    return cuts;
+  }
+
+  /** Whether windows are cut at recorded offsets, and not by the brokers' stamps. */
+  boolean byArrival() {
+    return byArrival;
   }
 
   private Config config(ConfigResource.Type type, String name) {
@@ -117,11 +156,7 @@ final class JobBootstrap {
 
   /** Stops a node that may not join the job in its namespace, before it has changed anything. */
   void requireJoinable(String jobFile) {
-    try {
-      existing = persist(() -> JobManifest.read(kafka, topics));
-    } catch (AuthorizationException e) {
-      return; // Making the topics will meet the same refusal, and explain it.
-    }
+
     existing.ifPresent(manifest -> requireSameJob(manifest, jobFile));
   }
 
@@ -130,7 +165,7 @@ final class JobBootstrap {
     // A new cluster makes its coordinators when first asked for one, which takes seconds.
     admin.describeConsumerGroups(List.of(topics.group()));
     admin.describeTransactions(List.of(topics.transactionalId(0)));
-    ensure(TopicSpec.unsharded(topics));
+    ensure(TopicSpec.unsharded(topics, byArrival));
   }
 
   void createShardedTopics(JobManifest manifest) {
@@ -186,7 +221,7 @@ final class JobBootstrap {
   }
 
   /** The manifest in force, which is this node's proposal if there was none. */
-  JobManifest agree(Producer<byte[], byte[]> producer, Node.Options options, BrokerClock clock) {
+  JobManifest agree(Producer<byte[], byte[]> producer, Node.Options options, LogClock clock) {
     Optional<JobManifest> manifest =
         existing.or(() -> persist(() -> JobManifest.read(kafka, topics)));
     if (manifest.isEmpty() && hasRunBefore()) {
@@ -211,12 +246,24 @@ final class JobBootstrap {
               options.seed(),
               shards,
               inputId());
+      if (byArrival) {
+        boolean takesAll =
+            options.startMs().isPresent()
+                ? options.startMs().getAsLong() == Node.EARLIEST
+                : waitedForInput;
+        proposal = proposal.withArrival(new JobManifest.Arrival(takesAll));
+      }
       await(producer.send(proposal.toRecord(job)));
     }
     while (manifest.isEmpty()) {
       manifest = persist(() -> JobManifest.read(kafka, topics));
     }
     requireSameJob(manifest.get(), options.jobFile());
+    if (manifest.get().byArrival() != byArrival) {
+      throw new SetupException(
+          "The settings of topic %s changed while the job began. Start this node again."
+              .formatted(job.topic()));
+    }
     return withInputId(manifest.get(), producer);
   }
 
@@ -267,10 +314,15 @@ final class JobBootstrap {
       return launchedMs;
     }
     return Math.min(
-        nowMs, firstEventMs(asked.isPresent() ? 0 : job.windowOf(launchedMs)).orElse(nowMs));
+        nowMs, firstEventMs(asked.isPresent() ? 0 : job.windowOf(launchedMs), nowMs).orElse(nowMs));
   }
 
-  private OptionalLong firstEventMs(long sinceMs) {
+  private OptionalLong firstEventMs(long sinceMs, long nowMs) {
+    if (byArrival) {
+      try (TimestampProbe probe = new TimestampProbe(kafka, job.topic())) {
+        return persist(() -> probe.oldestMs(Math.max(sinceMs, nowMs - OLDEST_BELIEVED.toMillis())));
+      }
+    }
     Map<TopicPartition, OffsetSpec> first = new HashMap<>();
     for (int partition = 0; partition < partitions; partition++) {
       first.put(new TopicPartition(job.topic(), partition), OffsetSpec.forTimestamp(sinceMs));

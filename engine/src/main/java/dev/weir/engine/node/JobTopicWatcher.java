@@ -44,7 +44,9 @@ final class JobTopicWatcher implements WorkerThread.Task {
   public void step() {
     WorkerThread.rest(EVERY_MS);
     try {
-      ownTopics.ensure(TopicSpec.all(context.topics(), context.manifest().shards()));
+      ownTopics.ensure(
+          TopicSpec.all(
+              context.topics(), context.manifest().shards(), context.manifest().byArrival()));
       if (context.layout().job().composes()) {
         ownTopics.ensure(TopicSpec.ofComposers(context.topics(), context.manifest().shards()));
       }

@@ -3,10 +3,12 @@ package dev.weir.engine.node;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
-import dev.weir.engine.BrokerClock;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.InputSetup;
+import dev.weir.engine.InputSource;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.WindowCloseTimeRecorder;
@@ -15,6 +17,7 @@ import dev.weir.engine.compose.ComposerTask;
 import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.DecodeCapacityProbe;
+import dev.weir.engine.read.InputSources;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.rescue.ProgressSender;
@@ -80,7 +83,7 @@ public final class Node implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final Job job;
   private JobManifest manifest;
-  private BrokerClock clock;
+  private LogClock clock;
   private NoteSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
@@ -113,7 +116,7 @@ public final class Node implements AutoCloseable {
     JobBootstrap founding = new JobBootstrap(kafka, admin, job, retrier);
     founding.requireJoinable(options.jobFile());
     founding.createFirstTopics();
-    clock = new BrokerClock(kafka, admin, topics, job.topic(), job.windowLengthMs());
+    clock = InputSources.clock(kafka, admin, job, founding.byArrival());
     closers.push(new WorkerThread("clock", clock, failure)::close);
     Producer<byte[], byte[]> producer = producer(kafka, MOST_CONTROL_REQUESTS);
     closers.push(() -> producer.close(Duration.ofMillis(200)));
@@ -134,6 +137,10 @@ public final class Node implements AutoCloseable {
       InputSettingsWatcher input =
           new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
       closers.push(new WorkerThread("input", input, failure)::abandon);
+      var setup = new InputSetup(kafka, job, manifest, clock, input, options.name(), failure);
+      InputSource source =
+          retrier.waitFor("Kafka to serve the input", () -> InputSources.open(setup));
+      closers.push(source::close);
       // With one request in flight, a retry cannot change the order of a reader's partials.
       Producer<byte[], byte[]> bulkProducer = producer(kafka, 1);
       closers.push(() -> bulkProducer.close(Duration.ofMillis(200)));
@@ -150,6 +157,7 @@ public final class Node implements AutoCloseable {
               bulkProducer,
               clock,
               input,
+              source,
               closeTimes,
               meters,
               failure);
@@ -252,7 +260,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** Near a close, a node that is told to stop first waits for that window's result. */
-  private void seeCloseOut(BrokerClock clock, SamplePlanFollower plans) {
+  private void seeCloseOut(LogClock clock, SamplePlanFollower plans) {
     long endMs = job.windowOf(clock.nowMs() + new DeadlineSchedule(job).settlingInMs());
     long untilMs = endMs + Math.min(RESULT_PATIENCE_MS, job.deadlineMs());
     while (clock.nowMs() < untilMs && plans.get().settledBeforeMs() < endMs && !failure.isDone()) {

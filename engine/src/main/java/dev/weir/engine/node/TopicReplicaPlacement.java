@@ -24,8 +24,12 @@ final class TopicReplicaPlacement {
   private final TopicNames topics;
   private final List<Integer> brokers;
   private final int replicas;
+  private final boolean chooses;
 
-  TopicReplicaPlacement(Admin admin, TopicNames topics, List<Integer> brokers, int inputReplicas) {
+  /** Unless it {@code chooses}, it only says how many replicas there should be. */
+  TopicReplicaPlacement(
+      Admin admin, TopicNames topics, List<Integer> brokers, int inputReplicas, boolean chooses) {
+    this.chooses = chooses;
     this.admin = admin;
     this.topics = topics;
     this.brokers = brokers;
@@ -54,7 +58,9 @@ final class TopicReplicaPlacement {
   /** Each partition's replicas; empty if Kafka may choose. */
   Map<Integer, List<Integer>> homesOf(TopicSpec spec) {
     Map<Integer, List<Integer>> homes = new HashMap<>();
-    if (spec.name().equals(topics.clock())) {
+    if (!chooses) {
+      return homes;
+    } else if (spec.name().equals(topics.clock())) {
       brokers.forEach(broker -> homes.put(homes.size(), List.of(broker)));
     } else if (spec.name().equals(topics.ledger())) {
       homes.putAll(coordinatorReplicas(spec.partitions()));

@@ -1,18 +1,18 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.CpuLimit;
+import dev.weir.engine.InputConnection;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.log.BrokerClient;
-import dev.weir.kafka.log.FetchedBatch;
-import dev.weir.kafka.log.Fetcher;
-import dev.weir.kafka.log.OffsetRequests;
 import dev.weir.query.Decoders;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -20,10 +20,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
@@ -65,8 +63,7 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   private final Deque<Double> measuredNs = new ArrayDeque<>();
 
   private volatile double nsPerEvent = Double.POSITIVE_INFINITY;
-  private BrokerClient brokers;
-  private Fetcher fetcher;
+  private InputConnection input;
   private int turn;
   private long restMs = FIRST_REST_MS;
 
@@ -106,12 +103,12 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   }
 
   private void measure(List<Integer> held) {
-    if (brokers == null) {
-      brokers = new BrokerClient(context.kafka(), context.layout().job().topic());
-      fetcher = new Fetcher(brokers);
+    if (input == null) {
+      input = context.source().connect();
     }
-    brokers.poll(0);
-    List<FetchedBatch> sample = new ArrayList<>();
+    input.exchange(0);
+    input.recycle();
+    List<EventBatch> sample = new ArrayList<>();
     long fetchNs = 0;
     for (int i = 0;
         i < Math.min(MOST_PARTITIONS, held.size()) && events(sample) < EVENTS / 2;
@@ -131,45 +128,33 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   }
 
   /** Adds a partition's latest batches to the sample, and gives the CPU time of the fetch. */
-  private long fetchLatest(int partition, List<FetchedBatch> sample) {
-    BrokerClient.Leader leader = brokers.leaderOf(partition).orElse(null);
+  private long fetchLatest(int partition, List<EventBatch> sample) {
+    InputLog log = input.log();
+    InputLog.Leader leader = log.leaderOf(partition).orElse(null);
     if (leader == null) {
-      brokers.exchange(LOOK_MS);
+      input.exchange(LOOK_MS);
       return 0;
     }
-    List<Question> question = List.of(new Question(partition, leader.epoch(), 0));
-    Optional<Long> end =
-        ask(
-            partition,
-            handler -> new OffsetRequests(brokers).ends(leader.node(), question, handler));
-    if (end.isEmpty()) {
+    var question = List.of(new Question(partition, leader.epoch(), Long.MAX_VALUE));
+    Optional<Place> place =
+        input.await(partition, handler -> log.search(leader.broker(), question, handler::accept));
+    if (place.isEmpty()) {
       return 0;
     }
-    var want =
-        new Want(partition, leader.epoch(), Math.max(0, end.get() - EVENTS), Optional.empty());
+    long end = place.get().visibleEnd();
+    var want = new Want(partition, leader.epoch(), Math.max(0, end - EVENTS), Optional.empty());
+    var connection = new InputLog.Connection(leader.broker(), 0);
     long beforeNs = cpuNs();
-    Optional<Fetched<FetchedBatch>> fetched =
-        ask(partition, handler -> fetcher.fetch(leader.node(), List.of(want), handler));
+    Optional<Fetched<?>> fetched =
+        input.await(partition, handler -> log.fetch(connection, List.of(want), handler));
     long tookNs = cpuNs() - beforeNs;
-    for (FetchedBatch batch : fetched.map(Fetched<FetchedBatch>::batches).orElse(List.of())) {
-      if (batch.baseOffset() < end.get()) {
-        sample.add(batch);
-      }
-    }
+    fetched.ifPresent(
+        read -> read.batches().stream().filter(b -> b.baseOffset() < end).forEach(sample::add));
     return tookNs;
   }
 
-  private <T> Optional<T> ask(int partition, Consumer<Consumer<Map<Integer, T>>> request) {
-    List<Map<Integer, T>> answers = new ArrayList<>();
-    request.accept(answers::add);
-    while (answers.isEmpty()) {
-      brokers.exchange(LOOK_MS);
-    }
-    return Optional.ofNullable(answers.get(0).get(partition));
-  }
-
   /** The CPU time of the fastest pass. */
-  private long timeDecoding(List<FetchedBatch> sample) {
+  private long timeDecoding(List<EventBatch> sample) {
     CompiledJob layout = context.layout();
     var setup =
         new BatchScanner.Setup(layout, Decoders.of(layout.job()), 0, 1, (p, offset, why) -> {});
@@ -184,8 +169,8 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
     return leastNs;
   }
 
-  private static int events(List<FetchedBatch> sample) {
-    return sample.stream().mapToInt(FetchedBatch::events).sum();
+  private static int events(List<EventBatch> sample) {
+    return sample.stream().mapToInt(EventBatch::events).sum();
   }
 
   private static long cpuNs() {
@@ -194,9 +179,9 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
 
   @Override
   public void finish() {
-    if (brokers != null) {
-      brokers.close();
-      brokers = null;
+    if (input != null) {
+      input.close();
+      input = null;
     }
   }
 }

@@ -2,8 +2,9 @@ package dev.weir.engine.read;
 
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.BrokerClock;
+import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.LogClock;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.FetchedBatch;
 import dev.weir.kafka.log.Fetcher;
@@ -16,14 +17,14 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Node;
 
-/** The input topic in Kafka. Handlers are called from {@link BrokerClient#exchange}. */
-public final class KafkaInputLog implements InputLog {
+/** An input topic that brokers stamp, read as whole batches on Kafka's own network client. */
+final class KafkaInputLog implements InputLog, InputConnection {
 
   /** Searches have a connection to themselves, so that they never wait behind a large fetch. */
   private static final int SEARCH_CONNECTION = 7;
 
   private final BrokerClient brokers;
-  private final BrokerClock clock;
+  private final LogClock clock;
   private final InputSettingsWatcher input;
   private final Fetcher fetcher;
   private final OffsetRequests offsets;
@@ -34,7 +35,7 @@ public final class KafkaInputLog implements InputLog {
   /** Every broker that has been named as a leader or as in sync. */
   private final Map<Integer, Node> addresses = new HashMap<>();
 
-  public KafkaInputLog(BrokerClient brokers, BrokerClock clock, InputSettingsWatcher input) {
+  KafkaInputLog(BrokerClient brokers, LogClock clock, InputSettingsWatcher input) {
     this.brokers = brokers;
     this.clock = clock;
     this.input = input;
@@ -43,6 +44,36 @@ public final class KafkaInputLog implements InputLog {
     locator = new WindowStartLocator(brokers, fetcher);
     uncommittedFetcher = Fetcher.ofUncommitted(brokers);
     uncommittedOffsets = OffsetRequests.ofUncommitted(brokers);
+  }
+
+  @Override
+  public InputLog log() {
+    return this;
+  }
+
+  @Override
+  public void exchange(long timeoutMs) {
+    brokers.exchange(timeoutMs);
+  }
+
+  @Override
+  public void recycle() {
+    brokers.recycle();
+  }
+
+  @Override
+  public void beUnhurried(boolean unhurried) {
+    brokers.beUnhurried(unhurried);
+  }
+
+  @Override
+  public void wakeUp() {
+    brokers.wakeUp();
+  }
+
+  @Override
+  public void close() {
+    brokers.close();
   }
 
   @Override

@@ -12,12 +12,12 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.BatchScanner;
-import dev.weir.engine.BrokerClock;
 import dev.weir.engine.CpuLimit;
+import dev.weir.engine.InputConnection;
+import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.log.BrokerClient;
 import dev.weir.query.Decoders;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -56,8 +56,8 @@ final class ReaderThread implements WorkerThread.Task {
       long outboxBytes) {}
 
   private final Shared shared;
-  private final BrokerClock clock;
-  private final BrokerClient brokers;
+  private final LogClock clock;
+  private final InputConnection input;
   private final KafkaReaderOutbox outbox;
   private final Reader reader;
   private final InputFeed feed;
@@ -74,9 +74,8 @@ final class ReaderThread implements WorkerThread.Task {
     Job job = context.layout().job();
     clock = context.clock();
     meter = new ReaderDutyCycle(shared.cpu());
-    brokers = new BrokerClient(context.kafka(), job.topic());
-    outbox =
-        new KafkaReaderOutbox(context, shared.onSaved(), brokers::wakeUp, shared.outboxBytes());
+    input = context.source().connect();
+    outbox = new KafkaReaderOutbox(context, shared.onSaved(), input::wakeUp, shared.outboxBytes());
     Decoder decoder = Decoders.of(job);
     BatchScanner.Setup scanning =
         new BatchScanner.Setup(
@@ -88,8 +87,7 @@ final class ReaderThread implements WorkerThread.Task {
     SplittableRandom ids = new SplittableRandom(new SecureRandom().nextLong());
     reader = new Reader(new Reader.Setup(scanning, context.exact(), outbox, ids::nextLong));
     reader.room(shared.room());
-    InputLog log = new KafkaInputLog(brokers, clock, context.input());
-    feed = new InputFeed(reader, log, ReaderThread::warnOfLoss);
+    feed = new InputFeed(reader, input.log(), ReaderThread::warnOfLoss);
     stats = reader.stats();
     LongUnaryOperator liveWindow =
         context.exact() ? nowMs -> 0 : new DeadlineSchedule(job)::liveWindow;
@@ -103,9 +101,10 @@ final class ReaderThread implements WorkerThread.Task {
   }
 
   private int leaderOf(int partition) {
-    return brokers
+    return input
+        .log()
         .leaderOf(partition)
-        .map(at -> at.node().id())
+        .map(InputLog.Leader::broker)
         .orElse(WindowCloseReport.NO_BROKER);
   }
 
@@ -151,14 +150,14 @@ final class ReaderThread implements WorkerThread.Task {
     closes.look(nowMs);
     outbox.pump();
     if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
-      brokers.exchange(0);
+      input.exchange(0);
       feed.scan(this::attend);
     } else {
-      brokers.beUnhurried(feed.isUnhurried());
-      meter.waitIn(() -> brokers.exchange(Math.max(0, nextMs - nowMs)));
+      input.beUnhurried(feed.isUnhurried());
+      meter.waitIn(() -> input.exchange(Math.max(0, nextMs - nowMs)));
     }
     if (!feed.hasArrivals()) {
-      brokers.recycle();
+      input.recycle();
     }
   }
 
@@ -216,7 +215,7 @@ final class ReaderThread implements WorkerThread.Task {
   /** Saves what it has read, so that the next owner need not read it again. */
   @Override
   public void finish() {
-    try (brokers) {
+    try (input) {
       reader.release(reader.partitions());
       long untilMs = clock.nowMs() + HANDOVER_MS;
       while (!outbox.isEmpty() && clock.nowMs() < untilMs) {
@@ -228,6 +227,6 @@ final class ReaderThread implements WorkerThread.Task {
 
   @Override
   public void wakeUp() {
-    brokers.wakeUp();
+    input.wakeUp();
   }
 }

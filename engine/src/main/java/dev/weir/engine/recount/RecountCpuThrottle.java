@@ -2,8 +2,8 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Reader;
-import dev.weir.engine.BrokerClock;
 import dev.weir.engine.CpuLimit;
+import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.read.ReaderThreads;
 import java.lang.management.ManagementFactory;
@@ -39,7 +39,7 @@ final class RecountCpuThrottle {
   private static final long QUIET_BEFORE_CLOSE_MS = 100;
 
   private final Job job;
-  private final BrokerClock clock;
+  private final LogClock clock;
   private final CpuLimit cpu;
   private final ReaderThreads readerThreads;
   private final BooleanSupplier isWarm;

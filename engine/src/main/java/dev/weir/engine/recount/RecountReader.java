@@ -111,13 +111,7 @@ final class RecountReader implements WorkerThread.Task {
       scanning =
           new BatchScanner.Setup(layout, Decoders.of(job), 0, shards, (p, offset, why) -> {});
       producer = context.kafka().producer(RecountPublisher.PRODUCER);
-      input =
-          new RecountInputReader(
-              context.kafka(),
-              job.topic(),
-              context.clock(),
-              context.manifest()::isInput,
-              PATIENCE_MS);
+      input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS);
     }
     spanId = random.nextLong();
     scan = new ExactPartitionScan(scanning, task, spanId, this::send);

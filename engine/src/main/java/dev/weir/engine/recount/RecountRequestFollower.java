@@ -2,7 +2,7 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.RecountRequest;
-import dev.weir.engine.BrokerClock;
+import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
@@ -28,7 +28,7 @@ final class RecountRequestFollower implements WorkerThread.Task {
   private static final int WAIT_MS = 10_000;
 
   private final KafkaConsumer<byte[], byte[]> consumer;
-  private final BrokerClock clock;
+  private final LogClock clock;
   private final NodeRecountQueue work = new NodeRecountQueue(new SplittableRandom());
 
   RecountRequestFollower(NodeContext context) {

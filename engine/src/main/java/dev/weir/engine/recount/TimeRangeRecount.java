@@ -9,11 +9,14 @@ import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.BrokerClock;
+import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.InputSetup;
+import dev.weir.engine.InputSource;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.read.InputSources;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import dev.weir.query.Decoders;
 import java.time.Instant;
 import java.util.List;
@@ -95,13 +98,18 @@ public final class TimeRangeRecount {
   public ExactTotals run() {
     try (Admin admin = kafka.admin();
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
-      BrokerClock clock =
-          new BrokerClock(
-              kafka, admin, new TopicNames(job.namespace()), job.topic(), job.windowLengthMs());
+      LogClock clock = InputSources.clock(kafka, admin, job, manifest.byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
         awaitEnd(clock);
-        return addUp(reader, clock);
+        var settings = new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
+        settings.look();
+        var setup =
+            new InputSetup(
+                kafka, job, manifest, clock, settings, "recount", new CompletableFuture<>());
+        try (InputSource source = InputSources.open(setup)) {
+          return addUp(reader, source);
+        }
       } finally {
         ticking.abandon();
       }
@@ -110,7 +118,7 @@ public final class TimeRangeRecount {
     }
   }
 
-  private void awaitEnd(BrokerClock clock) {
+  private void awaitEnd(LogClock clock) {
     clock.awaitFirstReading();
     if (toMs - job.windowLengthMs() > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
       throw new SetupException(
@@ -122,14 +130,14 @@ public final class TimeRangeRecount {
     }
   }
 
-  private ExactTotals addUp(JobTopicRangeReader reader, BrokerClock clock) {
+  private ExactTotals addUp(JobTopicRangeReader reader, InputSource source) {
     PublishedOffsetRanges known = reader.extents(job, manifest, fromMs, toMs);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
     noteResultsWithoutDecisions(reader, known);
     ExactTotals totals =
         IntStream.range(0, Math.min(MOST_THREADS, known.input().partitions()))
             .parallel()
-            .mapToObj(thread -> readPartitions(known, clock))
+            .mapToObj(thread -> readPartitions(known, source))
             .reduce(ExactTotals::absorb)
             .orElseThrow();
     unfound.values().removeIf(events -> events <= 0);
@@ -160,11 +168,10 @@ public final class TimeRangeRecount {
   }
 
   /** Reads partitions until none is left. */
-  private ExactTotals readPartitions(PublishedOffsetRanges known, BrokerClock clock) {
+  private ExactTotals readPartitions(PublishedOffsetRanges known, InputSource source) {
     ExactTotals totals = new ExactTotals(new CompiledJob(job), query, Decoders.of(job));
     int partitions = known.input().partitions();
-    try (var input =
-        new RecountInputReader(kafka, job.topic(), clock, manifest::isInput, PATIENCE_MS)) {
+    try (var input = new RecountInputReader(source, job.topic(), PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
           p < partitions;
           p = nextPartition.getAndIncrement()) {

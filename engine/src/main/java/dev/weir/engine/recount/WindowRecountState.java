@@ -136,7 +136,9 @@ final class WindowRecountState {
         records.add(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-    return Optional.of(records);
+    long endMs = windowMs + layout.job().windowLengthMs();
+    boolean isCut = context.source().isCutByTimestamps(windowMs, endMs);
+    return Optional.of(isCut ? ResultJson.cutByTimestamps(records) : records);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.

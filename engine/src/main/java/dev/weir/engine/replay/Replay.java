@@ -10,6 +10,7 @@ import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.arrival.ConsumerRangeReader;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.kafka.KafkaSettings;
@@ -50,12 +51,14 @@ public final class Replay implements AutoCloseable {
     void impossible(long windowMs, String why);
   }
 
+  private record RangeReader(SamplingRecord.Log log, Runnable closer) {}
+
   private final KafkaSettings kafka;
   private final JobManifest manifest;
   private final CompiledJob layout;
   private final Map<Integer, PublicationLedger> ledgers;
   private final DecisionsTopicReader decisions;
-  private final Queue<BlockingBatchFetcher> idleFetchers = new ConcurrentLinkedQueue<>();
+  private final Queue<RangeReader> idleFetchers = new ConcurrentLinkedQueue<>();
 
   public Replay(KafkaSettings kafka, JobManifest manifest) {
     this.kafka = kafka;
@@ -137,7 +140,7 @@ public final class Replay implements AutoCloseable {
       listener.replayed(
           windowMs,
           decision.shard(),
-          ResultJson.records(layout.job(), manifest.shards(), result, decision.late()));
+          ResultJson.records(layout.job(), manifest.shards(), result, decision));
     }
   }
 
@@ -146,16 +149,10 @@ public final class Replay implements AutoCloseable {
     BatchScanner.Setup setup =
         new BatchScanner.Setup(
             layout, Decoders.of(layout.job()), manifest.seed(), manifest.shards(), (p, o, r) -> {});
-    BlockingBatchFetcher fetcher =
-        Optional.ofNullable(idleFetchers.poll())
-            .orElseGet(() -> new BlockingBatchFetcher(kafka, layout.job().topic()));
+    RangeReader fetcher = Optional.ofNullable(idleFetchers.poll()).orElseGet(this::openReader);
     BatchScanner.Output output;
     try {
-      output =
-          samplingRecord.replay(
-              new BatchScanner(setup),
-              (partition, from, to, each) ->
-                  fetcher.read(partition, from, to, PATIENCE, each::accept));
+      output = samplingRecord.replay(new BatchScanner(setup), fetcher.log());
     } catch (OffsetOutOfRangeException | BufferUnderflowException e) {
       return Optional
           .empty(); // The second: there are more strata than the sampling record knows of.
@@ -167,9 +164,21 @@ public final class Replay implements AutoCloseable {
         : Optional.empty();
   }
 
+  private RangeReader openReader() {
+    String topic = layout.job().topic();
+    if (manifest.byArrival()) {
+      ConsumerRangeReader reader = new ConsumerRangeReader(kafka, topic);
+      return new RangeReader(
+          (p, from, to, each) -> reader.read(p, from, to, PATIENCE, each), reader::close);
+    }
+    BlockingBatchFetcher fetcher = new BlockingBatchFetcher(kafka, topic);
+    return new RangeReader(
+        (p, from, to, each) -> fetcher.read(p, from, to, PATIENCE, each::accept), fetcher::close);
+  }
+
   @Override
   public void close() {
-    idleFetchers.forEach(BlockingBatchFetcher::close);
+    idleFetchers.forEach(reader -> reader.closer().run());
     decisions.close();
   }
 }

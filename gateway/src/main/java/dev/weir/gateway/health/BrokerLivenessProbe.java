@@ -55,11 +55,11 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   private long lastStuckMs;
 
   public BrokerLivenessProbe(
-      KafkaSettings kafka, TopicNames own, Optional<String> inputTopic, LongSupplier clock) {
+      KafkaSettings kafka, TopicNames own, Optional<WatchedInput> inputTopic, LongSupplier clock) {
     this.clock = clock;
     // Not the clock topic, which keeps a partition for each broker that the cluster has ever had.
     topics.addAll(List.of(own.results(), own.partials(), own.ledger(), own.status()));
-    inputTopic.ifPresent(topics::add);
+    inputTopic.map(WatchedInput::topic).ifPresent(topics::add);
     brokers = new BrokerClient(kafka, own.results());
     admin = kafka.admin();
     input = inputTopic.map(topic -> new InputTopicProbe(kafka, admin, brokers, topic, clock));
@@ -67,7 +67,8 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   }
 
   /** One look, for a command. It takes a moment, or a few seconds if a broker is silent. */
-  public static KafkaState look(KafkaSettings kafka, TopicNames own, Optional<String> inputTopic) {
+  public static KafkaState look(
+      KafkaSettings kafka, TopicNames own, Optional<WatchedInput> inputTopic) {
     try (BrokerLivenessProbe probe =
         new BrokerLivenessProbe(kafka, own, inputTopic, System::currentTimeMillis)) {
       while (probe.contacts.isEmpty() && probe.rounds < MOST_SILENT_ROUNDS) {

@@ -26,6 +26,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -52,21 +53,29 @@ final class InputTopicProbe {
   private final KafkaSettings kafka;
   private final Admin admin;
   private final String topic;
+  private final boolean byArrival;
   private final LongSupplier clock;
   private final OffsetRequests written;
   private final OffsetRequests readable;
   private final Map<Integer, Ends> ends = new TreeMap<>();
   private final Set<Node> asking = new HashSet<>();
 
+  private long rounds;
+
   // The admin client's thread writes these too.
   private final AtomicLong lastEventMs = new AtomicLong();
   private volatile String fault;
 
   InputTopicProbe(
-      KafkaSettings kafka, Admin admin, BrokerClient brokers, String topic, LongSupplier clock) {
+      KafkaSettings kafka,
+      Admin admin,
+      BrokerClient brokers,
+      WatchedInput input,
+      LongSupplier clock) {
     this.kafka = kafka;
     this.admin = admin;
-    this.topic = topic;
+    topic = input.topic();
+    byArrival = input.byArrival();
     this.clock = clock;
     written = OffsetRequests.ofUncommitted(brokers, topic);
     readable = new OffsetRequests(brokers, topic);
@@ -83,7 +92,9 @@ final class InputTopicProbe {
   /** Sends a round's questions, and waits for nothing. */
   void ask(List<PartitionInfo> partitions) {
     askForSettings();
-    if (lastEventMs.get() == 0 && !partitions.isEmpty()) {
+    // Producers' stamps may be wrong, so they are consulted only once the log has not grown.
+    boolean mayAsk = !byArrival || rounds++ >= 2;
+    if (lastEventMs.get() == 0 && !partitions.isEmpty() && mayAsk) {
       askForLastStamp(partitions);
     }
     ends.keySet().removeIf(partition -> partition >= partitions.size());
@@ -107,11 +118,16 @@ final class InputTopicProbe {
             .whenComplete(
                 (config, failure) -> {
                   if (config != null) {
-                    fault = InputSettingsWatcher.faultOf(config, topic, kafka).orElse("");
+                    fault =
+                        InputSettingsWatcher.faultOf(config, topic, kafka, byArrival).orElse("");
                   } else if (failure instanceof UnknownTopicOrPartitionException) {
                     fault =
-                        "Topic %s does not exist. Create it again, with message.timestamp.type=LogAppendTime."
-                            .formatted(topic);
+                        "Topic %s does not exist. Create it again%s."
+                            .formatted(
+                                topic,
+                                byArrival ? "" : ", with message.timestamp.type=LogAppendTime");
+                  } else if (failure instanceof TopicAuthorizationException && byArrival) {
+                    fault = "";
                   }
                 });
   }
@@ -132,7 +148,10 @@ final class InputTopicProbe {
                 found ->
                     lastEventMs.compareAndSet(
                         0,
-                        found.values().stream().mapToLong(at -> at.timestamp()).max().orElse(-1)));
+                        found.values().stream()
+                            .mapToLong(at -> Math.min(at.timestamp(), clock.getAsLong()))
+                            .max()
+                            .orElse(-1)));
   }
 
   private void askForEnds(Node leader, List<Question> questions) {

@@ -198,7 +198,7 @@ public final class TroubleDetector {
           Severity.ALARM,
           where,
           "A producer's open transaction holds back " + where,
-          "Nothing behind it can be read, so windows are missing input until it ends.",
+          "Nothing behind it can be read until it ends. Windows that follow the brokers' stamps are missing input meanwhile, and windows by arrival get its events later.",
           "Find the producer with: %s describe-producers --topic %s --partition %d"
               .formatted(command("kafka-transactions.sh"), job.topic(), input.heldBack().get(0)));
     }

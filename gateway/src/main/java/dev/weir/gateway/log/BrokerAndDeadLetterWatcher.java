@@ -5,6 +5,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
+import dev.weir.gateway.health.WatchedInput;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.FetchedBatch;
@@ -20,7 +21,7 @@ import org.apache.kafka.clients.admin.Admin;
 public final class BrokerAndDeadLetterWatcher implements AutoCloseable {
 
   private final KafkaSettings kafka;
-  private final Job job;
+  private final WatchedInput input;
   private final TopicNames topics;
   private final ClusterState cluster;
   private final LongSupplier clock;
@@ -29,9 +30,9 @@ public final class BrokerAndDeadLetterWatcher implements AutoCloseable {
       new RetryingThread("weir-dead-letters", this::readDeadLetters);
 
   public BrokerAndDeadLetterWatcher(
-      KafkaSettings kafka, Job job, ClusterState cluster, LongSupplier clock) {
+      KafkaSettings kafka, Job job, boolean byArrival, ClusterState cluster, LongSupplier clock) {
     this.kafka = kafka;
-    this.job = job;
+    this.input = new WatchedInput(job.topic(), byArrival);
     this.topics = new TopicNames(job.namespace());
     this.cluster = cluster;
     this.clock = clock;
@@ -44,7 +45,7 @@ public final class BrokerAndDeadLetterWatcher implements AutoCloseable {
 
   private void probe() throws InterruptedException {
     try (BrokerLivenessProbe probe =
-        new BrokerLivenessProbe(kafka, topics, Optional.of(job.topic()), clock)) {
+        new BrokerLivenessProbe(kafka, topics, Optional.of(input), clock)) {
       while (true) {
         RetryingThread.stopIfClosed();
         cluster.saw(probe.step());

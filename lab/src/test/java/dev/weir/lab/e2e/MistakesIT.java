@@ -42,14 +42,13 @@ class MistakesIT {
   }
 
   @Test
-  void anInputTopicThatKeepsTheProducersClock() throws Exception {
-    try (Site site = new Site(folder)) {
-      site.createInput(1, "CreateTime");
-      ChildProcess doctor = site.start("doctor", "--topic", site.input());
+  void anInputTopicThatIsCompacted() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin()) {
+      NewTopic input = new NewTopic(site.input(), 1, (short) 1);
+      admin.createTopics(List.of(input.configs(Map.of("cleanup.policy", "compact")))).all().get();
 
-      assertExplained(site.startNode(), site.input(), "message.timestamp.type=LogAppendTime");
-      assertThat(doctor.awaitExit(Site.PATIENCE)).isEqualTo(1);
-      assertThat(doctor.output()).contains("FATAL", "message.timestamp.type=LogAppendTime");
+      assertExplained(site.startNode(), site.input(), "cleanup.policy=delete");
     }
   }
 

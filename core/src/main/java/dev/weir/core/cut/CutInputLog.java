@@ -1,0 +1,248 @@
+package dev.weir.core.cut;
+
+import dev.weir.core.cut.OffsetLog.Extent;
+import dev.weir.core.cut.PartitionCuts.Stretch;
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.EventBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Presents a topic that is cut at recorded offsets as one that brokers have stamped. Batches are
+ * split at the cuts and given a time inside their window. At a cut, a batch of no offsets has the
+ * boundary's time, which closes windows in an idle partition as a later record would.
+ *
+ * <p>A reader cannot wait for a window's cut before it reads the window. An offset that could be
+ * read some time before a boundary lies before any end that is read after it, so such offsets are
+ * handed over at once, and later ones are held back until the cut is known. Should a clock have
+ * been so wrong that this fails, {@link #recordedOffset} shows it, and the window is flagged.
+ *
+ * <p>One thread owns an instance.
+ */
+public final class CutInputLog implements InputLog {
+  /** The offsets before {@code end} could be read at {@code seenMs}, before a boundary. */
+  private record Sighting(long boundaryMs, long end, long seenMs) {}
+
+  private final OffsetLog log;
+
+  private final Map<Integer, Sighting> sightings = new HashMap<>();
+
+  public CutInputLog(OffsetLog log) {
+    this.log = log;
+  }
+
+  @Override
+  public long nowMs() {
+    return log.nowMs();
+  }
+
+  @Override
+  public Optional<Leader> leaderOf(int partition) {
+    CutTable table = log.cuts();
+    PartitionCuts cuts = table.of(partition);
+    if (cuts.isEmpty()) {
+      return Optional.empty();
+    }
+    return log.leaderOf(partition).stream()
+        .mapToObj(id -> new Leader(id, cuts.lastLeaderEpoch(), List.of(id), table.topicId()))
+        .findAny();
+  }
+
+  @Override
+  public boolean mayTrustUnseen(long windowMs) {
+    return log.mayTrustUnseen(windowMs);
+  }
+
+  @Override
+  public boolean isOriginal(String topicId) {
+    return log.isOriginal(topicId);
+  }
+
+  @Override
+  public OptionalLong recordedOffset(int partition, long boundaryMs) {
+    return log.cuts().of(partition).offsetAt(boundaryMs);
+  }
+
+  @Override
+  public void fetch(
+      Connection connection,
+      List<Want> wants,
+      Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
+    List<Want> placeable = wants.stream().filter(this::mayBePlaced).toList();
+    log.fetch(
+        placeable,
+        answers -> {
+          Map<Integer, Fetched<?>> placed = new HashMap<>();
+          for (Want want : wants) {
+            Fetched<?> fetched = answers.get(want.partition());
+            if (fetched == null && !placeable.contains(want)) {
+              fetched = new Fetched<>(Outcome.READ, List.of(), want.offset(), -1);
+            }
+            if (fetched != null && !log.cuts().of(want.partition()).isEmpty()) {
+              placed.put(
+                  want.partition(),
+                  fetched.outcome() == Outcome.READ ? place(want, fetched) : fetched);
+            }
+          }
+          handler.accept(placed);
+        });
+  }
+
+  private boolean mayBePlaced(Want want) {
+    PartitionCuts cuts = log.cuts().of(want.partition());
+    return isWellBeforeCut(cuts) || want.offset() < sighting(want.partition(), cuts).end();
+  }
+
+  private boolean isWellBeforeCut(PartitionCuts cuts) {
+    return log.nowMs() < log.schedule().nextBoundaryMs(cuts) - log.schedule().guardMs();
+  }
+
+  /** How far the partition is known to reach before its next cut. */
+  private Sighting sighting(int partition, PartitionCuts cuts) {
+    long boundaryMs = log.schedule().nextBoundaryMs(cuts);
+    Sighting last = sightings.get(partition);
+    return last != null && last.boundaryMs() == boundaryMs && last.end() > cuts.lastOffset()
+        ? last
+        : new Sighting(boundaryMs, cuts.lastOffset(), 0);
+  }
+
+  /** Notes an end that was read before now. */
+  private Sighting saw(int partition, PartitionCuts cuts, long end) {
+    Sighting known = sighting(partition, cuts);
+    if (end > known.end() && isWellBeforeCut(cuts)) {
+      known = new Sighting(known.boundaryMs(), end, log.nowMs());
+      sightings.put(partition, known);
+    }
+    return known;
+  }
+
+  private Fetched<EventBatch> place(Want want, Fetched<?> fetched) {
+    PartitionCuts cuts = log.cuts().of(want.partition());
+    Sighting open = saw(want.partition(), cuts, fetched.visibleEnd());
+    List<EventBatch> placed = new ArrayList<>();
+    long at = want.offset();
+    int epoch = want.lastEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
+    for (EventBatch batch : fetched.batches()) {
+      while (at < Math.min(batch.nextOffset(), open.end())) {
+        Stretch stretch = cuts.stretchOf(at);
+        EventBatch part = BatchSlice.of(batch, at, Math.min(stretch.to(), open.end()));
+        placed.add(new PlacedBatch(part, arrivalMs(at, stretch, open), isSound(part, stretch)));
+        at = part.nextOffset();
+        epoch = part.leaderEpoch();
+      }
+    }
+    Stretch next = cuts.stretchOf(at);
+    if (next.from() == at && next.windowMs() > 0) {
+      placed.add(new PlacedBatch(new EmptyBatch(at, at, epoch), next.windowMs(), true));
+    }
+    long corruptUntil = at < open.end() ? fetched.corruptUntil() : -1;
+    return new Fetched<>(Outcome.READ, placed, Math.max(at, open.end()), corruptUntil);
+  }
+
+  /** Takes a window's offsets to have arrived evenly. Only the load shedder heeds the detail. */
+  private long arrivalMs(long offset, Stretch stretch, Sighting open) {
+    boolean isOpen = stretch.to() == Long.MAX_VALUE;
+    double offsets = (double) ((isOpen ? open.end() : stretch.to()) - stretch.from());
+    long cutMs = log.schedule().boundaryAfter(stretch.windowMs());
+    long endMs = isOpen ? Math.max(open.seenMs(), stretch.windowMs()) : cutMs;
+    double share = (double) (offset - stretch.from()) / offsets;
+    return stretch.windowMs() + (long) (share * (double) (endMs - stretch.windowMs()));
+  }
+
+  private boolean isSound(EventBatch part, Stretch stretch) {
+    return !stretch.isLost()
+        && part.leaderEpoch() <= stretch.leaderEpoch()
+        && (part.events() > 0 || !log.mayBeCompacted(stretch.windowMs()));
+  }
+
+  @Override
+  public void locate(
+      Connection connection, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    List<Question> cut =
+        questions.stream().filter(q -> log.cuts().of(q.partition()).reaches(q.timeMs())).toList();
+    search(connection.broker(), cut, handler);
+  }
+
+  /** The table is read first, so a log that then ends before a cut has been truncated. */
+  @Override
+  public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    CutTable table = log.cuts();
+    log.extents(
+        questions.stream().map(Question::partition).toList(),
+        extents -> {
+          Map<Integer, Place> places = new HashMap<>();
+          for (Question question : questions) {
+            Optional.ofNullable(extents.get(question.partition()))
+                .flatMap(extent -> place(question, table.of(question.partition()), extent))
+                .ifPresent(place -> places.put(question.partition(), place));
+          }
+          handler.accept(places);
+        });
+  }
+
+  private Optional<Place> place(Question question, PartitionCuts cuts, Extent extent) {
+    long timeMs = question.timeMs();
+    OptionalLong cut = cuts.offsetAt(timeMs);
+    if (cut.isPresent()) {
+      return Optional.of(new Place(cut.getAsLong(), timeMs, extent.start(), extent.end(), true));
+    } else if (cuts.reaches(timeMs)) {
+      // What came before the oldest cut is in no known window, as if it had been deleted.
+      long oldest = cuts.first().offset();
+      return Optional.of(new Place(oldest, cuts.first().untilMs(), oldest, extent.end()));
+    } else if (!cuts.isEmpty() && isWellBeforeCut(cuts)) {
+      saw(question.partition(), cuts, extent.end());
+      return Optional.of(new Place(extent.end(), -1, extent.start(), extent.end()));
+    }
+    return Optional.empty();
+  }
+
+  // A cut is its own proof that a window has closed, and lies before any open transaction. So no
+  // broker's clock is ever said to have passed, and the requests that would follow are not made.
+
+  @Override
+  public long passedMs(int broker) {
+    return 0;
+  }
+
+  @Override
+  public void logEnds(int broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    log.fetch(List.of(), none -> handler.accept(Map.of()));
+  }
+
+  @Override
+  public void probe(
+      int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
+    fetch(new Connection(broker, 0), wants, handler);
+  }
+
+  @Override
+  public void locateUncommitted(
+      int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    search(broker, questions, handler);
+  }
+
+  @Override
+  public void fetchUncommitted(
+      int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
+    fetch(new Connection(broker, 0), wants, handler);
+  }
+
+  @Override
+  public void fetchSettled(int broker, Want want, Consumer<List<? extends EventBatch>> handler) {
+    log.fetch(List.of(), none -> handler.accept(List.of()));
+  }
+
+  // An ordinary consumer finds new leaders by itself.
+
+  @Override
+  public void refresh() {}
+
+  @Override
+  public void doubt(int broker) {}
+}

@@ -1,0 +1,184 @@
+package dev.weir.core.cut;
+
+import dev.weir.core.sample.EventBatch;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * One partition's cuts, in order of time and of offset. Boundaries between which nothing arrived
+ * share an entry.
+ *
+ * <p>It is immutable, so any thread may read one. Successive versions share an array, which only
+ * the thread that adds cuts writes to, and only beyond what earlier versions can see.
+ */
+public final class PartitionCuts {
+  static final PartitionCuts NONE = new PartitionCuts(new Entry[0], 0, null);
+
+  /**
+   * The offset at every boundary after the entry before, up to and including {@code untilMs}.
+   *
+   * @param followsLoss whether records or cuts were lost since the entry before
+   */
+  record Entry(
+      long untilMs, long offset, int leaderEpoch, boolean byTimestamps, boolean followsLoss) {}
+
+  /**
+   * The offsets [from, to) that arrived in the window that starts at {@code windowMs}.
+   *
+   * @param to {@link Long#MAX_VALUE} if the window has not been cut off yet
+   * @param leaderEpoch a record of a later epoch has replaced one that the log lost
+   * @param isLost whether the offsets may be those of several windows, or of none
+   */
+  record Stretch(long windowMs, long from, long to, int leaderEpoch, boolean isLost) {}
+
+  private final Entry[] earlier;
+  private final int earlierCount;
+  private final Entry last;
+
+  private PartitionCuts(Entry[] earlier, int earlierCount, Entry last) {
+    this.earlier = earlier;
+    this.earlierCount = earlierCount;
+    this.last = last;
+  }
+
+  /** With one more cut, unless an earlier writer has made that cut already. */
+  PartitionCuts plus(Cut cut, Cut.End end) {
+    if (isEmpty()) {
+      return startingWith(
+          new Entry(cut.boundaryMs(), end.offset(), end.leaderEpoch(), cut.byTimestamps(), false));
+    } else if (cut.boundaryMs() <= last.untilMs()) {
+      return this;
+    }
+    // A writer that has not seen the last cut may have read an end that lies before it.
+    long offset = end.truncated() ? end.offset() : Math.max(end.offset(), last.offset());
+    boolean followsLoss = end.truncated() || cut.afterMs() > last.untilMs();
+    Entry next =
+        new Entry(cut.boundaryMs(), offset, end.leaderEpoch(), cut.byTimestamps(), followsLoss);
+    if (offset < last.offset()) {
+      return range(0, firstWhere(entry -> entry.offset() > offset)).followedBy(next);
+    }
+    boolean isSame =
+        offset == last.offset()
+            && earlierCount > 0
+            && !followsLoss
+            && !last.followsLoss()
+            && cut.byTimestamps() == last.byTimestamps();
+    Entry extended =
+        new Entry(cut.boundaryMs(), offset, last.leaderEpoch(), cut.byTimestamps(), false);
+    return isSame ? new PartitionCuts(earlier, earlierCount, extended) : followedBy(next);
+  }
+
+  static PartitionCuts startingWith(Entry first) {
+    return new PartitionCuts(new Entry[0], 0, first);
+  }
+
+  private PartitionCuts followedBy(Entry next) {
+    if (isEmpty()) {
+      return startingWith(next);
+    }
+    Entry[] room = earlier;
+    if (earlierCount == room.length || room[earlierCount] != null) {
+      room = Arrays.copyOf(Arrays.copyOf(earlier, earlierCount), 2 * earlierCount + 1);
+    }
+    room[earlierCount] = last;
+    return new PartitionCuts(room, earlierCount + 1, next);
+  }
+
+  /** Without its oldest quarter, if it has more than so many entries. */
+  PartitionCuts limitedTo(int entries) {
+    return size() <= entries ? this : range(size() / 4, size());
+  }
+
+  private PartitionCuts range(int from, int to) {
+    return from == to
+        ? NONE
+        : new PartitionCuts(Arrays.copyOfRange(earlier, from, to - 1), to - 1 - from, get(to - 1));
+  }
+
+  public boolean isEmpty() {
+    return last == null;
+  }
+
+  /** The latest boundary that has been cut. It must not be empty. */
+  public long lastMs() {
+    return last.untilMs();
+  }
+
+  /** The offset at that boundary, or 0 if there is none. */
+  public long lastOffset() {
+    return isEmpty() ? 0 : last.offset();
+  }
+
+  Entry first() {
+    return get(0);
+  }
+
+  int lastLeaderEpoch() {
+    return isEmpty() ? EventBatch.UNKNOWN_EPOCH : last.leaderEpoch();
+  }
+
+  /** Whether a boundary has been cut, though perhaps too long ago to be remembered. */
+  public boolean reaches(long boundaryMs) {
+    return !isEmpty() && boundaryMs <= last.untilMs();
+  }
+
+  /** The first offset of the window that starts at a boundary, if that is known. */
+  public OptionalLong offsetAt(long boundaryMs) {
+    return reaches(boundaryMs) && boundaryMs >= first().untilMs()
+        ? OptionalLong.of(entryAt(boundaryMs).offset())
+        : OptionalLong.empty();
+  }
+
+  /** Whether the end was read near a boundary. */
+  boolean wasReadAt(long boundaryMs) {
+    return offsetAt(boundaryMs).isPresent() && !entryAt(boundaryMs).byTimestamps();
+  }
+
+  private Entry entryAt(long boundaryMs) {
+    return get(firstWhere(entry -> entry.untilMs() >= boundaryMs));
+  }
+
+  /** The window that an offset arrived in. It must not be empty. */
+  Stretch stretchOf(long offset) {
+    int after = firstWhere(entry -> entry.offset() > offset);
+    if (after == size()) {
+      return new Stretch(last.untilMs(), last.offset(), Long.MAX_VALUE, Integer.MAX_VALUE, false);
+    }
+    Entry end = get(after);
+    int epoch = end.leaderEpoch() < 0 ? Integer.MAX_VALUE : end.leaderEpoch();
+    if (after == 0) {
+      return new Stretch(0, 0, end.offset(), epoch, true);
+    }
+    Entry start = get(after - 1);
+    return new Stretch(start.untilMs(), start.offset(), end.offset(), epoch, end.followsLoss());
+  }
+
+  /** Whether the last cut found that records, or cuts before it, had been lost. */
+  boolean endsInLoss() {
+    return !isEmpty() && last.followsLoss();
+  }
+
+  private int size() {
+    return isEmpty() ? 0 : earlierCount + 1;
+  }
+
+  private Entry get(int index) {
+    return index == earlierCount ? last : earlier[index];
+  }
+
+  /** A binary search, for a test that no entry fails after one has passed it. */
+  private int firstWhere(Predicate<Entry> test) {
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (test.test(get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.weir.core.cut;
+
+import dev.weir.core.sample.EventBatch;
+
+/** Records of one window, with an estimate of when they arrived in place of a broker's stamp. */
+record PlacedBatch(EventBatch records, long timestampMs, boolean isSound) implements EventBatch {
+  @Override
+  public long baseOffset() {
+    return records.baseOffset();
+  }
+
+  @Override
+  public long nextOffset() {
+    return records.nextOffset();
+  }
+
+  @Override
+  public int events() {
+    return records.events();
+  }
+
+  @Override
+  public int leaderEpoch() {
+    return records.leaderEpoch();
+  }
+
+  @Override
+  public int bytes() {
+    return records.bytes();
+  }
+
+  @Override
+  public Events open() {
+    return records.open();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.weir.engine;
+
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+
+/**
+ * The log's clock for windows by arrival, which need nodes to agree on the time but need no proof
+ * about any one broker. An ordinary producer writes an empty record to one of the job's topics
+ * every few seconds, and the acknowledgement has the broker's stamp.
+ */
+public final class AcknowledgementClock implements LogClock {
+  private static final long EVERY_MS = 2000;
+  private static final long RETRY_MS = 50;
+  private static final long SILENCE_MS = 2000;
+  private static final long FIRST_READING_PATIENCE_MS = 3000;
+
+  /** The first round trip is slow, since it connects, and so says little. */
+  private static final int QUICK_READINGS = 3;
+
+  private final Producer<byte[], byte[]> producer;
+  private final String topic;
+  private final ClockOffsetEstimator readings =
+      new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
+  private volatile int readingCount;
+  private volatile long recoveredMs;
+  private boolean failing;
+
+  /** Brokers must stamp the topic, and its readers must pass over records without a value. */
+  public AcknowledgementClock(KafkaSettings kafka, String topic) {
+    this.topic = topic;
+    producer =
+        kafka.producer(
+            Map.of(
+                "acks", "1",
+                "enable.idempotence", false,
+                "linger.ms", 0,
+                "max.block.ms", 2000,
+                "request.timeout.ms", 1500,
+                "delivery.timeout.ms", 2000));
+  }
+
+  @Override
+  public long nowMs() {
+    return monotonicMs() + readings.offsetMs();
+  }
+
+  @Override
+  public long passedMs(int broker) {
+    return 0;
+  }
+
+  @Override
+  public long recoveredMs() {
+    return recoveredMs;
+  }
+
+  @Override
+  public void awaitFirstReading() {
+    long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
+    while (readingCount < QUICK_READINGS && monotonicMs() < giveUpMs) {
+      WorkerThread.rest(10);
+    }
+  }
+
+  @Override
+  public void step() {
+    long sentAtMs = monotonicMs();
+    try {
+      long stampMs =
+          KafkaFutures.await(producer.send(new ProducerRecord<>(topic, 0, null, null))).timestamp();
+      readings.heard(0, stampMs, sentAtMs, monotonicMs());
+      if (failing || monotonicMs() - sentAtMs > SILENCE_MS) {
+        recoveredMs = nowMs();
+      }
+      failing = false;
+      int count = Math.min(QUICK_READINGS, readingCount + 1);
+      readingCount = count;
+      WorkerThread.rest(count < QUICK_READINGS ? 0 : EVERY_MS);
+    } catch (InterruptException stopped) {
+      throw stopped;
+    } catch (KafkaException unanswered) {
+      failing = true;
+      WorkerThread.rest(RETRY_MS);
+    }
+  }
+
+  @Override
+  public void finish() {
+    producer.close(Duration.ZERO);
+  }
+
+  private static long monotonicMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.weir.engine;
+
+/** The brokers' time, which windows and deadlines follow. A worker thread keeps it right. */
+public interface LogClock extends WorkerThread.Task {
+  /** The time by the log's clock. For any thread. */
+  long nowMs();
+
+  /** A time that a broker's own clock is known to have passed, or 0. For any thread. */
+  long passedMs(int broker);
+
+  /** When a broker last answered after a silence. For any thread. */
+  long recoveredMs();
+
+  /** Waits a little for a broker's stamp, before which the time is only this machine's guess. */
+  void awaitFirstReading();
+}

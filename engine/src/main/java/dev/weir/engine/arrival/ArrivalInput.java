@@ -1,0 +1,96 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.CutTable;
+import dev.weir.engine.InputConnection;
+import dev.weir.engine.InputSetup;
+import dev.weir.engine.InputSource;
+import dev.weir.engine.WorkerThread;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.clients.admin.Admin;
+
+/**
+ * An input with windows by arrival. While it is open it takes part in cutting the topic, and it
+ * gives connections that read the topic by those cuts.
+ */
+public final class ArrivalInput implements InputSource {
+  private static final long CUT_PROPAGATION_MS = 100;
+
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final InputSetup setup;
+  private InputOffsets offsets;
+  private CutsTopic cuts;
+
+  private ArrivalInput(InputSetup setup) {
+    this.setup = setup;
+  }
+
+  /**
+   * Returns once the boundaries that have been missed so far are cut, since until then no later
+   * window can be read.
+   */
+  public static ArrivalInput open(InputSetup setup) {
+    ArrivalInput input = new ArrivalInput(setup);
+    try {
+      input.start();
+    } catch (RuntimeException e) {
+      input.close();
+      throw e;
+    }
+    return input;
+  }
+
+  /** It has an admin client of its own, so that no other question holds up a cut. */
+  private void start() {
+    Admin admin = setup.kafka().promptAdmin();
+    closers.push(() -> admin.close(Duration.ZERO));
+    offsets = new InputOffsets(admin, setup.job().topic());
+    cuts = new CutsTopic(setup);
+    try {
+      cuts.catchUp(offsets.description().partitions());
+    } catch (RuntimeException e) {
+      cuts.finish();
+      throw e;
+    }
+    run("cuts", cuts);
+    run("cutter", new BoundaryCutter(setup, offsets, cuts));
+    MissedBoundaryCutter missed = new MissedBoundaryCutter(setup, offsets, cuts);
+    missed.catchUp();
+    run("missed-cuts", missed);
+  }
+
+  private void run(String name, WorkerThread.Task task) {
+    closers.push(new WorkerThread(name, task, setup.failure())::abandon);
+  }
+
+  @Override
+  public InputConnection connect() {
+    return new ConsumerConnection(setup, offsets, cuts);
+  }
+
+  @Override
+  public boolean isCutByTimestamps(long windowMs, long windowEndMs) {
+    long dueMs = windowEndMs + cuts.schedule().mostDelayMs() + CUT_PROPAGATION_MS;
+    long waitMs = Math.min(CUT_PROPAGATION_MS, dueMs - setup.clock().nowMs());
+    CutTable table = cuts.await(now -> now.reaches(windowEndMs), waitMs);
+    return !table.wasReadAt(windowMs) || !table.wasReadAt(windowEndMs);
+  }
+
+  @Override
+  public void cutEvery(long paneLengthMs) {
+    cuts.cutEvery(paneLengthMs);
+  }
+
+  @Override
+  public long lostByMs() {
+    return cuts.table().lossMs() - 1;
+  }
+
+  @Override
+  public void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

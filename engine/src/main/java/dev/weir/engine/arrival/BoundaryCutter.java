@@ -1,0 +1,131 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.CutTable;
+import dev.weir.core.cut.PartitionCuts;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.engine.InputSetup;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.arrival.InputOffsets.Description;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+
+/**
+ * Reads the partitions' end offsets at each boundary, and proposes them as its cut. Every node does
+ * so, and needs no election: the one that won last time goes at once, and the others a moment later
+ * and only for partitions that are still uncut.
+ */
+final class BoundaryCutter implements WorkerThread.Task {
+  private static final long DESCRIBE_EVERY_MS = 1000;
+
+  /** The topic is described this long before a boundary, so that new partitions are cut too. */
+  private static final long DESCRIBE_AHEAD_MS = 100;
+
+  /** The ends that have come by then are proposed without waiting for a slow leader. */
+  private static final long GATHER_MS = 50;
+
+  private final String node;
+
+  private final LogClock clock;
+  private final InputOffsets offsets;
+  private final CutsTopic cuts;
+  private CutSchedule schedule;
+  private long boundaryMs;
+
+  BoundaryCutter(InputSetup setup, InputOffsets offsets, CutsTopic cuts) {
+    node = setup.node();
+    clock = setup.clock();
+    this.offsets = offsets;
+    this.cuts = cuts;
+  }
+
+  @Override
+  public void step() {
+    if (!cuts.schedule().equals(schedule)) {
+      schedule = cuts.schedule();
+      boundaryMs = schedule.boundaryBy(clock.nowMs());
+    }
+    long leftMs = boundaryMs - clock.nowMs();
+    if (leftMs > DESCRIBE_AHEAD_MS) {
+      WorkerThread.rest(Math.min(DESCRIBE_EVERY_MS, leftMs - DESCRIBE_AHEAD_MS));
+      offsets.describe();
+    } else if (leftMs > 0) {
+      WorkerThread.rest(leftMs);
+    } else {
+      if (clock.nowMs() < boundaryMs + schedule.mostDelayMs()) {
+        awaitTurn();
+        cut();
+      }
+      boundaryMs = schedule.boundaryAfter(clock.nowMs());
+    }
+  }
+
+  private void awaitTurn() {
+    if (!cuts.table().lastWriter().equals(node)) {
+      long waitMs = schedule.mostDelayMs() / 5;
+      long dueMs = boundaryMs + waitMs + ThreadLocalRandom.current().nextLong(waitMs + 1);
+      cuts.await(table -> table.reaches(boundaryMs), dueMs - clock.nowMs());
+    }
+  }
+
+  /** The table is read first, so an end that lies before its last cut shows a loss. */
+  private void cut() {
+    Description topic = offsets.description();
+    CutTable table = cuts.table().ofTopic(topic.topicId());
+    List<Integer> uncut =
+        IntStream.range(0, topic.partitions())
+            .filter(partition -> schedule.nextBoundaryMs(table.of(partition)) == boundaryMs)
+            .boxed()
+            .toList();
+    Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked =
+        offsets.ask(uncut, OffsetSpec.latest());
+    while (!asked.isEmpty()) {
+      long gatheredMs = clock.nowMs() + GATHER_MS;
+      while (clock.nowMs() < gatheredMs && !asked.values().stream().allMatch(f -> f.isDone())) {
+        WorkerThread.rest(1);
+      }
+      List<Cut.End> ends = takeAnswers(asked, table);
+      long nowMs = clock.nowMs();
+      if (nowMs > boundaryMs + schedule.mostDelayMs()) {
+        return;
+      } else if (!ends.isEmpty()) {
+        long afterMs = boundaryMs - schedule.windowLengthMs();
+        int count = topic.partitions();
+        var unused =
+            cuts.propose(
+                new Cut(afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
+      }
+    }
+  }
+
+  private static List<Cut.End> takeAnswers(
+      Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked, CutTable table) {
+    List<Cut.End> ends = new ArrayList<>();
+    for (int partition : List.copyOf(asked.keySet())) {
+      if (asked.get(partition).isDone()) {
+        var answer = asked.remove(partition);
+        if (!answer.isCompletedExceptionally()) {
+          ends.add(endOf(partition, answer.join(), table.of(partition)));
+        }
+      }
+    }
+    return ends;
+  }
+
+  /** A partition's end, which was asked for when it had these cuts. */
+  static Cut.End endOf(int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
+    int epoch = latest.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
+    return new Cut.End(partition, latest.offset(), epoch, latest.offset() < before.lastOffset());
+  }
+
+  @Override
+  public void finish() {}
+}

@@ -1,0 +1,80 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.Cut;
+import dev.weir.kafka.JsonRecords;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A {@link Cut} as it is in the cuts topic, where anybody may read what a window holds. The lists
+ * {@code partitions}, {@code offsets} and {@code leaderEpochs} run in parallel.
+ *
+ * @param truncated the partitions that were found to have lost records
+ */
+record CutJson(
+    int version,
+    long after,
+    long boundary,
+    long takenAt,
+    boolean byTimestamps,
+    String node,
+    String topicId,
+    int partitionCount,
+    List<Integer> partitions,
+    List<Long> offsets,
+    List<Integer> leaderEpochs,
+    List<Integer> truncated) {
+  private static final int VERSION = 1;
+  private static final int MOST_PARTITIONS = 1_000_000;
+
+  static byte[] write(Cut cut) {
+    List<Cut.End> ends = cut.ends();
+    return JsonRecords.write(
+        new CutJson(
+            VERSION,
+            cut.afterMs(),
+            cut.boundaryMs(),
+            cut.takenAtMs(),
+            cut.byTimestamps(),
+            cut.node(),
+            cut.topicId(),
+            cut.partitionCount(),
+            ends.stream().map(Cut.End::partition).toList(),
+            ends.stream().map(Cut.End::offset).toList(),
+            ends.stream().map(Cut.End::leaderEpoch).toList(),
+            ends.stream().filter(Cut.End::truncated).map(Cut.End::partition).toList()));
+  }
+
+  /** Empty for anything else that somebody has written to the topic. */
+  static Optional<Cut> parse(byte[] json) {
+    return JsonRecords.parse(json, CutJson.class).filter(CutJson::isWellFormed).map(CutJson::toCut);
+  }
+
+  private boolean isWellFormed() {
+    return version == VERSION
+        && node != null
+        && topicId != null
+        && after <= boundary
+        && partitionCount <= MOST_PARTITIONS
+        && Stream.of(partitions, offsets, leaderEpochs, truncated)
+            .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull))
+        && offsets.size() == partitions.size()
+        && leaderEpochs.size() == partitions.size()
+        && partitions.stream().allMatch(partition -> partition >= 0 && partition < partitionCount)
+        && offsets.stream().allMatch(offset -> offset >= 0);
+  }
+
+  private Cut toCut() {
+    List<Cut.End> ends = IntStream.range(0, partitions.size()).mapToObj(this::endAt).toList();
+    return new Cut(after, boundary, takenAt, byTimestamps, node, topicId, partitionCount, ends);
+  }
+
+  private Cut.End endAt(int index) {
+    int partition = partitions.get(index);
+    return new Cut.End(
+        partition, offsets.get(index), leaderEpochs.get(index), truncated.contains(partition));
+  }
+}

@@ -1,0 +1,149 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.CutTable;
+import dev.weir.engine.InputSetup;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+
+/**
+ * The job's cuts topic: takes proposals, and follows the topic to learn which of them won. A node
+ * believes its own proposal no sooner than anyone else's.
+ */
+final class CutsTopic implements WorkerThread.Task {
+  /** An entry takes about 50 bytes, so the table takes a twentieth of the heap at most. */
+  private static final long HEAP_BYTES_PER_ENTRY = 1000;
+
+  private static final int MOST_ENTRIES = 8 << 20;
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private final TopicPartition partition;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Producer<byte[], byte[]> producer;
+  private volatile CutSchedule schedule;
+  private volatile CutTable table = CutTable.empty(mostEntries());
+
+  /** Whether it began part of the way into the topic, and has seen only one boundary so far. */
+  private boolean mayHaveMissedWinner;
+
+  private long firstBoundaryMs = Long.MAX_VALUE;
+
+  CutsTopic(InputSetup setup) {
+    KafkaSettings kafka = setup.kafka();
+    schedule = new CutSchedule(setup.manifest().firstWindowMs(), setup.job().windowLengthMs());
+    partition = new TopicPartition(new TopicNames(setup.job().namespace()).cuts(), 0);
+    consumer =
+        kafka.consumer(
+            Map.of("fetch.min.bytes", 1, "fetch.max.wait.ms", 500, "max.poll.records", 5000));
+    consumer.assign(List.of(partition));
+    // Cuts must stay in order and may be repeated, so it retries for ever, one request at a time.
+    producer =
+        kafka.producer(
+            Map.of(
+                "acks",
+                "all",
+                "enable.idempotence",
+                false,
+                "max.in.flight.requests.per.connection",
+                1,
+                "delivery.timeout.ms",
+                Integer.MAX_VALUE,
+                "max.block.ms",
+                Integer.MAX_VALUE,
+                "metadata.max.idle.ms",
+                Integer.MAX_VALUE,
+                "compression.type",
+                "lz4",
+                "linger.ms",
+                0));
+  }
+
+  private static int mostEntries() {
+    return (int) Math.min(MOST_ENTRIES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY);
+  }
+
+  /** Reads as many of the latest cuts as the table can hold. Call it before the first step. */
+  void catchUp(int inputPartitions) {
+    long start = consumer.beginningOffsets(List.of(partition)).get(partition);
+    long end = consumer.endOffsets(List.of(partition)).get(partition);
+    long from = Math.max(start, end - table.entriesEach(inputPartitions));
+    mayHaveMissedWinner = from > 0;
+    consumer.seek(partition, from);
+    while (consumer.position(partition) < end) {
+      step();
+    }
+    producer.partitionsFor(partition.topic());
+  }
+
+  @Override
+  public void step() {
+    CutTable next = table;
+    for (var record : consumer.poll(POLL)) {
+      Cut cut = CutJson.parse(record.value()).orElse(null);
+      if (cut != null) {
+        firstBoundaryMs = Math.min(firstBoundaryMs, cut.boundaryMs());
+        mayHaveMissedWinner &= cut.boundaryMs() == firstBoundaryMs;
+        next = mayHaveMissedWinner ? next : next.plus(cut);
+      }
+    }
+    publish(next);
+  }
+
+  private synchronized void publish(CutTable next) {
+    table = next;
+    notifyAll();
+  }
+
+  /** For any thread. */
+  CutSchedule schedule() {
+    return schedule;
+  }
+
+  synchronized void cutEvery(long paneLengthMs) {
+    schedule = new CutSchedule(schedule.firstWindowMs(), paneLengthMs);
+  }
+
+  /** The cuts that have won so far. For any thread. */
+  CutTable table() {
+    return table;
+  }
+
+  /** The same, once it passes a test or a time is up. */
+  synchronized CutTable await(Predicate<CutTable> isEnough, long timeoutMs) {
+    long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    try {
+      while (!isEnough.test(table) && System.nanoTime() < untilNs) {
+        TimeUnit.NANOSECONDS.timedWait(this, untilNs - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+    return table;
+  }
+
+  /** For any thread. */
+  Future<RecordMetadata> propose(Cut cut) {
+    return producer.send(new ProducerRecord<>(partition.topic(), 0, null, CutJson.write(cut)));
+  }
+
+  @Override
+  public void finish() {
+    Thread.interrupted(); // Or the clients would refuse to close.
+    producer.close(Duration.ZERO);
+    KafkaSettings.closeNow(consumer);
+  }
+}

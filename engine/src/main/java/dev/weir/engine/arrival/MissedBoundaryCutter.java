@@ -1,0 +1,227 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.CutTable;
+import dev.weir.core.cut.TimestampSearch;
+import dev.weir.core.cut.TimestampSearch.Stamp;
+import dev.weir.engine.InputSetup;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.arrival.InputOffsets.Description;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Cuts the boundaries at which nobody read a partition's end, because they were before the job
+ * began, no node was up, or the leader could not be reached. All that is left to go by is the
+ * producers' timestamps, and the cuts say so.
+ */
+final class MissedBoundaryCutter implements WorkerThread.Task {
+  private static final Logger LOG = LoggerFactory.getLogger(MissedBoundaryCutter.class);
+  private static final long LOOK_MS = 100;
+  private static final int CUTS_AT_A_TIME = 500;
+  private static final long PROPAGATION_MS = 1000;
+
+  /** A partition that is being cut: its extent now, and how far its cuts have got. */
+  private final class Behind {
+    final Cut.End end;
+    final long start;
+    long nextMs;
+    boolean isFirstCut;
+
+    /** Where the last cut was, and a time up to which later boundaries are there too. */
+    Stamp at;
+
+    Behind(Cut.End end, long start, CutTable table) {
+      this.end = end;
+      this.start = start;
+      nextMs = schedule.nextBoundaryMs(table.of(end.partition()));
+      isFirstCut = table.of(end.partition()).isEmpty();
+      at = new Stamp(end.truncated() ? end.offset() : table.of(end.partition()).lastOffset(), -1);
+    }
+
+    void search(ListOffsetsResultInfo found) {
+      Stamp hint = found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
+      at =
+          new TimestampSearch(o -> probe().read(end.partition(), o, end.offset()), end.offset())
+              .find(Math.max(start, at.offset()), nextMs, schedule.windowLengthMs(), hint);
+    }
+
+    /**
+     * What came before the log's start is gone, and may have been in the job's first window. So a
+     * first cut there is made one offset earlier, where readers will meet the loss and flag it.
+     */
+    Cut.End cut(long boundaryMs) {
+      at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
+      boolean followsLoss = isFirstCut && at.offset() == start && start > 0;
+      isFirstCut = false;
+      nextMs = boundaryMs + schedule.windowLengthMs();
+      long offset = followsLoss ? start - 1 : at.offset();
+      return new Cut.End(end.partition(), offset, end.leaderEpoch(), end.truncated());
+    }
+  }
+
+  private final String node;
+  private final KafkaSettings kafka;
+
+  private final boolean fromLogStart;
+  private final LogClock clock;
+  private final InputOffsets offsets;
+  private final CutsTopic cuts;
+  private CutSchedule schedule;
+  private TimestampProbe probe;
+
+  MissedBoundaryCutter(InputSetup setup, InputOffsets offsets, CutsTopic cuts) {
+    node = setup.node();
+    kafka = setup.kafka();
+    clock = setup.clock();
+    fromLogStart = setup.manifest().arrival().fromLogStart();
+    this.offsets = offsets;
+    this.cuts = cuts;
+  }
+
+  /** Nodes look at different moments, so that one mostly does the work for all. */
+  @Override
+  public void step() {
+    WorkerThread.rest(LOOK_MS + ThreadLocalRandom.current().nextLong(LOOK_MS));
+    catchUp();
+  }
+
+  /** Returns when every partition that can be reached is cut up to the present. */
+  void catchUp() {
+    try {
+      while (cutSome()) {
+        LOG.debug("Missed boundaries were cut");
+      }
+    } catch (InterruptException | AuthorizationException e) {
+      throw e;
+    } catch (KafkaException e) {
+      LOG.info("Missed boundaries cannot be cut yet: {}", e.getMessage());
+    } finally {
+      finish();
+    }
+  }
+
+  private boolean cutSome() {
+    schedule = cuts.schedule();
+    Description topic = offsets.description();
+    CutTable table = cuts.table().ofTopic(topic.topicId());
+    long lastMs = schedule.boundaryBy(clock.nowMs() - schedule.mostDelayMs());
+    List<Behind> behind = partitionsBehind(topic, table, lastMs);
+    long firstMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(0);
+    Future<?> saved = null;
+    long reachedMs = 0;
+    for (int made = 0; made < CUTS_AT_A_TIME; made++) {
+      Cut cut = nextCut(topic, behind, lastMs);
+      if (cut == null) {
+        break;
+      }
+      saved = cuts.propose(cut);
+      reachedMs = cut.boundaryMs();
+    }
+    if (saved == null) {
+      return false;
+    }
+    KafkaFutures.await(saved);
+    LOG.info(
+        "No node read the input's end offsets at the boundaries from {} to {}, so {} partition(s)"
+            + " were cut there by their producers' timestamps",
+        Instant.ofEpochMilli(firstMs),
+        Instant.ofEpochMilli(reachedMs),
+        behind.size());
+    cuts.await(
+        now -> behind.stream().allMatch(b -> hasReached(now.ofTopic(topic.topicId()), b)),
+        PROPAGATION_MS);
+    return true;
+  }
+
+  private boolean hasReached(CutTable table, Behind partition) {
+    return schedule.nextBoundaryMs(table.of(partition.end.partition())) >= partition.nextMs;
+  }
+
+  private List<Behind> partitionsBehind(Description topic, CutTable table, long lastMs) {
+    List<Integer> partitions =
+        IntStream.range(0, topic.partitions())
+            .filter(p -> schedule.nextBoundaryMs(table.of(p)) <= lastMs)
+            .filter(topic.leaders()::containsKey)
+            .boxed()
+            .toList();
+    List<Behind> behind = new ArrayList<>();
+    if (!partitions.isEmpty()) {
+      var ends = list(partitions, OffsetSpec.latest());
+      list(List.copyOf(ends.keySet()), OffsetSpec.earliest())
+          .forEach(
+              (p, start) ->
+                  behind.add(
+                      new Behind(
+                          BoundaryCutter.endOf(p, ends.get(p), table.of(p)),
+                          start.offset(),
+                          table)));
+    }
+    return behind;
+  }
+
+  /** Cuts the oldest missed boundary, and all that follow it with the same offsets; or null. */
+  private Cut nextCut(Description topic, List<Behind> behind, long lastMs) {
+    long nextMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(Long.MAX_VALUE);
+    if (nextMs > lastMs) {
+      return null;
+    }
+    List<Behind> due = behind.stream().filter(each -> each.nextMs == nextMs).toList();
+    List<Behind> moving = due.stream().filter(each -> each.at.timestampMs() < nextMs).toList();
+    var found =
+        list(
+            moving.stream().map(each -> each.end.partition()).toList(),
+            OffsetSpec.forTimestamp(nextMs));
+    if (found.size() < moving.size()) {
+      return null;
+    }
+    moving.forEach(each -> each.search(found.get(each.end.partition())));
+    long untilMs = lastMs;
+    for (Behind each : due) {
+      untilMs = Math.min(untilMs, each.isFirstCut ? nextMs : each.at.timestampMs());
+    }
+    long boundaryMs = schedule.boundaryBy(untilMs);
+    return new Cut(
+        nextMs - schedule.windowLengthMs(),
+        boundaryMs,
+        clock.nowMs(),
+        true,
+        node,
+        topic.topicId(),
+        topic.partitions(),
+        due.stream().map(each -> each.cut(boundaryMs)).toList());
+  }
+
+  private Map<Integer, ListOffsetsResultInfo> list(List<Integer> partitions, OffsetSpec spec) {
+    return KafkaFutures.await(offsets.list(partitions, spec));
+  }
+
+  private TimestampProbe probe() {
+    probe = probe == null ? new TimestampProbe(kafka, offsets.topic()) : probe;
+    return probe;
+  }
+
+  @Override
+  public void finish() {
+    if (probe != null) {
+      probe.close();
+      probe = null;
+    }
+  }
+}
