@@ -14,6 +14,14 @@ has not met and the registry is down, the reader can do one of three things.
 an unknown id stalls a thread for as long as the registry is down. `SchemaRegistryIT` runs this, and
 then verifies, recounts and replays.
 
+**Later: the second option after all.** Waiting let one producer's new schema blank every group on a
+thread. No third outcome of a decode turned out to be needed. A reader looks at a batch's ids before
+it scans the batch, and if the registry has not answered for one, ends its span and begins the next
+after the batch. Mergers already count a gap between spans as unread, and replay never sees offsets
+that no span has. The cost is that each batch of such a job is unpacked twice. Marking the span as
+lossy would have been less code, but a lossy window is never recounted. An arc that meets such a batch
+is no longer a fair sample, so what it has read keeps a weight of 1 and the rest of its range is a gap.
+
 **Avro's generic reader is not used by nodes.** It trusts the lengths and counts in an event, and a
 node exits when its heap runs out. `AvroReader` walks the schema on Avro's own decoder, and checks
 each length against the event's. The verifier does use the generic reader, and the two agree on 5,000

@@ -3,8 +3,11 @@ package dev.weir.query;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.query.binary.BinaryFieldValidator;
+import dev.weir.query.binary.SchemaAvailability;
 import dev.weir.query.json.NestedJsonReader;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +39,14 @@ public final class Decoders {
     }
     ComputedFieldsDecoder computing = new ComputedFieldsDecoder(job, members);
     return peekComputes(job) ? new PeeklessDecoder(job, computing) : computing;
+  }
+
+  /** Passes the batches that a decoder can read without waiting. One thread then owns it. */
+  public static Predicate<EventBatch> decodableNow(Job job) {
+    return job.encoding()
+        .registry()
+        .<Predicate<EventBatch>>map(SchemaAvailability::new)
+        .orElse(batch -> true);
   }
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */

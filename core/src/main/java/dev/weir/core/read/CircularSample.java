@@ -1,5 +1,9 @@
 package dev.weir.core.read;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
 /**
  * The <i>arc</i>: the offsets that are read of a sampled range. The range is bent into a circle,
  * and a run of offsets is read from a seeded start, so that every offset has the same keep
@@ -14,6 +18,8 @@ public final class CircularSample {
   private final long rangeFrom;
   private final long rangeTo;
   private final long length;
+  private final long firstFrom;
+  private final long firstLength;
   private long next;
   private long pieceEnd;
   private long otherFrom;
@@ -37,6 +43,8 @@ public final class CircularSample {
     otherFrom = startsAtStart ? rangeFrom : start;
     otherLength = startsAtStart ? length - beforeWrap : beforeWrap;
     pieceEnd = next + length - otherLength;
+    firstFrom = next;
+    firstLength = length - otherLength;
   }
 
   long rangeFrom() {
@@ -74,6 +82,18 @@ public final class CircularSample {
       pieceEnd = otherFrom + otherLength;
       otherLength = 0;
     }
+  }
+
+  /** Gives the start and end of each run of offsets that has been read, in order of offset. */
+  void forEachRunRead(BiConsumer<Long, Long> action) {
+    Map<Long, Long> runs = new TreeMap<>();
+    if (read > 0) {
+      runs.put(firstFrom, firstFrom + Math.min(read, firstLength));
+    }
+    if (read > firstLength) {
+      runs.put(otherFrom, otherFrom + read - firstLength);
+    }
+    runs.forEach(action);
   }
 
   /** Whether ending it now would leave a much thinner sample than was meant. */

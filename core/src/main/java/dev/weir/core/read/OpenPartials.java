@@ -30,6 +30,9 @@ final class OpenPartials {
   /** About how many {@linkplain BatchScanner#endBlock blocks} a window's sampled ranges make. */
   private static final int BLOCKS = 20;
 
+  /** Each gap costs a span. After so many, a cursor leaves the rest of its window unread. */
+  private static final int MOST_GAPS = 100;
+
   private static final long MOST_DETAIL_BYTES = 4 << 20;
 
   private static final class Window {
@@ -59,6 +62,18 @@ final class OpenPartials {
     this.ids = ids;
     this.sink = sink;
     source = ids.getAsLong();
+  }
+
+  /** Whether a cursor is to read a batch, and not leave it unread. */
+  boolean mayRead(PartitionCursor cursor, EventBatch batch) {
+    return cursor.gaps < MOST_GAPS && scanners.decodableNow.test(batch);
+  }
+
+  /** Ends a sampled range so that what was read of it stands for nothing else. */
+  void abandonRange(PartitionCursor cursor, CircularSample arc) {
+    if (arc.read() > 0) {
+      scanner(cursor.windowMs()).endRange(cursor.partition(), arc.rangeFrom(), arc.read(), 0);
+    }
   }
 
   void read(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {

@@ -25,6 +25,9 @@ public final class PartitionCursor {
   final PartitionGrowthTracker arrivals = new PartitionGrowthTracker();
   final LoadShedder.History pace = new LoadShedder.History();
 
+  /** How many runs of offsets it has left unread in its window. */
+  int gaps;
+
   private final int partition;
   private final long windowLengthMs;
   private OpenPartials partials;
@@ -81,6 +84,7 @@ public final class PartitionCursor {
 
   private void startAt(Checkpoint at) {
     windowMs = at.windowMs();
+    gaps = 0;
     position = at.offset();
     topicId = at.topicId();
     lastEpoch = at.lastEpoch();
@@ -197,6 +201,10 @@ public final class PartitionCursor {
       return false;
     }
     boolean beforeWindow = isAtStart() && (!batch.isSound() || batch.timestampMs() < windowMs);
+    boolean unread = !beforeWindow && batch.isSound() && !partials.mayRead(this, batch);
+    if (unread) {
+      leaveUnread(batch.nextOffset());
+    }
     position = batch.nextOffset();
     lastEpoch = batch.leaderEpoch();
     if (beforeWindow) {
@@ -206,9 +214,25 @@ public final class PartitionCursor {
       beginSpan(true);
     } else if (batch.isSound()) {
       readToMs = batch.timestampMs();
-      partials.read(this, batch, decodesAll);
+      if (!unread) {
+        partials.read(this, batch, decodesAll);
+      }
     }
     return true;
+  }
+
+  /** Moves on and leaves a gap between spans, which mergers count as missing. */
+  private void leaveUnread(long until) {
+    if (until <= position) {
+      return;
+    }
+    if (position > from || opens || isBlind()) {
+      partials.add(windowMs, span(false));
+      gaps++;
+    }
+    pace.read(until - position);
+    position = until;
+    beginSpan(false);
   }
 
   private void goBlind(long nowMs) {
@@ -298,7 +322,10 @@ public final class PartitionCursor {
       goBlind(nowMs);
     }
     EventBatch part = BatchSlice.of(batch, arc.next(), pieceEnd);
-    if (batch.isSound()) {
+    if (batch.isSound() && !partials.mayRead(this, part)) {
+      abandonArc();
+      return false;
+    } else if (batch.isSound()) {
       readToMs = Math.max(readToMs, batch.timestampMs());
       partials.readInRange(this, part, decodesAll);
     }
@@ -321,6 +348,24 @@ public final class PartitionCursor {
     }
     partials.endRange(this, ended);
     position = ended.rangeTo();
+    leaveRange();
+  }
+
+  /** An arc with a hole is no sample of its range, so all that it has not read is left unread. */
+  private void abandonArc() {
+    CircularSample ended = arc;
+    arc = null;
+    partials.abandonRange(this, ended);
+    ended.forEachRunRead(
+        (start, end) -> {
+          leaveUnread(start);
+          position = end;
+        });
+    leaveUnread(ended.rangeTo());
+    leaveRange();
+  }
+
+  private void leaveRange() {
     lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : EventBatch.UNKNOWN_EPOCH;
     if (knowsWindowEnd() && searched.isProof() && position == searched.until()) {
       close();
@@ -369,6 +414,7 @@ public final class PartitionCursor {
   private void close() {
     partials.add(windowMs, span(true));
     windowMs += windowLengthMs;
+    gaps = 0;
     startWasProven = true;
     beginSpan(true);
   }

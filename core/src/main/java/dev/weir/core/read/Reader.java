@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Reads some partitions, and finishes each window by the clock. It is handed the time and does no
@@ -40,9 +41,20 @@ public final class Reader {
    *
    * @param keepsOrder if true it sheds nothing, and reads windows in order however late they are
    * @param ids gives numbers that no other reader will
+   * @param decodableNow fails a batch whose decoding would have to wait, which is then left unread
    */
   public record Setup(
-      BatchScanner.Setup scanning, boolean keepsOrder, Outbox outbox, LongSupplier ids) {}
+      BatchScanner.Setup scanning,
+      boolean keepsOrder,
+      Outbox outbox,
+      LongSupplier ids,
+      Predicate<EventBatch> decodableNow) {
+
+    /** For events that can always be decoded. */
+    public Setup(BatchScanner.Setup scanning, boolean keepsOrder, Outbox outbox, LongSupplier ids) {
+      this(scanning, keepsOrder, outbox, ids, batch -> true);
+    }
+  }
 
   /**
    * Running totals of events, and the state at the last tick.
@@ -102,7 +114,7 @@ public final class Reader {
     this.setup = setup;
     schedule = new DeadlineSchedule(setup.scanning().layout().job());
     rescueTimes = new RescueSchedule(schedule);
-    scanners = new ScannerPool(setup.scanning());
+    scanners = new ScannerPool(setup.scanning(), setup.decodableNow());
     live = cursorGroup(null, true);
     late = cursorGroup(windowMs -> lateDueMs, true);
     rescue = cursorGroup(rescueTimes::dueMs, false);

@@ -3,10 +3,12 @@ package dev.weir.core.read;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.PpsReservoir;
 import dev.weir.core.sample.SampleAllocation;
 import dev.weir.core.sample.SamplingStage;
 import java.util.ArrayDeque;
+import java.util.function.Predicate;
 
 /** Lends scanners to a reader's open windows, and counts what they all read. */
 final class ScannerPool implements SampleAllocation {
@@ -23,6 +25,7 @@ final class ScannerPool implements SampleAllocation {
   final ThroughputEstimator throughput = new ThroughputEstimator();
 
   final SamplingWarmUp rehearsal;
+  final Predicate<EventBatch> decodableNow;
 
   private final BatchScanner.Setup setup;
   private final ArrayDeque<BatchScanner> spare = new ArrayDeque<>();
@@ -50,7 +53,8 @@ final class ScannerPool implements SampleAllocation {
   long decoded;
   long stragglers;
 
-  ScannerPool(BatchScanner.Setup setup) {
+  ScannerPool(BatchScanner.Setup setup, Predicate<EventBatch> decodableNow) {
+    this.decodableNow = decodableNow;
     this.setup = setup;
     rehearsal = new SamplingWarmUp(setup);
     allocation = new LatestSamplePlans(setup.layout(), setup.shards());

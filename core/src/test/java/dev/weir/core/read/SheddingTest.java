@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
@@ -19,8 +23,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.lifecycle.BeforeTry;
 import org.junit.jupiter.api.Test;
 
 /** A reader follows three growing partitions, and each offset that it fetches takes time. */
@@ -38,6 +44,16 @@ class SheddingTest {
   private long pauseMs;
   private long fetchedOffsets;
   private long ids;
+  private Predicate<EventBatch> decodable = batch -> true;
+
+  /** All the tries of a property share one instance. */
+  @BeforeTry
+  void startAfresh() {
+    logs.clear();
+    outputs.clear();
+    lastSentMs.clear();
+    nowMs = (double) window(0);
+  }
 
   @Test
   void aReaderThatIsFastEnoughReadsAndDecodesEverything() {
@@ -109,6 +125,43 @@ class SheddingTest {
                   new BatchScanner(Toy.scanning(Toy.LAYOUT)),
                   (partition, from, to, each) -> blocks(partition, from, to).forEach(each));
       assertThat(again.samplingRecord().toBytes()).isEqualTo(output.samplingRecord().toBytes());
+      assertThat(again.partials().get(0).toBytes()).isEqualTo(output.partials().get(0).toBytes());
+    }
+  }
+
+  @Property(tries = 30)
+  void batchesThatCannotBeDecodedYetAreCountedAsMissingAndHoldNothingUp(@ForAll long seed) {
+    Random random = new Random(seed);
+    int oneIn = 1 << random.nextInt(7);
+    Predicate<EventBatch> waits =
+        batch -> batch.timestampMs() < window(2) && batch.timestampMs() % oneIn == 0;
+    decodable = waits.negate();
+    play(random, 0, 2 * Math.pow(0.5, random.nextInt(5)));
+
+    long missing = 0;
+    for (int n = 0; n < WINDOWS; n++) {
+      long windowMs = window(n);
+      List<Partial> all = partials().stream().filter(p -> p.windowMs() == windowMs).toList();
+      PartialSelection cover = PartialSelection.of(all);
+      WindowSums sums = new WindowSums(Toy.LAYOUT, cover, PARTITIONS, 10);
+      Result result =
+          ResultBuilder.result(Toy.LAYOUT, windowMs, 0, sums, PriorWindowEvidence.none(Toy.LAYOUT));
+      for (int p = 0; p < PARTITIONS; p++) {
+        assertThat(sums.partitionEvents()[p]).isEqualTo(firstOffset(p, n + 1) - firstOffset(p, n));
+      }
+      assertThat(cover.partials()).hasSameSizeAs(all);
+      assertThat(result.events()).isEqualTo(LongStream.of(sums.partitionEvents()).sum());
+      assertThat(cover.isFinished(PARTITIONS) || n < 2).as("later windows are whole").isTrue();
+      missing += result.eventsMissing().orElseThrow();
+    }
+    assertThat(missing).isPositive();
+    for (BatchScanner.Output output : outputs) {
+      SamplingRecord.Log log =
+          (partition, from, to, each) -> {
+            assertThat(blocks(partition, from, to)).noneMatch(waits);
+            blocks(partition, from, to).forEach(each);
+          };
+      var again = output.samplingRecord().replay(new BatchScanner(Toy.scanning(Toy.LAYOUT)), log);
       assertThat(again.partials().get(0).toBytes()).isEqualTo(output.partials().get(0).toBytes());
     }
   }
@@ -205,7 +258,8 @@ class SheddingTest {
           lastSentMs.put(output.samplingRecord().header().windowMs(), (long) nowMs);
         };
     Reader reader =
-        new Reader(new Reader.Setup(Toy.scanning(Toy.LAYOUT), false, outbox, () -> ++ids));
+        new Reader(
+            new Reader.Setup(Toy.scanning(Toy.LAYOUT), false, outbox, () -> ++ids, decodable));
     for (int partition = 0; partition < PARTITIONS; partition++) {
       reader.assign(partition, new Checkpoint(window(0), 0, true, window(0)));
     }

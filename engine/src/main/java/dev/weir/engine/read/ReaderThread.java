@@ -85,7 +85,10 @@ final class ReaderThread implements WorkerThread.Task {
             context.manifest().shards(),
             new DeadLetterSender(context, decoder));
     SplittableRandom ids = new SplittableRandom(new SecureRandom().nextLong());
-    reader = new Reader(new Reader.Setup(scanning, context.exact(), outbox, ids::nextLong));
+    reader =
+        new Reader(
+            new Reader.Setup(
+                scanning, context.exact(), outbox, ids::nextLong, Decoders.decodableNow(job)));
     reader.room(shared.room());
     feed = new InputFeed(reader, input.log(), ReaderThread::warnOfLoss);
     stats = reader.stats();

@@ -45,7 +45,7 @@ class SchemaRegistryIT {
   @TempDir private Path folder;
 
   @Test
-  void aNewSchemaDuringAnOutageIsMissingInputUntilItIsRecounted() throws Exception {
+  void aNewSchemaDuringAnOutageIsMissingInputUntilItIsRecountedAndStopsNoReader() throws Exception {
     Map<String, Object> settings = Map.of("bootstrap.servers", SharedKafka.get().bootstrap());
     try (LocalRegistry registry = new LocalRegistry();
         Site site = new Site(folder, "2s", JOB.formatted(registry.address()));
@@ -69,7 +69,15 @@ class SchemaRegistryIT {
           .filteredOn(window -> window.windowEnd() > outageMs && window.events() > 0)
           .isNotEmpty()
           .allMatch(window -> window.reasons().contains("missing_input"));
-      assertThat(node.output()).contains("waits until the schema registry answers");
+      assertThat(node.output()).contains("left unread until the schema registry");
+
+      long laterMs = System.currentTimeMillis();
+      send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":3}")));
+      assertThat(site.awaitWindowsPast(System.currentTimeMillis()))
+          .filteredOn(window -> window.windowEnd() > laterMs && window.events() > 0)
+          .as("events with a known schema are still read")
+          .isNotEmpty()
+          .allMatch(window -> window.reasons().isEmpty());
 
       registry.failWith(0);
       long healedMs = System.currentTimeMillis();
@@ -77,7 +85,7 @@ class SchemaRegistryIT {
           all -> all.stream().anyMatch(w -> w.windowStart() > healedMs && w.reasons().isEmpty()));
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
       assertThat(site.run("recount", "--from", fromMs, "--to", healedMs))
-          .contains(",,200\n", ",\"a\",10\n");
+          .contains(",,500\n", ",\"a\",10\n");
 
       node.stop(Duration.ofSeconds(30));
       site.run("replay", "--into", site.input() + "_again");

@@ -18,29 +18,38 @@ import java.util.Optional;
  */
 final class ConfluentFormatReader implements RecordReader {
 
+  static final int NO_ID = -1;
+
   private static final int HEADER_BYTES = 5;
   private static final int MOST_SCHEMAS = 1000;
 
   private final Encoding.Kind kind;
-  private final SchemaRegistry registry;
+  private final SchemaCache registry;
   private final FieldPathNode top;
   private final Map<Integer, RecordReader> byId = new HashMap<>();
 
-  ConfluentFormatReader(Encoding.Kind kind, SchemaRegistry registry, FieldPathNode top) {
+  ConfluentFormatReader(Encoding.Kind kind, SchemaCache registry, FieldPathNode top) {
     this.kind = kind;
     this.registry = registry;
     this.top = top;
   }
 
+  /** The id that an event begins with, which is negative if it has none that a registry could. */
+  static int idOf(byte[] buffer, int start, int length) {
+    return length < HEADER_BYTES || buffer[start] != 0
+        ? NO_ID
+        : ByteBuffer.wrap(buffer).getInt(start + 1);
+  }
+
   @Override
   public String read(byte[] buffer, int start, int length, Object[] into) {
-    if (length < HEADER_BYTES || buffer[start] != 0) {
+    int id = idOf(buffer, start, length);
+    if (id < 0) {
       return "no schema id at the start";
     }
-    int id = ByteBuffer.wrap(buffer).getInt(start + 1);
     RecordReader reader = byId.get(id);
     if (reader == null) {
-      Optional<SchemaRegistry.Registered> schema = id < 0 ? Optional.empty() : registry.find(id);
+      Optional<SchemaRegistry.Registered> schema = registry.find(id);
       if (schema.isEmpty()) {
         return "the registry has no schema " + id;
       }

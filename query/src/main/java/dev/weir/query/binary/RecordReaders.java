@@ -7,6 +7,7 @@ import dev.weir.core.job.Field;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.avro.Schema;
 
@@ -21,20 +22,33 @@ public final class RecordReaders {
    * @throws RuntimeException if the job's own schema is ill-formed, or lacks one of its members
    */
   public static RecordReader of(Encoding encoding, List<Field> members) {
-    FieldPathNode top = FieldPathNode.treeOf(members);
-    if (encoding.registry().isPresent()) {
-      return new ConfluentFormatReader(
-          encoding.kind(), SchemaRegistry.at(encoding.registry().get()), top);
-    }
-    String text = encoding.schema().orElseThrow();
-    if (encoding.kind() == Encoding.Kind.AVRO) {
-      Schema schema = AvroReader.parse(List.of(), text);
-      requireAll(members, path -> AvroReader.has(schema, path));
-      return new AvroReader(schema, top);
-    }
-    Descriptor type = message(ProtoSchemaParser.parse(Map.of(), text), encoding);
+    return switch (encoding.kind()) {
+      case AVRO -> withRegistry(encoding, members).orElseGet(() -> avro(encoding, members));
+      case PROTOBUF -> withRegistry(encoding, members).orElseGet(() -> protobuf(encoding, members));
+      case JSON -> throw new IllegalArgumentException("JSON is not a binary format");
+    };
+  }
+
+  private static Optional<RecordReader> withRegistry(Encoding encoding, List<Field> members) {
+    return encoding
+        .registry()
+        .map(SchemaCache::at)
+        .map(
+            schemas ->
+                new ConfluentFormatReader(encoding.kind(), schemas, FieldPathNode.treeOf(members)));
+  }
+
+  private static RecordReader avro(Encoding encoding, List<Field> members) {
+    Schema schema = AvroReader.parse(List.of(), encoding.schema().orElseThrow());
+    requireAll(members, path -> AvroReader.has(schema, path));
+    return new AvroReader(schema, FieldPathNode.treeOf(members));
+  }
+
+  private static RecordReader protobuf(Encoding encoding, List<Field> members) {
+    FileDescriptor file = ProtoSchemaParser.parse(Map.of(), encoding.schema().orElseThrow());
+    Descriptor type = message(file, encoding);
     requireAll(members, path -> ProtobufReader.has(type, path));
-    return new ProtobufReader(type, top);
+    return new ProtobufReader(type, FieldPathNode.treeOf(members));
   }
 
   private static Descriptor message(FileDescriptor file, Encoding encoding) {
