@@ -15,3 +15,11 @@ both do. That is cautious: in `DuckDbTest` signed sums missed 1 of 880 times, an
 
 The gateway's rule for totals floors at zero, so signed sums are left out of totals, where they would
 otherwise be wrong.
+
+## Later: an absolute target
+
+A relative target flags every sampled sum that is near zero, however good its bound. The target that
+fixes this is given for each measure, since a query's measures have different units. Judging by it was
+not enough: each sign was sampled to 1% of itself, which is far wider than any useful target on their
+difference. So where there is one, each sign's sample is planned for half of the arm that the
+difference is allowed.

@@ -145,6 +145,13 @@ record JobFileSetting(String path, String name, JsonNode node) {
             : "a number of up to 18 digits, at most " + scale + " of them after its point");
   }
 
+  double positiveNumber() {
+    if (!node.isNumber() || !(node.doubleValue() > 0) || Double.isInfinite(node.doubleValue())) {
+      throw expected("a number above 0");
+    }
+    return node.doubleValue();
+  }
+
   int count(int max) {
     return whole(1, max);
   }

@@ -2,8 +2,11 @@ package dev.weir.query;
 
 import dev.weir.core.job.Composition;
 import dev.weir.core.job.EventTime;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RowExpression;
 import dev.weir.core.job.Windows;
+import dev.weir.query.message.SpellingSuggestions;
 import dev.weir.query.sql.SqlException;
 import dev.weir.query.sql.SqlQuery;
 import dev.weir.query.sql.SqlTableSchema;
@@ -16,6 +19,8 @@ final class QuerySettingsParser {
 
   /** The queries as readers and mergers answer them, once for each pane. */
   record PaneQueries(long paneLengthMs, List<Query> queries) {}
+
+  private static final String ABSOLUTE_TARGETS = "absolute_targets";
 
   private static final long DEFAULT_LATENESS_MS = 5000;
   private static final long DEFAULT_EARLINESS_MS = 10_000;
@@ -35,9 +40,10 @@ final class QuerySettingsParser {
       SqlQuery sql = sql(entry, schema);
       Optional<EventTime> time =
           sql.timeField().map(f -> schema.addSlot(f, sql.windows(), latenessMs, earlinessMs));
+      List<Composition.Column> columns = withTargets(entry, sql.columns());
       all.add(
           new Composition(
-              query(entry, sql), sql.windows(), time, sql.columns(), sql.having(), sql.top()));
+              query(entry, sql, columns), sql.windows(), time, columns, sql.having(), sql.top()));
     }
     long paneMs = paneLengthMs(all);
     return new PaneQueries(
@@ -67,7 +73,7 @@ final class QuerySettingsParser {
   }
 
   private static SqlQuery sql(JobFileSetting entry, SqlTableSchema schema) {
-    entry.allowOnly("sql", "target", "confidence", "deadline");
+    entry.allowOnly("sql", "target", ABSOLUTE_TARGETS, "confidence", "deadline");
     JobFileSetting sql = entry.require("sql", "SELECT ...");
     try {
       return SqlQuery.parse(sql.text(), schema);
@@ -76,12 +82,42 @@ final class QuerySettingsParser {
     }
   }
 
-  private static Query query(JobFileSetting entry, SqlQuery sql) {
+  private static List<Composition.Column> withTargets(
+      JobFileSetting entry, List<Composition.Column> selected) {
+    List<String> names = selected.stream().map(Composition.Column::name).toList();
+    List<Composition.Column> columns = new ArrayList<>(selected);
+    for (JobFileSetting target :
+        entry.find(ABSOLUTE_TARGETS).map(JobFileSetting::entries).orElse(List.of())) {
+      int index = names.indexOf(target.name());
+      if (index < 0) {
+        throw target.wrong(
+            "the query has no such measure. %s", SpellingSuggestions.hint(target.name(), names));
+      }
+      RowExpression value = columns.get(index).value();
+      columns.set(index, new Composition.Column(target.name(), value, target.positiveNumber()));
+    }
+    return List.copyOf(columns);
+  }
+
+  /** A measure that is a column as it is takes that column's absolute target. */
+  private static List<Measure> measures(SqlQuery sql, List<Composition.Column> columns) {
+    List<Measure> measures = new ArrayList<>(sql.measures());
+    for (Composition.Column column : columns) {
+      for (int i = 0; i < measures.size(); i++) {
+        if (column.value().equals(new RowExpression.MeasureValue(i))) {
+          measures.set(i, measures.get(i).withAbsoluteTarget(column.absoluteTarget()));
+        }
+      }
+    }
+    return List.copyOf(measures);
+  }
+
+  private static Query query(JobFileSetting entry, SqlQuery sql, List<Composition.Column> columns) {
     return new Query(
         JobFile.name(entry),
         sql.groupBy(),
         sql.where(),
-        sql.measures(),
+        measures(sql, columns),
         entry.find("target").map(target -> target.percentage(0, 100)).orElse(0.01),
         entry.find("confidence").map(level -> level.percentage(50, 100)).orElse(0.95),
         entry.find("deadline").map(deadline -> deadline.durationMs(100, 3_600_000)).orElse(2000L),

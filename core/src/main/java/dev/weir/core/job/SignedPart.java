@@ -52,8 +52,9 @@ public record SignedPart(int field, boolean negative) implements FieldFormula {
       }
       Aggregate positive = sum(job, measure.numerator(), false);
       Aggregate negative = sum(job, measure.numerator(), true);
-      measures.add(Measure.of(nameOf(measure, false), positive));
-      measures.add(Measure.of(nameOf(measure, true), negative));
+      double ofSums = measure.isAdditive() ? measure.absoluteTarget() / measure.scale() : 0;
+      measures.add(Measure.of(nameOf(measure, false), positive).withAbsoluteTarget(ofSums));
+      measures.add(Measure.of(nameOf(measure, true), negative).withAbsoluteTarget(ofSums));
       if (measure.denominator().isPresent()) {
         Aggregate below = measure.denominator().get();
         measures.add(Measure.of(measure.name() + "\0/", below));
@@ -77,6 +78,12 @@ public record SignedPart(int field, boolean negative) implements FieldFormula {
   /** What a split query calls the sum of a part. A job file cannot hold such a name. */
   public static String nameOf(Measure signed, boolean negative) {
     return signed.name() + (negative ? "\0-" : "\0+");
+  }
+
+  /** Whether two measures of a split query are the sums of the two signs of one. */
+  public static boolean areOpposite(Measure one, Measure other) {
+    return one.name().replace("\0+", "\0-").equals(other.name().replace("\0+", "\0-"))
+        && !one.name().equals(other.name());
   }
 
   private static Aggregate sum(Job job, Aggregate whole, boolean negative) {

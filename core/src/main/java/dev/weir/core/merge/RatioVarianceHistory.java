@@ -43,10 +43,14 @@ final class RatioVarianceHistory {
   /** If decoding's arm is this share of skipping's, it widens the combined arm by only about 5%. */
   private static final double SHARE_OF_SKIPPING = 1 / 3.0;
 
-  /** A source that some measure reads, and the relative arm that its sample should aim for. */
-  private record Demand(int source, ConfidenceConstants confidence, double aim) {}
+  /**
+   * A source that some measure reads, with the arm that it must keep to.
+   *
+   * @param share of the usual aim
+   */
+  private record Demand(
+      int source, ConfidenceConstants confidence, SourceTarget target, double share) {}
 
-  private final Query query;
   private final ConfidenceConstants confidence;
   private final Demand[] demands;
 
@@ -57,25 +61,24 @@ final class RatioVarianceHistory {
   private double[] typical;
 
   RatioVarianceHistory(CompiledJob.Output output) {
-    query = output.query();
-    confidence = ConfidenceConstants.stated(query.confidence());
+    confidence = ConfidenceConstants.stated(output.query().confidence());
     demands = demands(output).toArray(Demand[]::new);
     typical = new double[output.sources().size()];
   }
 
   private static List<Demand> demands(CompiledJob.Output output) {
     Query query = output.query();
-    double aim = LatestSamplePlans.AIM * query.target();
     List<Demand> demands = new ArrayList<>();
     for (Measure measure : query.measures()) {
       int top = output.sourceOf().get(measure.numerator());
+      SourceTarget target = SourceTarget.of(output, measure);
       if (measure.denominator().isEmpty()) {
-        demands.add(new Demand(top, ConfidenceConstants.stated(query.confidence()), aim));
+        demands.add(new Demand(top, ConfidenceConstants.stated(query.confidence()), target, 1));
       } else {
         ConfidenceConstants each = ConfidenceConstants.statedForPair(query.confidence());
         int bottom = output.sourceOf().get(measure.denominator().get());
-        demands.add(new Demand(top, each, aim * AIM_IN_RATIO));
-        demands.add(new Demand(bottom, each, aim * AIM_IN_RATIO));
+        demands.add(new Demand(top, each, target, AIM_IN_RATIO));
+        demands.add(new Demand(bottom, each, target, AIM_IN_RATIO));
       }
     }
     return demands;
@@ -101,7 +104,7 @@ final class RatioVarianceHistory {
       if (!estimator.isWhole()) {
         double rough = byGroup.getOrDefault(group.key(), typical)[demand.source()];
         if (estimator.plannedArm(confidence, rough)
-            > query.target() * estimator.scannedEstimate()) {
+            > demand.target().in(group) * estimator.scannedEstimate()) {
           return true;
         }
       }
@@ -128,7 +131,12 @@ final class RatioVarianceHistory {
           }
           for (Demand demand : demands) {
             int source = demand.source();
-            double aim = demand.aim() * Math.min(mostLeeway, leeway(group, source));
+            double target = demand.target().in(group);
+            double aim =
+                LatestSamplePlans.AIM
+                    * target
+                    * demand.share()
+                    * Math.min(mostLeeway, leeway(group, source, target));
             needs.atLeast(
                 group,
                 source,
@@ -142,13 +150,13 @@ final class RatioVarianceHistory {
    * within the target, decoding must fit in the rest. If it is far outside, precise decoding would
    * be wasted.
    */
-  private double leeway(GroupSums group, int source) {
+  private double leeway(GroupSums group, int source, double target) {
     if (!group.isExtrapolated()) {
       return 1;
     }
     SkippedSumEstimate skipped = group.extrapolation(source);
     double arm = skipped.arms(confidence, skipped.reach()).above();
-    double ofTarget = arm / (query.target() * Math.max(1, group.estimate(source)));
+    double ofTarget = arm / (target * Math.max(1, group.estimate(source)));
     double left = Math.sqrt(Math.max(0, 1 - ofTarget * ofTarget));
     return Math.max(left, SHARE_OF_SKIPPING * ofTarget / LatestSamplePlans.AIM);
   }

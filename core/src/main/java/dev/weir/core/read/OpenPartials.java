@@ -66,7 +66,11 @@ final class OpenPartials {
 
   /** Whether a cursor is to read a batch, and not leave it unread. */
   boolean mayRead(PartitionCursor cursor, EventBatch batch) {
-    return cursor.gaps < MOST_GAPS && scanners.decodableNow.test(batch);
+    boolean reads = cursor.gaps < MOST_GAPS && scanners.decodableNow.test(batch);
+    if (!reads) {
+      cursor.pace.read(batch.nextOffset() - batch.baseOffset()); // It took time all the same.
+    }
+    return reads;
   }
 
   /** Ends a sampled range so that what was read of it stands for nothing else. */

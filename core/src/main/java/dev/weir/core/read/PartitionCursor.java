@@ -230,7 +230,6 @@ public final class PartitionCursor {
       partials.add(windowMs, span(false));
       gaps++;
     }
-    pace.read(until - position);
     position = until;
     beginSpan(false);
   }

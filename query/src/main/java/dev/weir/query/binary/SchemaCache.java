@@ -44,7 +44,7 @@ final class SchemaCache {
   private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
 
   /** Longer, so that a decode never has to ask about an id that {@link #hasAnswer} just passed. */
-  private static final Duration TRUSTED_FOR = Duration.ofSeconds(10);
+  private static final Duration TRUSTED_FOR = Duration.ofSeconds(5);
 
   private static final long RETRY_MS = 250;
   private static final long REMINDER_NANOS = Duration.ofSeconds(30).toNanos();
