@@ -1,9 +1,15 @@
 package dev.weir.cli;
 
 import dev.weir.cli.author.JobDraft;
+import dev.weir.cli.author.TopicSample;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.query.binary.BinaryMembers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,14 +50,36 @@ final class InitCommand implements Callable<Integer> {
       description = "The job's namespace. Each job on a cluster needs its own. Default: weir.")
   private String namespace = "weir";
 
+  @Option(
+      names = "--registry",
+      paramLabel = "URL",
+      description = "For Avro or Protobuf in Confluent's wire format: the schema registry.")
+  private String registry;
+
+  @Option(
+      names = "--schema-file",
+      paramLabel = "FILE",
+      description = "For bare records: their Protobuf schema, named *.proto, or their Avro schema.")
+  private Path schemaFile;
+
+  @Option(
+      names = "--message",
+      paramLabel = "NAME",
+      description = "Which of a .proto file's messages an event is, if it has several.")
+  private String message;
+
   @Override
   public Integer call() {
     if (events < 1) {
       throw new SetupException("Make --events at least 1.");
     }
+    if ((registry != null && schemaFile != null) || (message != null && schemaFile == null)) {
+      throw new SetupException("Give either --registry, or --schema-file and perhaps --message.");
+    }
     KafkaSettings settings = kafka.connect();
     try {
-      String job = JobDraft.of(topic, namespace, latestValues(settings));
+      String job =
+          draft(new TopicSample(topic, latestValues(settings), System.currentTimeMillis()));
       Optional<String> fault = fault(settings);
       fault.ifPresent(why -> System.out.println("# Before this job can run: " + why));
       System.out.print(job);
@@ -62,8 +90,30 @@ final class InitCommand implements Callable<Integer> {
     }
   }
 
+  private String draft(TopicSample sample) {
+    if (registry != null) {
+      List<byte[]> values = sample.entries().stream().map(TopicSample.Entry::value).toList();
+      return JobDraft.of(sample, namespace, BinaryMembers.ofRegistry(registry, values));
+    }
+    return schemaFile == null
+        ? JobDraft.of(sample, namespace)
+        : JobDraft.of(sample, namespace, BinaryMembers.ofSchema(encodingOfSchemaFile()));
+  }
+
+  private Encoding encodingOfSchemaFile() {
+    try {
+      return new Encoding(
+          schemaFile.toString().endsWith(".proto") ? Encoding.Kind.PROTOBUF : Encoding.Kind.AVRO,
+          Optional.of(Files.readString(schemaFile)),
+          Optional.ofNullable(message),
+          Optional.empty());
+    } catch (IOException e) {
+      throw new SetupException("Cannot read " + schemaFile + ". Check --schema-file.", e);
+    }
+  }
+
   /** The last few values of each partition. It waits a little if the topic is empty. */
-  private List<byte[]> latestValues(KafkaSettings settings) {
+  private List<TopicSample.Entry> latestValues(KafkaSettings settings) {
     try (var consumer = settings.consumer(Map.of("max.partition.fetch.bytes", 64 << 10))) {
       List<TopicPartition> partitions =
           consumer.partitionsFor(topic).stream()
@@ -79,15 +129,16 @@ final class InitCommand implements Callable<Integer> {
       long each = Math.max(10, events / Math.max(1, written));
       partitions.forEach(p -> consumer.seek(p, Math.max(starts.get(p), ends.get(p) - each)));
 
-      List<byte[]> values = new ArrayList<>();
+      List<TopicSample.Entry> values = new ArrayList<>();
       long bytes = 0;
       long deadline = System.nanoTime() + PATIENCE.toNanos();
       while (System.nanoTime() < deadline
           && bytes < MOST_BYTES
           && (values.isEmpty() || consumer.paused().size() < partitions.size())) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
-          values.add(record.value() == null ? new byte[0] : record.value());
-          bytes += Math.max(0, record.serializedValueSize());
+          byte[] value = record.value() == null ? new byte[0] : record.value();
+          values.add(new TopicSample.Entry(value, record.timestamp()));
+          bytes += value.length;
         }
         if (!values.isEmpty()) {
           consumer.pause(

@@ -23,7 +23,7 @@ final class QuerySettingsParser {
   private static final String ABSOLUTE_TARGETS = "absolute_targets";
 
   private static final long DEFAULT_LATENESS_MS = 5000;
-  private static final long DEFAULT_EARLINESS_MS = 10_000;
+  private static final long DEFAULT_EARLINESS_MS = 30_000;
   private static final long DAY_MS = 86_400_000;
 
   /** Partials are kept this long, so a merger could not find all those of a longer pane again. */

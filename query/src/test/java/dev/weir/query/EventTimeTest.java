@@ -85,7 +85,7 @@ class EventTimeTest {
     Random random = new Random(1);
     for (int i = 0; i < 20_000; i++) {
       long paneMs = PANE + random.nextInt(100) * job.windowLengthMs();
-      long timeMs = paneMs + 250L * random.nextInt(-1600, 100) + random.nextInt(-1, 1);
+      long timeMs = paneMs + 250L * random.nextInt(-1600, 200) + random.nextInt(-1, 1);
       decoder.beginBatch(paneMs, () -> 0);
       long wanted = rule.slot(query.windows(), timeMs, paneMs, job.windowLengthMs());
 
@@ -105,7 +105,7 @@ class EventTimeTest {
       decoder.beginBatch(PANE, () -> timeMs);
       slots.add(slot(job, decoder, "\"ts\":null", true));
     }
-    assertThat(slots).containsOnly(EventTime.LATE, -1L, 0L, 1L, EventTime.WILD);
+    assertThat(slots).containsOnly(EventTime.LATE, -1L, 0L, 1L, 2L, 3L, EventTime.WILD);
   }
 
   @ParameterizedTest

@@ -4,23 +4,29 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.JobFile;
+import dev.weir.query.binary.BinaryMembers;
 import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Writes a first job from a sample of JSON events. It counts them by one member that has few
- * values, and adds up those that look like amounts. Other members are listed in comments, because a
- * field that is declared can make an event invalid even if no query reads it.
+ * Writes a first job from a sample of events. It counts them by one member that has few values, and
+ * adds up those that look like amounts. Other members are listed in comments, because a field that
+ * is declared can make an event invalid even if no query reads it. Its windows follow arrival,
+ * which loses no event whatever producers do later, and a comment proposes event time if that looks
+ * safe.
  */
 public final class JobDraft {
 
@@ -38,42 +44,65 @@ public final class JobDraft {
 
   private final Map<List<String>, JsonMemberProfile> members = new LinkedHashMap<>();
   private final Map<JsonMemberProfile, String> names = new LinkedHashMap<>();
+  private final TopicSample sample;
+  private final Encoding encoding;
+
+  /** How many events were well formed. */
   private int objects;
 
-  private JobDraft() {}
+  private JobDraft(TopicSample sample, Encoding encoding) {
+    this.sample = sample;
+    this.encoding = encoding;
+  }
 
   /**
-   * The text of a job file.
+   * The text of a job file for JSON events.
    *
    * @throws SetupException if most values are not JSON objects, or no member can be read
    */
-  public static String of(String topic, String namespace, List<byte[]> values) {
-    JobDraft draft = new JobDraft();
-    values.forEach(draft::add);
-    if (draft.objects * 2 < values.size()) {
-      throw new SetupException(
-          ("Only %d of the last %d events of %s are JSON objects, and init can read no other"
-                  + " format. For Avro or Protobuf, see docs/formats.md.")
-              .formatted(draft.objects, values.size(), topic));
+  public static String of(TopicSample sample, String namespace) {
+    JobDraft draft = new JobDraft(sample, Encoding.JSON);
+    sample.entries().forEach(draft::addJson);
+    return draft.finish(
+        namespace, "JSON objects. For Avro or Protobuf, give --registry or --schema-file");
+  }
+
+  /** The same for Avro or Protobuf. */
+  public static String of(TopicSample sample, String namespace, BinaryMembers binary) {
+    JobDraft draft = new JobDraft(sample, binary.encoding());
+    for (TopicSample.Entry entry : sample.entries()) {
+      binary.read(entry.value()).ifPresent(event -> draft.addBinary(event, entry.timestampMs()));
     }
-    String text = draft.write(topic, namespace, values.size());
+    return draft.finish(
+        namespace,
+        "well formed. Events that begin with a schema's id need --registry, and bare ones --schema-file");
+  }
+
+  private String finish(String namespace, String wellFormedAndFix) {
+    int events = sample.entries().size();
+    if (objects * 2 < events) {
+      throw new SetupException(
+          "Only %d of the last %d events of %s are %s."
+              .formatted(objects, events, sample.topic(), wellFormedAndFix));
+    }
+    String text = write(sample.topic(), namespace, events);
     JobFile.parse(text); // A bad topic or namespace is better refused now than by `run`.
     return text;
   }
 
-  private void add(byte[] value) {
+  private void addJson(TopicSample.Entry entry) {
     try {
-      JsonNode event = JSON.readTree(value);
+      JsonNode event = JSON.readTree(entry.value());
       if (event.isObject()) {
         objects++;
-        addMembers(List.of(), event);
+        addMembers(List.of(), event, entry.timestampMs());
       }
     } catch (IOException | NumberFormatException notJson) {
       // It is counted among the events that are not objects.
     }
   }
 
-  private void addMembers(List<String> parent, JsonNode object) {
+  private void addMembers(List<String> parent, JsonNode object, long recordMs) {
     for (Map.Entry<String, JsonNode> member : object.properties()) {
       String name = member.getKey();
       JsonNode value = member.getValue();
@@ -83,10 +112,28 @@ public final class JobDraft {
       }
       List<String> path = Stream.concat(parent.stream(), Stream.of(name)).toList();
       if (value.isObject() && !dotted && path.size() < MOST_DEPTH) {
-        addMembers(path, value);
-      } else if (members.size() < MOST_MEMBERS || members.containsKey(path)) {
-        members.computeIfAbsent(path, JsonMemberProfile::new).add(value);
+        addMembers(path, value, recordMs);
+      } else {
+        add(path, value, recordMs);
       }
+    }
+  }
+
+  /** A binary member is profiled as the JSON value that a field would read in the same way. */
+  private void addBinary(Map<List<String>, Object> event, long recordMs) {
+    objects++;
+    event.forEach(
+        (path, value) -> {
+          Object plain = value instanceof Instant time ? time.toString() : value;
+          if (path.stream().allMatch(JobFile::isName)) {
+            add(path, JSON.valueToTree(plain), recordMs);
+          }
+        });
+  }
+
+  private void add(List<String> path, JsonNode value, long recordMs) {
+    if (members.size() < MOST_MEMBERS || members.containsKey(path)) {
+      members.computeIfAbsent(path, JsonMemberProfile::new).add(value, recordMs);
     }
   }
 
@@ -112,9 +159,11 @@ public final class JobDraft {
     List<String> lines = new ArrayList<>();
     lines.add("# Drafted from the last %d events. See docs/job-file.md.".formatted(events));
     if (objects < events) {
-      lines.add("# %d were not JSON objects, and would be invalid.".formatted(events - objects));
+      lines.add("# %d were ill-formed, and would be invalid.".formatted(events - objects));
     }
-    lines.add("topic: \"" + topic + "\"\nnamespace: \"" + namespace + "\"\n\nfields:");
+    lines.add("topic: \"" + topic + "\"\nnamespace: \"" + namespace + "\"");
+    lines.addAll(formatSettings());
+    lines.add("\nfields:");
     if (used.isEmpty()) {
       used = List.of(names.keySet().iterator().next()); // A job needs a field.
     }
@@ -127,7 +176,37 @@ public final class JobDraft {
       }
     }
     lines.add(query(topic, group, sums));
-    return String.join("\n", lines);
+    return String.join("\n", lines) + eventTimeProposal();
+  }
+
+  /** A schema is written out, so that the job runs from whichever folder it is saved in. */
+  private List<String> formatSettings() {
+    List<String> lines = new ArrayList<>();
+    if (encoding.kind() != Encoding.Kind.JSON) {
+      lines.add("format: " + encoding.kind().name().toLowerCase(Locale.ROOT));
+    }
+    encoding.registry().ifPresent(address -> lines.add("registry: \"" + address + "\""));
+    encoding.message().ifPresent(name -> lines.add("message: \"" + name + "\""));
+    encoding
+        .schema()
+        .ifPresent(text -> lines.add("schema: |\n" + text.strip().indent(2).stripTrailing()));
+    return lines;
+  }
+
+  private String eventTimeProposal() {
+    for (JsonMemberProfile member : names.keySet()) {
+      Optional<Long> latenessMs = member.safeLatenessMs(objects, sample.takenMs());
+      if (latenessMs.isPresent()) {
+        return """
+
+            # These windows follow each event's arrival. In this sample, %1$s was close enough to that
+            # for windows in event time. To have them, declare it above, add `lateness: %2$ds`, and
+            # write TUMBLE("%1$s", INTERVAL '10' SECOND).
+            """
+            .formatted(names.get(member), latenessMs.get() / 1000);
+      }
+    }
+    return "";
   }
 
   private void name(JsonMemberProfile member) {

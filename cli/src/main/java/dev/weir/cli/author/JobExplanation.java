@@ -2,15 +2,19 @@ package dev.weir.cli.author;
 
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RowExpression;
+import dev.weir.core.job.Windows;
 import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Says in words what a job will do under load, from the layout that its nodes would use. */
@@ -34,8 +38,10 @@ public final class JobExplanation {
 
   private void describeJob() {
     lines.add(
-        "The job reads topic %s in windows of %s s."
-            .formatted(job.topic(), seconds(job.windowLengthMs())));
+        (job.composes()
+                ? "The job reads topic %s in panes of %s, and adds those into each query's windows."
+                : "The job reads topic %s in windows of %s.")
+            .formatted(job.topic(), duration(job.windowLengthMs())));
     lines.add("Every measure is exact while nodes have the CPU to decode every event.");
     String source = job.keySeparator().isPresent() ? "the record's key" : "the event's value";
     lines.add(
@@ -57,15 +63,23 @@ public final class JobExplanation {
 
   private void describeQuery(CompiledJob.Output output) {
     Query query = SignedSumAnswer.stated(job, output.query());
+    Composition composition =
+        query
+            .composition()
+            .orElseGet(() -> Composition.of(query, Windows.tumble(job.windowLengthMs())));
+    Query stated = composition.stated();
     lines.add("");
     lines.add(
-        "Query %s, %s: within %s%% at %s%% confidence, %s s after each window."
+        "Query %s, %s: within %s%% at %s%% confidence, %s after each window."
             .formatted(
                 query.name(),
-                query.groupBy().isEmpty() ? "as one group" : "by " + names(query.groupBy()),
+                stated.groupBy().isEmpty() ? "as one group" : "by " + names(stated.groupBy()),
                 percent(query.target()),
-                percent(query.confidence()),
-                seconds(job.deadlineMs())));
+                percent(stated.confidence()),
+                duration(composition.closeMs(0) + job.deadlineMs())));
+    if (query.composition().isPresent()) {
+      CompositionExplanation.of(job, composition).forEach(line -> lines.add("  " + line));
+    }
     if (output.breakdown()) {
       List<Integer> outside = new ArrayList<>(query.groupBy());
       outside.removeAll(job.strata());
@@ -74,22 +88,37 @@ public final class JobExplanation {
                   + " in a stratum it is sampled at any load.")
               .formatted(names(outside), job.labelsPerStratum()));
     }
-    for (Measure measure : query.measures()) {
-      if (job.isSigned(measure)) {
-        lines.add(
-            ("  %s: %s may be negative, so its two signs are sampled and bounded apart. It has no"
-                    + " totals in the API. A min of 0, if true, avoids that and costs less.")
-                .formatted(measure.name(), job.fields().get(measure.numerator().field()).name()));
-      } else if (measure.isExtreme()) {
-        lines.add("  %s: %s".formatted(measure.name(), describeExtreme(measure.numerator())));
-      } else if (measure.denominator().isEmpty()) {
-        lines.add("  %s: %s".formatted(measure.name(), describe(measure.numerator(), output)));
+    for (Composition.Column column : composition.columns()) {
+      if (column.value() instanceof RowExpression.MeasureValue measure) {
+        describe("  " + column.name(), stated.measures().get(measure.index()), output);
       } else {
         lines.add(
-            "  %s: a ratio, bounded from the bounds of its two parts.".formatted(measure.name()));
-        lines.add("    above: " + describe(measure.numerator(), output));
-        lines.add("    below: " + describe(measure.denominator().get(), output));
+            "  %s: %s".formatted(column.name(), CompositionExplanation.ofComputed(column.value())));
+        column
+            .value()
+            .measures()
+            .distinct()
+            .forEach(part -> describe("    part", stated.measures().get(part), output));
       }
+    }
+  }
+
+  /** Adds a measure's lines, the first of which begins with an indented label. */
+  private void describe(String label, Measure measure, CompiledJob.Output output) {
+    String indent = label.replaceFirst("\\S.*", "  ");
+    if (job.isSigned(measure)) {
+      lines.add(
+          ("%s: %s may be negative, so its two signs are sampled and bounded apart. It has no"
+                  + " totals in the API. A min of 0, if true, avoids that and costs less.")
+              .formatted(label, job.fields().get(measure.numerator().field()).name()));
+    } else if (measure.isExtreme()) {
+      lines.add(label + ": " + describeExtreme(measure.numerator()));
+    } else if (measure.denominator().isEmpty()) {
+      lines.add(label + ": " + describe(measure.numerator(), output));
+    } else {
+      lines.add(label + ": a ratio, bounded from the bounds of its two parts.");
+      lines.add(indent + "above: " + describe(measure.numerator(), output));
+      lines.add(indent + "below: " + describe(measure.denominator().get(), output));
     }
   }
 
@@ -124,11 +153,26 @@ public final class JobExplanation {
   }
 
   private String names(List<Integer> fields) {
-    return fields.stream().map(f -> job.fields().get(f).name()).collect(Collectors.joining(", "));
+    return names(job, fields);
   }
 
-  private static String seconds(long ms) {
-    return BigDecimal.valueOf(ms, 3).stripTrailingZeros().toPlainString();
+  /** All slots of event time have one name, which is given once. */
+  static String names(Job job, List<Integer> fields) {
+    return fields.stream()
+        .map(f -> job.fields().get(f).name())
+        .distinct()
+        .collect(Collectors.joining(", "));
+  }
+
+  /** A length of time, in the largest unit of which it is a whole number, or else in seconds. */
+  static String duration(long ms) {
+    for (TimeUnit unit : List.of(TimeUnit.DAYS, TimeUnit.HOURS, TimeUnit.MINUTES)) {
+      if (ms != 0 && ms % unit.toMillis(1) == 0) {
+        return ms / unit.toMillis(1)
+            + (unit == TimeUnit.DAYS ? " d" : unit == TimeUnit.HOURS ? " h" : " min");
+      }
+    }
+    return BigDecimal.valueOf(ms, 3).stripTrailingZeros().toPlainString() + " s";
   }
 
   private static String percent(double share) {

@@ -34,6 +34,7 @@ final class JsonMemberProfile {
   private final List<String> path;
   private final Set<Field.Type> types = EnumSet.noneOf(Field.Type.class);
   private final Set<String> distinct = new HashSet<>();
+  private final EventTimeProposal times = new EventTimeProposal();
   private int present;
   private int scale;
   private int wholeDigits;
@@ -45,18 +46,23 @@ final class JsonMemberProfile {
     this.path = path;
   }
 
-  /** Notes a value that is not null. */
-  void add(JsonNode value) {
+  /** Notes a value that is not null, and the timestamp of its record. */
+  void add(JsonNode value, long recordMs) {
     present++;
     distinct.add(value.asText());
     if (value.isNumber()) {
       addNumber(value);
+      times.add(value.longValue(), recordMs);
     } else if (value.isBoolean()) {
       types.add(Field.Type.BOOLEAN);
+    } else if (value.isTextual() && isTime(value.textValue())) {
+      types.add(Field.Type.TIMESTAMP);
+      times.add(OffsetDateTime.parse(value.textValue()).toInstant().toEpochMilli(), recordMs);
     } else if (value.isTextual() && !value.textValue().isEmpty()) {
-      types.add(isTime(value.textValue()) ? Field.Type.TIMESTAMP : Field.Type.TEXT);
+      types.add(Field.Type.TEXT);
     } else {
-      obstacle = value.isTextual() ? "it can be empty text" : "it can be a list or an object";
+      obstacle =
+          value.isTextual() ? "it can be empty text" : "it can be a list, an object or bytes";
     }
   }
 
@@ -107,6 +113,11 @@ final class JsonMemberProfile {
   /** At least cents, since a sample of prices may happen to have none. */
   int scale() {
     return Math.max(scale, Math.min(2, MOST_DIGITS - wholeDigits));
+  }
+
+  /** Empty unless windows over it would have taken nearly all of so many events. */
+  Optional<Long> safeLatenessMs(int events, long nowMs) {
+    return type() == Field.Type.TIMESTAMP ? times.latenessMs(events, nowMs) : Optional.empty();
   }
 
   int present() {

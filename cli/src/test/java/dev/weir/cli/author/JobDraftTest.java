@@ -13,9 +13,14 @@ import dev.weir.query.JobFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobDraftTest {
+
+  private static final long NOW_MS = 1_800_000_000_000L;
 
   private static final List<byte[]> ORDERS =
       IntStream.range(0, 200)
@@ -38,7 +43,7 @@ class JobDraftTest {
 
   @Test
   void theDraftGroupsByTextWithFewValuesAndSumsAmounts() {
-    Job job = JobFile.parse(JobDraft.of("web-orders", "weir", ORDERS));
+    Job job = JobFile.parse(JobDraft.of(sample("web-orders", ORDERS), "weir"));
 
     assertThat(job.queries().get(0).groupBy())
         .map(field -> job.fields().get(field).path())
@@ -50,7 +55,7 @@ class JobDraftTest {
 
   @Test
   void everySampledEventIsValidEvenWithAllTheSuggestedFields() {
-    String draft = JobDraft.of("orders", "weir", ORDERS);
+    String draft = JobDraft.of(sample("orders", ORDERS), "weir");
     Job job = JobFile.parse(draft.replaceAll("# (\\S+: \\{)", "$1"));
     Decoder decoder = Decoders.of(job);
 
@@ -66,7 +71,8 @@ class JobDraftTest {
 
   @Test
   void eventsThatAreNotJsonAreExplained() {
-    assertThatThrownBy(() -> JobDraft.of("orders", "weir", List.of(new byte[] {0, 0, 0, 0, 7})))
+    assertThatThrownBy(
+            () -> JobDraft.of(sample("orders", List.of(new byte[] {0, 0, 0, 0, 7})), "weir"))
         .hasMessageContaining("Only 0 of the last 1 events of orders are JSON objects");
   }
 
@@ -75,7 +81,67 @@ class JobDraftTest {
     assertThat(JobExplanation.of(JobFile.parse(JobFile.defaultText())))
         .contains("spend: a sum of cost_micros, sampled in proportion to its size")
         .contains("adds at most 1000000", "clicks: a count, taken from the keys", "ctr: a ratio");
-    assertThat(JobExplanation.of(JobFile.parse(JobDraft.of("orders", "weir", ORDERS))))
+    assertThat(JobExplanation.of(JobFile.parse(JobDraft.of(sample("orders", ORDERS), "weir"))))
         .contains("events: a count, estimated", "It has no max", "sampling saves little");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, lateness: 5s",
+    "12000, 0, lateness: 30s",
+    "3600000, 0,",
+    "-60000, 0,",
+    "0, 86400000,"
+  })
+  void eventTimeIsProposedOnlyIfRecentEventsWouldHaveBeenInTime(
+      long delayMs, long ageMs, String proposal) {
+    List<TopicSample.Entry> entries =
+        LongStream.range(0, 200)
+            .map(i -> NOW_MS - ageMs - i)
+            .mapToObj(
+                ms ->
+                    new TopicSample.Entry(("{\"ts\":" + (ms - delayMs) + "}").getBytes(UTF_8), ms))
+            .toList();
+    String draft = JobDraft.of(new TopicSample("t", entries, NOW_MS), "weir");
+
+    assertThat(JobFile.parse(draft).composes()).isFalse();
+    if (proposal == null) {
+      assertThat(draft).doesNotContain("lateness");
+    } else {
+      assertThat(draft).contains(proposal, "TUMBLE(\"ts\", INTERVAL");
+    }
+  }
+
+  @Test
+  void theExplanationCoversWindowsEventTimeAndTheChoiceOfRows() {
+    Job job =
+        JobFile.parse(
+            """
+            topic: t
+            lateness: 4s
+            fields: {k: {type: text}, x: {type: integer, min: 0}, y: {type: integer}, ts: {type: timestamp}}
+            queries:
+              q:
+                sql: >
+                  SELECT k, AVG(x) - SUM(y) AS gap, MAX(x) AS most FROM t
+                  GROUP BY k, HOP(ts, INTERVAL '1' MINUTE, INTERVAL '1' DAY)
+                  HAVING COUNT(*) > 1 ORDER BY gap LIMIT 3
+            """);
+
+    assertThat(JobExplanation.of(job))
+        .contains("in panes of 4 s", "strata of k, event time,")
+        .contains("by k: within 1% at 95% confidence, 6 s after each window")
+        .contains("1 d long, and one ends every 1 min", "placed by ts", "until 4 s after its end")
+        .contains("HAVING drops", "first 3 rows of each window", "first windows may be flagged")
+        .contains(
+            "gap: computed from",
+            "part: a ratio",
+            "part: y may be negative",
+            "most: the greatest x");
+  }
+
+  private static TopicSample sample(String topic, List<byte[]> values) {
+    return new TopicSample(
+        topic, values.stream().map(value -> new TopicSample.Entry(value, 0)).toList(), NOW_MS);
   }
 }

@@ -51,7 +51,7 @@ public final class RecordReaders {
     return new ProtobufReader(type, FieldPathNode.treeOf(members));
   }
 
-  private static Descriptor message(FileDescriptor file, Encoding encoding) {
+  static Descriptor message(FileDescriptor file, Encoding encoding) {
     List<String> names = file.getMessageTypes().stream().map(Descriptor::getName).toList();
     if (encoding.message().isEmpty() && names.size() != 1) {
       throw new IllegalArgumentException(
