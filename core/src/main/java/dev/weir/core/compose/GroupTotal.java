@@ -5,6 +5,7 @@ import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.estimate.ExtremeBounds;
 import dev.weir.core.job.Measure;
+import dev.weir.core.merge.Result;
 import dev.weir.core.merge.UnreadInputBounds;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -71,16 +72,26 @@ final class GroupTotal {
     return copy;
   }
 
-  /** Adds a pane's row, whose inexact measures are terms of this kind. */
-  void addRow(List<Bound> row, Kind kind) {
+  /** Adds one of an answer's rows. */
+  void addRow(PaneAnswer answer, Result.Row ofPane) {
+    List<Bound> row = ofPane.measures();
+
     Arrays.setAll(extremes, i -> extremeWith(i, row.get(shape.extremes[i])));
     for (int measure : shape.sums) {
-      addTerm(measure, row.get(measure), kind);
+      addTerm(
+          measure,
+          row.get(measure),
+          answer.kindOf(ofPane, measure),
+          answer.armOfVariance(ofPane, measure));
     }
     for (int i = 0; i < shape.ratios.size(); i++) {
       PaneShape.Ratio ratio = shape.ratios.get(i);
       addRatio(
-          i, row.get(ratio.measure()), orZero(row, ratio.top()), orZero(row, ratio.bottom()), kind);
+          i,
+          row.get(ratio.measure()),
+          orZero(row, ratio.top()),
+          orZero(row, ratio.bottom()),
+          answer.kindOf(ofPane, ratio.measure()));
     }
   }
 
@@ -100,9 +111,9 @@ final class GroupTotal {
     return Double.isNaN(row.get(measure).low()) ? Bound.exact(0) : row.get(measure);
   }
 
-  private void addTerm(int measure, Bound term, Kind kind) {
+  private void addTerm(int measure, Bound term, Kind kind, double armOfVariance) {
     Kind ofTerm = term.isExact() ? Kind.EXACT : kind;
-    BoundAccumulator.add(sums, measure, term, ofTerm, shape.z * term.standardError());
+    BoundAccumulator.add(sums, measure, term, ofTerm, armOfVariance);
   }
 
   /** The identity holds for any r, so a pane that has no bounded ratio takes it to be 0. */
@@ -112,7 +123,7 @@ final class GroupTotal {
     double low = top.estimate() - bottom.estimate() * (r - ratio.low());
     double high = top.estimate() + bottom.estimate() * (ratio.high() - r);
     Bound term = isBounded ? new Bound(top.estimate(), low, high) : top;
-    addTerm(shape.ratios.get(index).measure(), term, kind);
+    addTerm(shape.ratios.get(index).measure(), term, kind, Double.NaN);
     double arm = Math.max(bottom.estimate() - bottom.low(), bottom.high() - bottom.estimate());
     moments[MOMENTS * index] += arm;
     moments[MOMENTS * index + 1] += arm * r;

@@ -1,9 +1,11 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +24,11 @@ final class PaneAnswer {
 
   private final Absence ofAnyGroup;
 
-  /** For a breakdown: by whole, what a part without a row may have. */
+  /** By {@linkplain PaneShape#wholeOf whole}, what a part without a row may have. */
   private final Map<List<String>, List<Absence>> ofParts = new LinkedHashMap<>();
+
+  /** By group and measure, the sum of its rows' spreads, if those may share a draw and a window. */
+  private final Map<List<String>, double[]> spreads = new HashMap<>();
 
   PaneAnswer(PaneShape shape, Result result, Result.Answer answer) {
     this.shape = shape;
@@ -43,6 +48,55 @@ final class PaneAnswer {
       absences.add(Absence.upTo(shape, part.measures(), !hasWorstCase));
       absences.removeIf(Absence::isNone);
     }
+    if (hasWorstCase && shape.hasSlotInStratum() && !shape.breakdown) {
+      allowForOtherSlots();
+    }
+    if (skipped && shape.hasSeveralSlotsInAWindow()) {
+      answer.rows().forEach(this::addSpreads);
+    }
+  }
+
+  /** A group's rows allow for all that it may have in missing input, whichever slot that is in. */
+  private void allowForOtherSlots() {
+    for (Result.Row row : answer.rows()) {
+      List<Bound> bounds = row.measures();
+      ofParts
+          .computeIfAbsent(shape.groupOf(row.group()), group -> new ArrayList<>())
+          .add(
+              new Absence(
+                  shape,
+                  m -> bounds.get(m).isExact() ? 0 : bounds.get(m).high() - bounds.get(m).low(),
+                  false));
+    }
+  }
+
+  private void addSpreads(Result.Row row) {
+    double[] sums =
+        spreads.computeIfAbsent(shape.groupOf(row.group()), g -> new double[shape.measures()]);
+    for (int measure : shape.sums) {
+      sums[measure] += spread(row.measures().get(measure));
+    }
+  }
+
+  /** The part of an arm that adds in squares. */
+  private double spread(Bound bound) {
+    if (bound.isExact()) {
+      return 0;
+    }
+    return Double.isNaN(bound.standardError()) ? bound.arm() : shape.z * bound.standardError();
+  }
+
+  /**
+   * The arm that a row's variance alone would give a sum, or NaN. A group's rows in several slots
+   * share the pane's draw, so each is enlarged until their squares add up to the square of their
+   * sum.
+   */
+  double armOfVariance(Result.Row row, int measure) {
+    Bound bound = row.measures().get(measure);
+    double[] ofGroup = spreads.isEmpty() ? null : spreads.get(shape.groupOf(row.group()));
+    return ofGroup == null
+        ? shape.z * bound.standardError()
+        : Math.sqrt(spread(bound) * ofGroup[measure]);
   }
 
   /** A whole that is known in some slots may still have been missed altogether in others. */
@@ -66,12 +120,19 @@ final class PaneAnswer {
     return IntStream.of(shape.sums).allMatch(measure -> unlisted(measure).together() == 0);
   }
 
-  Kind kindOf(Result.Row row) {
+  /**
+   * Each measure is judged by itself, since a MAX or a sum that is all 0 is always off target, and
+   * would make worst cases of the others.
+   */
+  Kind kindOf(Result.Row row, int measure) {
+    Bound bound = row.measures().get(measure);
+    boolean onTarget = bound.estimate() == 0 || bound.isWithin(shape.query.target());
     boolean troubled = hasWorstCase || row.reasons().contains(Result.Reason.INVALID_INPUT);
-    return Kind.ofRow(shape.breakdown, skipped, troubled, !troubled && row.reasons().isEmpty());
+    // Only one part of a breakdown is added over panes, and each pane has a draw of its own.
+    return Kind.ofRow(shape.breakdown && !skipped, skipped, troubled, !troubled && onTarget);
   }
 
-  /** The wholes of a breakdown of whose absent parts it has more to say than of any group. */
+  /** The wholes of whose absent parts it has more to say than of any group. */
   Iterable<List<String>> wholes() {
     return ofParts.keySet();
   }
@@ -79,7 +140,7 @@ final class PaneAnswer {
   /**
    * Allows for a group of this shard that has no row.
    *
-   * @param whole null unless it is a part of a breakdown, whose whole is known
+   * @param whole null if it is not known
    */
   void allowForAbsent(List<String> whole, GroupTotal total) {
     List<Absence> ofPart = ofParts.get(whole);

@@ -86,7 +86,7 @@ final class PaneBuffer {
     if (releasedPaneMs > paneMs) {
       return OptionalLong.empty();
     }
-    nextOffset = releasedOffset;
+    nextOffset = Math.min(unreadOffset(), releasedOffset); // It may be reading again already.
     releasedPaneMs = NONE;
     releasedOffset = NONE;
     settledBeforeMs = 0;
@@ -96,9 +96,13 @@ final class PaneBuffer {
 
   /** No pane that is still wanted begins before this offset. */
   long resumeOffset() {
-    long unread = fragments.isInsideMessage() ? fragments.firstOffset() : nextOffset;
+    
     return held.values().stream()
         .mapToLong(Held::offset)
-        .reduce(Math.min(unread, releasedOffset), Math::min);
+        .reduce(Math.min(unreadOffset(), releasedOffset), Math::min);
+  }
+
+  private long unreadOffset() {
+    return fragments.isInsideMessage() ? fragments.firstOffset() : nextOffset;
   }
 }

@@ -85,7 +85,9 @@ final class PaneShape {
     return paneGroup.size() == fields ? paneGroup : new ArrayList<>(paneGroup.subList(0, fields));
   }
 
-  /** The whole of which a breakdown's group is a part: its values of the stratum's fields. */
+  /**
+   * A group's values of the stratum's fields. A breakdown or a slot divides that whole into parts.
+   */
   List<String> wholeOf(List<String> group) {
     List<String> whole = new ArrayList<>();
     List<Integer> fields = composition.stated().groupBy();
@@ -95,6 +97,11 @@ final class PaneShape {
       }
     }
     return whole;
+  }
+
+  boolean hasSeveralSlotsInAWindow() {
+    return composition.eventTime().isPresent()
+        && composition.windows().sliceMs() < composition.windows().sizeMs();
   }
 
   boolean hasSlotInStratum() {

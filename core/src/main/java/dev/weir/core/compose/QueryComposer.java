@@ -75,7 +75,7 @@ final class QueryComposer {
       return;
     }
     // Otherwise a group with a row in one slice of a window may have been missed in another.
-    boolean rowsSettle = composition.eventTime().isEmpty() || windows.sliceMs() == windows.sizeMs();
+    boolean rowsSettle = !shape.hasSeveralSlotsInAWindow();
     for (long sliceMs : oneSliceOfEachWindow(paneMs)) {
       List<Result.Row> settled = rowsSettle ? bySlice.getOrDefault(sliceMs, List.of()) : List.of();
       slice(sliceMs).allowForAbsent(answer, settled);

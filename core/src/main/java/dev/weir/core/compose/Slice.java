@@ -55,7 +55,7 @@ final class Slice {
       if (total == null) {
         drop(row.measures());
       } else {
-        total.addRow(row.measures(), answer.kindOf(row));
+        total.addRow(answer, row);
       }
     }
   }
@@ -88,7 +88,7 @@ final class Slice {
   }
 
   private List<String> wholeOf(List<String> group) {
-    return shape.breakdown ? shape.wholeOf(group) : null;
+    return shape.breakdown ? shape.wholeOf(group) : group;
   }
 
   /** A new total for a group that it does not hold, but for what it has dropped. */

@@ -7,13 +7,13 @@ import dev.weir.core.sample.EventBatch;
 import java.util.List;
 
 /** A batch made of lines of ASCII, each a key, a space and a value. */
-final class TextBatch implements EventBatch, EventBatch.Events {
+public final class TextBatch implements EventBatch, EventBatch.Events {
 
   private final long baseOffset;
   private final List<String> lines;
   private int index;
 
-  TextBatch(long baseOffset, List<String> lines) {
+  public TextBatch(long baseOffset, List<String> lines) {
     this.baseOffset = baseOffset;
     this.lines = lines;
   }

@@ -1,0 +1,226 @@
+package dev.weir.core.compose;
+
+import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
+import static dev.weir.core.compose.CountingJob.PANE_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.compose.FaultyComposerLog.Published;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Windows;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.merge.Result;
+import dev.weir.core.recount.UnrecountableReason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ComposerReplicaTest {
+
+  private static final int SHARDS = 2;
+  private static final int TICK_MS = 20;
+
+  /** Room for about three panes of each shard. */
+  private static final long BUFFER_BYTES = 2000;
+
+  private CountingJob job = new CountingJob(Windows.hop(2000, 6000));
+  private FaultyComposerLog.Topics topics;
+  private final PublicationLedger[] ledgers = new PublicationLedger[SHARDS];
+
+  private final class Node implements ComposerReplica.Observer {
+    private final ComposerReplica replica;
+    private boolean shouldLead;
+    private boolean isStepping;
+
+    Node(boolean shouldLead) {
+      this.shouldLead = shouldLead;
+      boolean ofRecounts = topics.feeds.size() > SHARDS;
+      var setup =
+          new ComposerReplica.Setup(job.layout, SHARDS, FIRST_PANE_MS, ofRecounts, BUFFER_BYTES);
+      replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
+    }
+
+    void step() {
+      if (isStepping) {
+        return;
+      }
+      isStepping = true;
+      try {
+        replica.step(shouldLead);
+      } catch (FaultyComposerLog.Failure e) {
+        replica.failed();
+      }
+      isStepping = false;
+    }
+
+    @Override
+    public void claimed() {}
+
+    @Override
+    public void published(List<ComposedWindow> windows, ComposerLedger ledger) {}
+  }
+
+  private void begin(int feeds, long seed) {
+    topics = new FaultyComposerLog.Topics(feeds, seed);
+    topics.nowMs = FIRST_PANE_MS;
+    Arrays.fill(ledgers, PublicationLedger.startingAt(FIRST_PANE_MS));
+  }
+
+  private Result result(int pane, int shard, boolean exact) {
+    Bound count = exact ? Bound.exact(pane) : new Bound(pane + 0.1, pane - 0.3, pane + 0.7);
+    return job.result(
+        FIRST_PANE_MS + pane * PANE_MS, shard, List.of(shard + "a", shard + "b" + pane % 3), count);
+  }
+
+  /** Publishes a pane as a merger does. One that is not kept has been deleted since. */
+  private void merge(Result result, boolean isKept) {
+    int shard = result.shard();
+    ledgers[shard] = ledgers[shard].plus(result.windowMs(), result.windowMs() + PANE_MS, 0);
+    PaneMessage message = PaneMessage.of(result).settledBefore(ledgers[shard].settledBeforeMs());
+    topics.feeds.get(shard).addAll(isKept ? message.toRecords() : List.of());
+  }
+
+  private void run(long millis, Node... nodes) {
+    for (long untilMs = topics.nowMs + millis; topics.nowMs < untilMs; topics.nowMs += TICK_MS) {
+      List.of(nodes).forEach(Node::step);
+    }
+  }
+
+  private void runPanes(int from, int to, Node... nodes) {
+    for (int pane = from; pane < to; pane++) {
+      run(PANE_MS, nodes);
+      for (int shard = 0; shard < SHARDS; shard++) {
+        merge(result(pane, shard, true), true);
+      }
+    }
+  }
+
+  @Test
+  void everyWindowIsPublishedOnceAndTheSameThroughFailuresPausesAndRivals() {
+    int panes = 60;
+    Composer undisturbed = new Composer(job.layout, SHARDS, FIRST_PANE_MS);
+    List<ComposedWindow> expected = new ArrayList<>();
+    for (int pane = 1; pane <= panes; pane++) {
+      expected.addAll(
+          undisturbed.add(
+              List.of(Pane.of(result(pane - 1, 0, false)), Pane.of(result(pane - 1, 1, false)))));
+    }
+    int fenced = 0;
+
+    for (int seed = 0; seed < 100; seed++) {
+      runWithFaults(panes, seed);
+
+      assertThat(topics.published.stream().map(Published::window))
+          .as("seed %d", seed)
+          .containsExactlyElementsOf(expected);
+      assertThat(topics.published)
+          .allMatch(each -> each.late() || !each.window().isLate(each.committedMs()));
+      fenced += topics.fenced;
+    }
+    assertThat(fenced).isPositive();
+  }
+
+  private void runWithFaults(int panes, int seed) {
+    begin(SHARDS, seed);
+    Random random = new Random(seed);
+    Node[] nodes = {new Node(true), new Node(false), new Node(false)};
+    topics.failureRate = 0.02;
+    topics.meanwhile = () -> run(random.nextInt(10) == 0 ? random.nextInt(3000) : 0, nodes);
+    List<Result> backlog = new ArrayList<>();
+    for (int pane = 0; pane < panes; pane++) {
+      backlog.addAll(List.of(result(pane, 0, false), result(pane, 1, false)));
+      if (pane % 20 < 10 || pane == panes - 1) { // Otherwise the mergers are down.
+        Collections.shuffle(backlog, random);
+        backlog.forEach(result -> merge(result, true));
+        backlog.clear();
+      }
+      int node = random.nextInt(nodes.length);
+      nodes[node] = random.nextInt(5) == 0 ? new Node(false) : nodes[node];
+      nodes[node].shouldLead = random.nextBoolean();
+      run(FIRST_PANE_MS + (pane + 2) * PANE_MS - topics.nowMs, nodes);
+    }
+    topics.failureRate = 0;
+    topics.meanwhile = () -> {};
+    run(20_000, nodes);
+  }
+
+  @Test
+  void aStandbyPublishesOnTimeWhenTheLeaderDiesUnnoticed() {
+    begin(SHARDS, 1);
+    Node standby = new Node(false);
+    runPanes(0, 10, new Node(true), standby);
+
+    runPanes(10, 20, standby);
+    run(PANE_MS, standby);
+
+    assertThat(topics.published).hasSize(8).noneMatch(Published::late);
+  }
+
+  @Test
+  void aNewReplicaReadsOnlyThePanesSinceTheLastSnapshot() {
+    job = new CountingJob(Windows.tumble(1000 * PANE_MS));
+    begin(SHARDS, 1);
+    runPanes(0, 990, new Node(true));
+    topics.recordsRead = 0;
+
+    Node successor = new Node(true);
+    runPanes(990, 1000, successor);
+    run(PANE_MS, successor);
+
+    assertThat(topics.recordsRead).isLessThan(60);
+    assertThat(topics.published.get(0).window().answer().rows().get(0).measures())
+        .containsExactly(Bound.exact(999 * 500));
+  }
+
+  @Test
+  void aPaneThatIsGoneOpensTheBoundsOfItsWindowsAndHoldsUpNoOther() {
+    begin(SHARDS, 1);
+    for (int pane = 0; pane < 20; pane++) {
+      merge(result(pane, 0, true), true);
+      merge(result(pane, 1, true), pane != 9);
+    }
+
+    run(5000, new Node(true));
+
+    assertThat(topics.published).hasSize(8);
+    for (Published each : topics.published) {
+      boolean drawsOnIt =
+          each.window().endMs() > FIRST_PANE_MS + 9000
+              && each.window().endMs() <= FIRST_PANE_MS + 15_000;
+      assertThat(each.window().result().eventsMissing().isEmpty()).isEqualTo(drawsOnIt);
+      assertThat(each.window().answer().rows())
+          .allMatch(row -> Double.isInfinite(row.measures().get(0).high()) == drawsOnIt);
+    }
+  }
+
+  @Test
+  void aWindowIsRecountedOnceAllItsEstimatedPanesAre() {
+    begin(2 * SHARDS, 1);
+    Node node = new Node(true);
+    IntStream.range(0, 30 * SHARDS)
+        .forEach(i -> merge(result(i / SHARDS, i % SHARDS, i != 18 && i != 41), true));
+    run(5000, node);
+    assertThat(topics.published).isEmpty();
+
+    Pane gone =
+        Pane.unrecountable(FIRST_PANE_MS + 20 * PANE_MS, 1, UnrecountableReason.INPUT_DELETED);
+    topics.feeds.get(SHARDS + 1).addAll(PaneMessage.ofRecount(gone).toRecords());
+    topics
+        .feeds
+        .get(SHARDS)
+        .addAll(PaneMessage.ofRecount(Pane.ofRecount(result(9, 0, true))).toRecords());
+    run(5000, node);
+
+    assertThat(
+            topics.published.stream()
+                .map(each -> (each.window().endMs() - FIRST_PANE_MS) / PANE_MS))
+        .containsExactly(10L, 12L, 14L, 22L, 24L, 26L);
+    assertThat(topics.published.get(0).window().unrecountable()).isEqualTo(Optional.empty());
+    assertThat(topics.published.get(3).window().unrecountable())
+        .contains(UnrecountableReason.INPUT_DELETED);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.weir.core.compose;
+
+import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Windows;
+import dev.weir.core.merge.Result;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ComposerTest {
+
+  private static final long DAY_MS = 86_400_000;
+
+  @Test
+  void aWindowOfADayTakesNoMoreRoomAtItsEndThanAtItsStart() {
+    CountingJob job = new CountingJob(Windows.cumulate(60_000, DAY_MS));
+    Composer composer = new Composer(job.layout, 1, FIRST_PANE_MS);
+    List<ComposedWindow> closed = List.of();
+    int mostBytes = 0;
+
+    while (composer.nextPaneMs() < FIRST_PANE_MS + DAY_MS) {
+      closed = add(job, composer, List.of("a", "b"));
+      WireWriter state = new WireWriter();
+      composer.write(state);
+      mostBytes = Math.max(mostBytes, state.size());
+    }
+
+    assertThat(closed.get(0).answer().rows().get(0).measures())
+        .containsExactly(Bound.exact(86_400));
+    assertThat(mostBytes).isLessThan(1000);
+  }
+
+  @Test
+  void groupsThatDoNotFitAreFlaggedAndAllowedForInEveryBound() {
+    CountingJob job = new CountingJob(Windows.hop(1000, 4000));
+    Composer composer = new Composer(job.layout, 1, FIRST_PANE_MS, 4 * 3000);
+    List<ComposedWindow> closed = new ArrayList<>();
+
+    for (int pane = 0; pane < 8; pane++) {
+      int first = 3 * pane;
+      closed.addAll(
+          add(
+              job,
+              composer,
+              IntStream.range(first, first + 20).mapToObj(i -> "g" + i % 20).toList()));
+    }
+
+    Result.Answer answer = closed.get(closed.size() - 1).answer();
+    assertThat(answer.rows()).hasSizeBetween(5, 19);
+    assertThat(answer.rows().stream().map(row -> row.measures().get(0)))
+        .allMatch(count -> count.low() <= 4 && count.high() >= 4);
+    assertThat(answer.unlisted().get("n").together())
+        .isGreaterThanOrEqualTo(4.0 * (20 - answer.rows().size()));
+    assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
+  }
+
+  @Test
+  void aWindowWithNoEventsIsGivenToo() {
+    CountingJob job = new CountingJob(Windows.tumble(2000));
+    Composer composer = new Composer(job.layout, 1, FIRST_PANE_MS);
+
+    assertThat(add(job, composer, List.of())).isEmpty();
+    assertThat(add(job, composer, List.of()))
+        .singleElement()
+        .satisfies(window -> assertThat(window.answer().rows()).isEmpty())
+        .satisfies(window -> assertThat(window.answer().reasons()).isEmpty());
+  }
+
+  private static List<ComposedWindow> add(CountingJob job, Composer composer, List<String> names) {
+    Result result = job.result(composer.nextPaneMs(), 0, names, Bound.exact(1));
+    return composer.add(List.of(Pane.of(result)));
+  }
+}

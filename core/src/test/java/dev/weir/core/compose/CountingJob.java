@@ -1,0 +1,65 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Windows;
+import dev.weir.core.merge.Result;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** A job that counts events by name in panes of a second, and made-up results for those. */
+final class CountingJob {
+
+  static final long PANE_MS = 1000;
+  static final long FIRST_PANE_MS = 1_728_000_000_000L; // A midnight.
+
+  final CompiledJob layout;
+
+  CountingJob(Windows windows) {
+    Measure count = Measure.of("n", Aggregate.count(Condition.ALWAYS));
+    Query stated = new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, 0.95, 2000);
+    layout =
+        new CompiledJob(
+            new Job(
+                "test",
+                "in",
+                List.of(Field.text("name")),
+                List.of(0),
+                Optional.empty(),
+                PANE_MS,
+                List.of(Composition.of(stated, windows).paneQuery()),
+                1,
+                16,
+                16,
+                true,
+                Job.Recounts.ALL,
+                Job.Bounds.LEARNED));
+  }
+
+  /** A shard's result, in which each of some groups has the same count. */
+  Result result(long paneMs, int shard, List<String> names, Bound count) {
+    List<Result.Row> rows =
+        names.stream()
+            .map(
+                name ->
+                    new Result.Row(
+                        List.of(name),
+                        List.of(count),
+                        count.isExact() ? Result.Basis.EXACT : Result.Basis.SAMPLED,
+                        Set.of()))
+            .toList();
+    var none = Map.of("#0", new Result.Unlisted(0, 0));
+    var answer = new Result.Answer(layout.outputs().get(0).query(), rows, none, Set.of());
+    return new Result(paneMs, shard, 1, 1, 0, OptionalLong.of(0), 0, 0, List.of(answer));
+  }
+}

@@ -1,0 +1,195 @@
+package dev.weir.engine.compose;
+
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.Pane;
+import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.LeaderWindowOffsets;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.BatchSlice;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.merge.TextBatch;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Seeded orders, taken from their bytes through a reader and two mergers to a composer. */
+final class OrderStream {
+
+  static final long FIRST_PANE_MS = 1_800_000_000_000L;
+  static final long LATENESS_MS = 4000;
+  static final long EARLINESS_MS = 3000;
+  static final int SHARDS = 2;
+
+  private static final int BATCH_EVENTS = 50;
+  private static final int SKIPPING_READS = 12;
+  private static final int ROOM = 10_000;
+
+  /** How a pane is read. */
+  enum Reading {
+    EXACT,
+    SAMPLED,
+    SKIPPING,
+    END_UNREAD
+  }
+
+  /** An order and the pane in which it arrived. Its price is in cents. */
+  record Order(long paneMs, long timeMs, String shop, String item, long price, long profit) {}
+
+  final Job job;
+  final CompiledJob layout;
+  final List<Order> orders = new ArrayList<>();
+  final List<List<Pane>> panes = new ArrayList<>();
+
+  private final SplittableRandom random;
+  private final BatchScanner scanner;
+  private final List<Merger> mergers;
+  private final int batches;
+  private final int shops;
+
+  OrderStream(String sql, boolean keyed, int shops, int eventsPerPane, long seed) {
+    this.shops = shops;
+    job =
+        JobFile.parse(
+            """
+            topic: orders
+            %s
+            %s
+            fields:
+              shop: {type: text}
+              item: {type: text}
+              price: {type: decimal, scale: 2, min: 0, max: 10000}
+              profit: {type: integer, min: -100000, max: 100000}
+              sold: {type: timestamp}
+            queries:
+              q:
+                target: 30%%
+                sql: %s
+            """
+                .formatted(
+                    keyed ? "key: shop" : "",
+                    sql.contains("sold") ? "lateness: 4s\nearliness: 3s" : "",
+                    sql.replace('\n', ' ')));
+    layout = new CompiledJob(job);
+    random = new SplittableRandom(seed);
+    batches = eventsPerPane / BATCH_EVENTS;
+    scanner =
+        new BatchScanner(
+            new BatchScanner.Setup(layout, Decoders.of(job), seed, SHARDS, (p, o, why) -> {}));
+    mergers = IntStream.range(0, SHARDS).mapToObj(this::merger).toList();
+  }
+
+  private Merger merger(int shard) {
+    var settings = new Merger.Settings(shard, false, ROOM, 1 << 26);
+    return new Merger(layout, settings, PublicationLedger.startingAt(FIRST_PANE_MS), 1, 0);
+  }
+
+  Composition composition() {
+    return job.queries().get(0).composition().orElseThrow();
+  }
+
+  /** Makes so many panes, each read as its number says, and composes them. */
+  List<ComposedWindow> run(int count, IntFunction<Reading> reading) {
+    Composer composer = new Composer(layout, SHARDS, FIRST_PANE_MS);
+    List<ComposedWindow> windows = new ArrayList<>();
+    for (int number = 0; number < count; number++) {
+      panes.add(merge(composer.nextPaneMs(), reading.apply(number)));
+      windows.addAll(composer.add(panes.get(number)));
+    }
+    return windows;
+  }
+
+  private List<Pane> merge(long paneMs, Reading reading) {
+    long from = orders.size();
+    long endMs = paneMs + job.windowLengthMs();
+    List<Partial> partials = read(paneMs, reading);
+    List<Pane> shards = new ArrayList<>();
+    for (Merger merger : mergers) {
+      merger.accept(partials.get(shards.size()), panes.size(), endMs);
+      if (reading == Reading.END_UNREAD) {
+        merger.hear(paneMs, Map.of(0, new LeaderWindowOffsets(from, orders.size(), 0, true)));
+      }
+      shards.add(
+          Pane.parse(layout, Pane.of(merger.draft(paneMs).result()).toBytes()).orElseThrow());
+      merger.settle(merger.ledgerWith(paneMs), endMs);
+    }
+    return shards;
+  }
+
+  private List<Partial> read(long paneMs, Reading reading) {
+    LatestSamplePlans plans = new LatestSamplePlans(layout, SHARDS);
+    for (int shard = 0; shard < SHARDS; shard++) {
+      plans = plans.with(shard, mergers.get(shard).plan());
+    }
+    scanner.begin(paneMs, ROOM, plans);
+    long from = orders.size();
+    int read = reading == Reading.END_UNREAD ? batches * 9 / 10 : batches;
+    for (int number = 0; number < batches; number++) {
+      long offset = orders.size();
+      List<String> lines = IntStream.range(0, BATCH_EVENTS).mapToObj(i -> order(paneMs)).toList();
+      EventBatch batch = new TextBatch(offset, lines);
+      if (reading == Reading.SKIPPING) {
+        long start = offset + random.nextInt(BATCH_EVENTS - SKIPPING_READS);
+        scanner.readInRange(0, BatchSlice.of(batch, start, start + SKIPPING_READS), false);
+        scanner.endRange(0, offset, SKIPPING_READS, BATCH_EVENTS - SKIPPING_READS);
+      } else if (number < read) {
+        scanner.read(0, batch, reading != Reading.SAMPLED);
+      }
+      scanner.endBlock();
+    }
+    var span =
+        new OffsetSpan(0, from, from + (long) read * BATCH_EVENTS, true, read == batches, false);
+    return scanner.finish(new Partial.Header(paneMs, 0, paneMs, List.of(span))).partials();
+  }
+
+  /** Shops range from large to rare, and a few times are late or far off. */
+  private String order(long paneMs) {
+    int shop = (int) (shops * Math.pow(random.nextDouble(), 4));
+    long timeMs = paneMs + random.nextLong(job.windowLengthMs());
+    int luck = random.nextInt(100);
+    if (luck < 20) {
+      timeMs += random.nextLong(-12_000, 5000);
+    } else if (luck == 20) {
+      timeMs = random.nextLong(2 * FIRST_PANE_MS);
+    }
+    long price = (long) ((1000 + 50 * shop) * Math.exp(0.5 * random.nextGaussian()));
+    var order =
+        new Order(
+            paneMs, timeMs, "s" + shop, "i" + random.nextInt(4), price, random.nextLong(-50, 150));
+    orders.add(order);
+    return order.shop
+        + (" {\"shop\":\"" + order.shop + "\",\"item\":\"" + order.item + "\",\"sold\":" + timeMs)
+        + (",\"price\":" + BigDecimal.valueOf(price, 2) + ",\"profit\":" + order.profit + "}");
+  }
+
+  boolean isWild(Order order) {
+    return order.timeMs >= order.paneMs + job.windowLengthMs() + EARLINESS_MS;
+  }
+
+  /** The orders that belong in a window, by the definition and not through slots. */
+  List<Order> ordersOf(ComposedWindow window) {
+    long startMs = window.result().windowMs();
+    boolean inEventTime = composition().eventTime().isPresent();
+    return orders.stream()
+        .filter(o -> !inEventTime || (!isWild(o) && o.paneMs < window.endMs() + LATENESS_MS))
+        .filter(
+            order -> {
+              long timeMs = inEventTime ? order.timeMs : order.paneMs;
+              return timeMs >= startMs && timeMs < window.endMs();
+            })
+        .toList();
+  }
+}
