@@ -96,7 +96,7 @@ final class PaneBuffer {
 
   /** No pane that is still wanted begins before this offset. */
   long resumeOffset() {
-    
+
     return held.values().stream()
         .mapToLong(Held::offset)
         .reduce(Math.min(unreadOffset(), releasedOffset), Math::min);

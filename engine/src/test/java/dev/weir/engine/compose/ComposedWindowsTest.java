@@ -255,7 +255,7 @@ class ComposedWindowsTest {
   @MethodSource("everyWindow")
   void beginningAtAWindowsFirstPaneGivesTheSameDigits(String window, boolean keyed) {
     OrderStream stream = new OrderStream(select(window), keyed, 24, 500, 8);
-    List<ComposedWindow> windows = stream.run(30, pane -> Reading.values()[pane % 4]);
+    List<ComposedWindow> windows = stream.run(30, pane -> List.of(Reading.values()).get(pane % 4));
     ComposedWindow last = windows.get(windows.size() - 1);
 
     Composer again = new Composer(stream.layout, SHARDS, FIRST_PANE_MS);
