@@ -5,18 +5,21 @@ import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
- * Makes one time out of the brokers' stamps, as an offset from this node's monotonic clock. For any
- * thread.
+ * Estimates the log's time from the brokers' stamps, as an offset from this node's monotonic clock.
+ * For any thread.
  *
  * <p>Each broker votes for the offset nearest to the present one that its stamp allows, and the
  * median wins. So a slow round trip cannot spoil a good offset, and a minority cannot move it.
  */
 final class ClockOffsetEstimator {
 
-  /** An older reading may be of a clock that has since been put right, and votes for no change. */
+  /**
+   * A reading older than this votes for no change, since that broker's clock may have been
+   * corrected since.
+   */
   private static final long FRESH_MS = 2000;
 
-  /** However slow the round trip, the stamp was made during it. */
+  /** A broker's stamp, and the monotonic times between which it must have been made. */
   private record Reading(long stampMs, long sentAtMs, long doneAtMs) {
     long vote(long offsetMs, long atMs) {
       return atMs - doneAtMs > FRESH_MS

@@ -19,14 +19,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sees to it that each broker which is in sync for some input leads a partition of the clock topic.
+ * Makes sure that each broker which is in sync for some input leads a partition of the clock topic.
  * Until it does, its clock cannot be read, and no window of an idle partition on it can be closed.
  */
 final class ClockPartitionAssigner {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClockPartitionAssigner.class);
 
-  /** A rebalancer that undoes each addition must not make the topic grow for ever. */
+  /** Limits the topic's growth, in case a partition rebalancer undoes each addition. */
   private static final int MOST_FOR_EACH_BROKER = 20;
 
   private static final long BETWEEN_REQUESTS_MS = 2000;
@@ -41,7 +41,8 @@ final class ClockPartitionAssigner {
   }
 
   /**
-   * Asks for whatever is lacking, without waiting. Nodes race to do so, and all but one fail.
+   * Asks for any new partitions or elections that are needed, without waiting. Nodes race to do so,
+   * and all but one fail.
    *
    * @return whether leaders are expected to change
    */
@@ -64,8 +65,9 @@ final class ClockPartitionAssigner {
     boolean mayAsk = nowMs >= askAgainMs;
     if (mayAsk && !leaderless.isEmpty()) {
       askAgainMs = nowMs + BETWEEN_REQUESTS_MS;
-      // Kafka may take a broker with a new disk back before it knows which folder has the
-      // partition, and then holds no election for five minutes. The records are worth nothing.
+      // A broker that returns with a new disk may rejoin before Kafka knows which folder has the
+      // partition, and then Kafka holds no election for five minutes. Forcing one is safe, since
+      // nobody reads this topic's records.
       LOG.info("Asking Kafka to elect leaders for {}, whose brokers are back", leaderless);
       admin.electLeaders(ElectionType.UNCLEAN, leaderless);
     }
@@ -78,7 +80,10 @@ final class ClockPartitionAssigner {
     return !unread.isEmpty() || clock.stream().anyMatch(partition -> partition.leader() == null);
   }
 
-  /** If a policy lets nobody choose, Kafka deals new partitions out to the brokers in turn. */
+  /**
+   * Adds partitions. If a policy forbids choosing their brokers, Kafka assigns them to the brokers
+   * in turn.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
   private void add(List<PartitionInfo> clock, Set<Integer> unread, Set<Integer> serving) {
     List<List<Integer>> homes = unread.stream().map(broker -> ledBy(broker, clock)).toList();

@@ -20,8 +20,8 @@ public final class CpuLimit {
   private static final double OVERHEAD_HALF_LIFE_S = 4;
 
   /**
-   * The largest share of the CPU that is set aside for other work than reading. Shedding would not
-   * make a cold JVM compile any less.
+   * The largest share of the CPU that is set aside for work other than reading. It is capped
+   * because shedding events would not reduce a cold JVM's compiling.
    */
   private static final double MOST_OVERHEAD = 0.4;
 
@@ -55,8 +55,8 @@ public final class CpuLimit {
   }
 
   /**
-   * Notes CPU time used by work that gives way to all else, and so takes nothing from reader
-   * threads.
+   * Notes CPU time used by background work, which yields to everything else and so is not counted
+   * as overhead.
    */
   public void spentInBackground(long cpuNs) {
     backgroundCpuNs.addAndGet(cpuNs);

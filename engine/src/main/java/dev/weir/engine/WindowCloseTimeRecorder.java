@@ -35,7 +35,7 @@ public final class WindowCloseTimeRecorder {
 
   private final NavigableMap<Long, Close> closes = new TreeMap<>();
 
-  /** Notes that the node has yet to read a partition to the window's end. */
+  /** Notes that the node has not yet read a partition to the window's end. */
   public synchronized void reading(long windowEnd, int partition, int broker) {
     read(windowEnd, partition, broker, UNFINISHED);
   }

@@ -62,7 +62,10 @@ public final class WorkerThread implements AutoCloseable {
     task.wakeUp();
   }
 
-  /** Interrupts one that has nothing to save, so that a slow broker cannot hold up a handover. */
+  /**
+   * Stops it by interruption, so that a slow broker cannot delay a handover. Only for a task that
+   * has nothing to save.
+   */
   public void abandon() {
     stop();
     thread.interrupt();

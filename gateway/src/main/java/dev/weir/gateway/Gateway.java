@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's HTTP port. From the start it serves health, metrics and the dashboard's files. Once told
  * to {@link #serve} a job it also follows that job's results into a {@link ResultStore}, and
- * answers from there. It writes only sums that it could do without, so any number can run, and any
- * can die.
+ * answers from there. All that it writes to Kafka is a cache of sums, so any number of gateways can
+ * run, and any can die.
  */
 public final class Gateway implements AutoCloseable {
 
@@ -44,7 +44,7 @@ public final class Gateway implements AutoCloseable {
    * How to listen, and how much to spend.
    *
    * @param port if empty, the first that is free from 8080; if 0, any
-   * @param currency that of which fields named {@code …_micros} are millionths
+   * @param currency the currency of fields named {@code …_micros}, which hold millionths of it
    * @param historyBytes the heap that results may take
    * @param rebuildCpus the cores that reading old results may take after a start
    */
@@ -131,7 +131,7 @@ public final class Gateway implements AutoCloseable {
    * Follows a job's results and status in the background, and is ready once it has caught up.
    *
    * @param clock the time by the log's clock
-   * @param alone whether the process has no other role, and so nothing better to do until then
+   * @param alone whether the process has no other role, and so may use all its CPU to catch up
    */
   public void serve(
       KafkaSettings kafka, Job job, JobManifest manifest, LongSupplier clock, boolean alone) {

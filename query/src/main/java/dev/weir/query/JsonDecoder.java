@@ -97,7 +97,8 @@ public final class JsonDecoder implements Decoder {
       if (!peeksSizes) {
         into.setNumber(field, fields.get(field).max());
       } else if (at == MemberNameSearch.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
-        into.setNumber(field, 0); // The field is null or the event invalid: it adds nothing.
+        // Either the field is null or the event is invalid, and so it adds nothing.
+        into.setNumber(field, 0);
       }
     }
   }
@@ -113,7 +114,7 @@ public final class JsonDecoder implements Decoder {
     for (int field = 0; field < readers.length; field++) {
       int at = validator.valueStart(field);
       if (at == JsonValidator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
-        // The validator has passed the value, so only null begins with an n.
+        // The value is known to be well formed, so if it begins with an n it is null.
         if (!fields.get(field).optional() || (at != JsonValidator.ABSENT && buffer[at] != 'n')) {
           illegal.set(buffer, at, end);
           return at == JsonValidator.ABSENT ? readers[field].missing() : readers[field].illegal();

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A job compiled into the few sums that readers keep for each stratum, and the way from those sums
- * back to each query's aggregates.
+ * A job compiled into the few sums that readers keep for each stratum, and the mapping from those
+ * sums back to each query's aggregates.
  *
  * <p>A <i>channel</i> is something that has a size: channel 0 is the count, whose size is always 1,
  * and each summed field is another. A <i>term</i> is a channel's value times a condition that needs
@@ -23,7 +23,8 @@ public final class CompiledJob {
   /**
    * One sum that readers keep.
    *
-   * @param knownFromKey true only of term 0, the plain count, which a key settles without a decode
+   * @param knownFromKey true only of term 0, the plain count, which needs no decode if the event
+   *     has a key
    */
   public record Term(int channel, Condition residual, boolean knownFromKey) {}
 
@@ -131,7 +132,7 @@ public final class CompiledJob {
             .isPresent();
   }
 
-  /** The parts of an aggregate's filter, but for a test that a field has a value. */
+  /** The conjuncts of an aggregate's filter, except for the test that a given field is not null. */
   private static List<Condition> tests(Aggregate aggregate, int field) {
     Condition present = new Condition.Present(field, false);
     return conjuncts(aggregate.filter()).filter(part -> !part.equals(present)).toList();

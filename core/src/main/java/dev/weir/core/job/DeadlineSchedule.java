@@ -74,15 +74,17 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
   }
 
   /**
-   * When a reader may let go of a partition that was given to another just now. Near a close it
-   * sees the window out first, since nobody reads the partition while it changes hands.
+   * When a reader may give up a partition that has just been assigned to another. Near a close it
+   * finishes the window first, since nobody reads a partition during a handover.
    */
   public long handoverMs(long nowMs) {
     long window = liveWindow(nowMs);
     return endMs(window) - nowMs < SETTLING_IN_MS ? abandonMs(window) : nowMs;
   }
 
-  /** How long before a close a successor should have its partitions, to catch up with them. */
+  /**
+   * How long before a close a new owner should get its partitions, so that it can catch up in time.
+   */
   public long settlingInMs() {
     return Math.min(SETTLING_IN_MS, windowLengthMs * 2 / 5);
   }

@@ -55,7 +55,8 @@ public interface Decoder {
 
   /**
    * The start of the value that made the last decode fail, or null if no one value did. Ask before
-   * the buffer changes. It is apart from the reason because few invalid events get a dead letter.
+   * the buffer changes. It is separate from the reason, and made only on request, because few
+   * invalid events get a dead letter.
    */
   default String illegalValue() {
     return null;

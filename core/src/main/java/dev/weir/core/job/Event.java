@@ -42,7 +42,8 @@ public final class Event {
 
   /** Sets a text field to a slice of UTF-8 with no escapes left in it. */
   public void setText(int field, byte[] buffer, int start, int length) {
-    if (buffers[field] != buffer) { // Usually the same buffer, and a store costs a GC barrier.
+    // The buffer is usually the same as before, and storing a reference costs a GC barrier.
+    if (buffers[field] != buffer) {
       buffers[field] = buffer;
     }
     starts[field] = start;
@@ -71,7 +72,10 @@ public final class Event {
     };
   }
 
-  /** Whether a text field has this value. Makes no string unless the two agree up to non-ASCII. */
+  /**
+   * Whether a text field has this value. It allocates a string only if it must compare non-ASCII
+   * text.
+   */
   public boolean textIs(int field, String value) {
     for (int i = 0; i < value.length() && i < lengths[field]; i++) {
       byte own = buffers[field][starts[field] + i];

@@ -54,9 +54,10 @@ public record RescueSchedule(DeadlineSchedule schedule) {
   }
 
   /**
-   * When a reader should start on a partition that it was given just now. Near a close it leaves
-   * that window to rescuers, who share its backlog out. A reader that took the backlog on would
-   * shed its own partitions as hard to finish in time, and widen all of their bounds.
+   * When a reader should start on a partition that it has just been assigned. Near a close it
+   * leaves the closing window to rescuers, who divide its backlog between them. If it took the
+   * backlog itself, it would have to shed more of its own partitions to finish in time, and that
+   * would widen all of their bounds.
    */
   public long takeoverMs(long nowMs) {
     long window = schedule.liveWindow(nowMs);

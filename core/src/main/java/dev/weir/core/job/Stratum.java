@@ -65,7 +65,7 @@ public final class Stratum {
     if (end >= MAX_BYTES) {
       return -1;
     }
-    into[at] = '-'; // Overwritten by a digit unless it is wanted.
+    into[at] = '-'; // A digit overwrites this if the number is not negative.
     into[end] = END;
     int digit = end;
     for (long rest = number; rest != 0 || digit == end; rest /= 10) {

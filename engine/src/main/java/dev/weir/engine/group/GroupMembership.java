@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * A node's place in the job's consumer group, which says what it should read and merge and keeps
  * its checkpoints. This consumer fetches nothing.
  *
- * <p>No promise rests on the group. If two nodes read a partition, the merger uses each offset
+ * <p>No guarantee depends on the group. If two nodes read a partition, the merger uses each offset
  * once; if two publish a shard, Kafka fences one. So work never stops for a rebalance, and a node
  * that has lost touch carries on with what it had until it is told otherwise.
  *
@@ -51,16 +51,22 @@ public final class GroupMembership implements WorkerThread.Task {
   private static final long POLL_IN_HANDOVER_MS = 40;
   private static final long HANDOVER_PATIENCE_MS = 2000;
 
-  /** An overlap costs input, which a node that never sheds would rather wait for. */
+  /**
+   * A node that never sheds waits longer for a handover, since overlapping partials would leave
+   * some input unused.
+   */
   private static final long EXACT_HANDOVER_PATIENCE_MS = 8000;
 
   /**
-   * Follows a checkpoint after which its writer reads no more of the partition. The group's
-   * generation comes after it, so that it is not taken for the mark of a later handover.
+   * A suffix that marks a checkpoint as its writer's last for the partition. The group's generation
+   * follows it, so that it cannot be mistaken for the mark of a later handover.
    */
   private static final String LAST = " last";
 
-  /** A partition that was given to this node in a generation, and that another must let go of. */
+  /**
+   * A partition that was assigned to this node in some generation, and that its old owner has not
+   * yet released.
+   */
   private record Awaited(int generation, long untilMs) {
     boolean isOver(String committed, long nowMs) {
       int at = committed.indexOf(LAST);
@@ -101,7 +107,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private boolean joinedCold;
   private final AtomicLong assignments = new AtomicLong();
 
-  // At work only in the node that leads the group.
+  // Used only while this node is the group's leader.
   private final RebalancePlanner balancer;
   private final NodeStatusFollower statuses;
   private boolean placedLast;

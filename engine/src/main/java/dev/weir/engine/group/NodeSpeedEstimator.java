@@ -9,16 +9,16 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /**
- * How much a CPU of each node gets done, where 1 is usual. Machines of one kind differ twofold,
- * mostly by how busy their hosts are, and the slowest reader sets every group's accuracy.
+ * Estimates how much work a CPU of each node does, where 1 is typical. Machines of one kind differ
+ * twofold, mostly by how busy their hosts are, and the slowest reader sets every group's accuracy.
  *
  * <p>An event's cost changes with the load and with what is shed, so nodes are compared only with
- * each other, over the same seconds. That works before a burst as well as during one. Beliefs
- * change rarely and all at once, so noise moves no partition.
+ * each other, over the same seconds. That works before a burst as well as during one. The estimates
+ * change rarely and all at once, so that noise moves no partition.
  */
 final class NodeSpeedEstimator {
 
-  /** Until then a node's code is being compiled. */
+  /** A node's first reports are ignored, since its code is still being compiled. */
   private static final int REPORTS_WHILE_COLD = 10;
 
   private static final int REPORTS_COMPARED = 5;
@@ -46,7 +46,10 @@ final class NodeSpeedEstimator {
   private final Map<String, Reports> byNode = new HashMap<>();
   private final Map<String, Double> believed = new HashMap<>();
 
-  /** Forgets all other nodes. Of a new one it believes what an earlier leader told that node. */
+  /**
+   * Sets which nodes to follow, and forgets the rest. A new one starts with the speed that an
+   * earlier leader gave it.
+   */
   void follow(List<Member> members) {
     List<String> nodes = members.stream().map(Member::node).toList();
     byNode.keySet().retainAll(nodes);
@@ -73,7 +76,7 @@ final class NodeSpeedEstimator {
     }
   }
 
-  /** Call once a window. Says whether beliefs have changed. */
+  /** Call once a window. Returns whether the estimates have changed. */
   boolean revise() {
     Map<String, Double> measured = measure();
     boolean wrong = false;
@@ -86,7 +89,8 @@ final class NodeSpeedEstimator {
       wrong |= reports.windowsMisjudged >= LASTING_WINDOWS;
     }
     if (wrong) {
-      // Only half way for a node at its limit, which looks slower than it will once relieved.
+      // A saturated node's estimate moves only half way, since it looks slower than it will once it
+      // has less to do.
       measured.forEach(
           (node, now) ->
               believed.put(node, byNode.get(node).isSampling() ? Math.sqrt(now * of(node)) : now));
@@ -95,8 +99,9 @@ final class NodeSpeedEstimator {
   }
 
   /**
-   * A sampling node's exact throughput dates from when that stopped being enough, which is fair to
-   * hold against it while most nodes are still exact. Once most sample, their scans are compared.
+   * Measures the nodes' relative speeds. While most nodes are exact it compares their exact
+   * throughputs, using the last one known for a node that is now sampling. Once most are sampling
+   * it compares their scan throughputs.
    */
   private Map<String, Double> measure() {
     List<Reports> warm =
@@ -110,10 +115,10 @@ final class NodeSpeedEstimator {
         : compare(warm, NodeStatus::exactThroughput, DAMPING);
   }
 
-  /** Spreads these nodes around the geometric mean that they have now. */
+  /** The relative speeds of some nodes, scaled so that their geometric mean does not change. */
   private Map<String, Double> compare(
       List<Reports> peers, ToDoubleFunction<NodeStatus> capacity, double damping) {
-    // A partition is read by one thread, so a node with few of them cannot show all its CPUs.
+    // A partition is read by one thread, so a node with few partitions cannot use all its CPUs.
     ToDoubleFunction<NodeStatus> pace =
         s ->
             damping

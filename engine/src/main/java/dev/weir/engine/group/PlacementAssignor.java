@@ -13,7 +13,10 @@ import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Configurable;
 import org.apache.kafka.common.TopicPartition;
 
-/** Carries {@link WorkPlacement} through Kafka's group protocol. Kafka makes it, by reflection. */
+/**
+ * Runs {@link WorkPlacement} as the assignor of Kafka's group protocol. Kafka creates it by
+ * reflection.
+ */
 public final class PlacementAssignor implements ConsumerPartitionAssignor, Configurable {
 
   static final String MEMBERSHIP_CONFIG = "weir.membership";

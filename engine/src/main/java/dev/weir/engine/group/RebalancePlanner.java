@@ -24,7 +24,7 @@ final class RebalancePlanner {
   private int partitions;
   private long[] judgedEvents = {};
 
-  /** The first placement knew nothing of the load, so it is put right at once. */
+  /** The first placement was made without knowing the load, so it is corrected at once. */
   private int windowsUneven = LASTING_WINDOWS - 1;
 
   RebalancePlanner(int shards) {
@@ -45,13 +45,13 @@ final class RebalancePlanner {
     return new WorkPlacement(measured, partitions, shards, events);
   }
 
-  /** Another node leads now. */
+  /** Called when another node has become the group's leader. */
   void standDown() {
     roster = List.of();
     speeds.follow(roster);
   }
 
-  /** Whether it leads, and has anything to even out. */
+  /** Whether this node leads the group, and there is any load to balance. */
   boolean isWatching() {
     return roster.size() > 1;
   }
@@ -61,8 +61,8 @@ final class RebalancePlanner {
   }
 
   /**
-   * Judges each window's events once. They come just after a close, which is the cheapest moment to
-   * move a partition.
+   * Whether to ask for a rebalance. It considers each window's event counts once. They arrive just
+   * after a close, which is the cheapest moment to move a partition.
    */
   boolean wantsRebalance(long[] events) {
     if (Arrays.equals(events, judgedEvents)

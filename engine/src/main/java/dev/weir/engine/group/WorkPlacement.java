@@ -22,7 +22,7 @@ public final class WorkPlacement {
 
   static final int SEATS_PER_SHARD = 2;
 
-  /** A move must lighten the heavier of two nodes by this much. */
+  /** A move must cut the load of the busier of two nodes to this share of what it was. */
   private static final double WORTH_A_MOVE = 0.97;
 
   /**
@@ -148,7 +148,7 @@ public final class WorkPlacement {
     placeSeats(shards);
   }
 
-  /** Those with a role. Cold newcomers are left out if there are enough warm ones to do without. */
+  /** The members that have a role. Cold newcomers are left out if there are enough warm members. */
   private List<Holder> fitFor(Predicate<Member> role, int enough) {
     List<Holder> all = holders.stream().filter(holder -> role.test(holder.member)).toList();
     return all.stream().filter(holder -> !holder.member.cold()).count() < enough
@@ -156,7 +156,7 @@ public final class WorkPlacement {
         : all.stream().filter(holder -> !holder.member.isColdNewcomer()).toList();
   }
 
-  /** About a fair share of the partitions, the busiest among them. */
+  /** The partitions on which a cold node warms up: about a fair share, including the busiest. */
   private List<Integer> dryRunFor(Holder holder) {
     if (!holder.member.cold() || !holder.member.reads() || !holder.partitions.isEmpty()) {
       return List.of();
@@ -197,7 +197,8 @@ public final class WorkPlacement {
   private boolean lightenHeaviest() {
     List<Holder> byStrain =
         readers.stream().sorted(Comparator.comparingDouble(reader -> -reader.strain(0))).toList();
-    // Judged with a partition more, since an idle node may be too small to take one.
+    // A node's load is compared as if it had one more partition, since an idle node may be too
+    // small to take one.
     double usual = Arrays.stream(loads).average().orElse(0);
     return readers.stream()
         .min(Comparator.comparingDouble(reader -> reader.strain(usual)))
@@ -231,7 +232,10 @@ public final class WorkPlacement {
     return true;
   }
 
-  /** With hundreds of partitions no single move is worth much, yet the gap may be wide. */
+  /**
+   * Allows a move with only a small gain. With hundreds of partitions no single move gains much,
+   * even if two nodes' loads are far apart.
+   */
   private boolean lightenByOneOfMany(Holder from, Holder to) {
     for (int out : from.partitions) {
       if (to.strain(loads[out]) < from.strain(-loads[out]) * WORTH_A_MOVE * WORTH_A_MOVE) {
@@ -269,7 +273,8 @@ public final class WorkPlacement {
       while (seated.size() < Math.min(SEATS_PER_SHARD, mergers.size())) {
         seat(shard, leastCrowded(mergers, seated));
       }
-      // Only one seat moves at a time, so that the other is always ready to publish.
+      // Only one of a shard's replicas moves at a time, so that the other is always ready to
+      // publish.
       if (whole && mergers.size() > SEATS_PER_SHARD) {
         Holder busiest = Collections.max(seated, Comparator.comparingDouble(Holder::crowding));
         Holder freest = leastCrowded(mergers, seated);

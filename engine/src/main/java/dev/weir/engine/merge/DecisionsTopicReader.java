@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
-/** The decisions topic, as it stood when this was made. */
+/** Reads the decisions topic, up to where it ended when this reader was created. */
 public final class DecisionsTopicReader implements AutoCloseable {
 
   /** A record about a window is stamped after its start, but for the skew between brokers. */
@@ -35,7 +35,10 @@ public final class DecisionsTopicReader implements AutoCloseable {
     this(kafka, topics, partition -> true);
   }
 
-  /** Has the decisions of one shard's mergers, and only some of the sampling records. */
+  /**
+   * A reader of one shard's partition, which has that shard's decisions but only some of the
+   * sampling records.
+   */
   public static DecisionsTopicReader ofShard(KafkaSettings kafka, TopicNames topics, int shard) {
     return new DecisionsTopicReader(kafka, topics, partition -> partition == shard);
   }

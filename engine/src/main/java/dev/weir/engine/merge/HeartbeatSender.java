@@ -38,9 +38,9 @@ final class HeartbeatSender implements WorkerThread.Task {
       overdueAtMs = log.nowMs() + OVERDUE_MS;
       send(replica.heartbeat(log.nowMs()));
     } else if (log.nowMs() >= overdueAtMs && replica.state().leads()) {
-      // Kafka drops a silent follower only from partitions with a write waiting. The next plan
-      // would
-      // otherwise stall in its turn, and hold up the partials behind it on the same connection.
+      // Kafka drops a silent follower from the ISR only in partitions where a write is waiting. So
+      // the plan is written now too, or it would stall later and delay the partials behind it on
+      // the same connection.
       overdueAtMs = Long.MAX_VALUE;
       log.sendLastPlan();
     }

@@ -7,9 +7,9 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import java.util.Arrays;
 
 /**
- * One record of JSON, pieced together. Nine tenths of a row are the same in all rows, so copying
- * those is several times cheaper than a generator. Jackson still spells strings and numbers; its
- * own way of writing doubles gives the same digits on every JDK.
+ * Builds one JSON record from ready-made pieces. Nine tenths of a row's text is the same in every
+ * row, so copying it is several times cheaper than using a generator. Jackson still formats strings
+ * and numbers, and its way of writing doubles gives the same digits on every JDK.
  */
 final class JsonRecordBuilder {
 

@@ -13,7 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class MergerReplicas implements AutoCloseable {
 
   /**
-   * A stratum in a merger: its sums, its share of a group, a row, that row's JSON, and its plan.
+   * The heap that a merger needs for one stratum: its sums, its share of a group, a row, that row's
+   * JSON, and its plan.
    */
   private static final int HEAP_BYTES_PER_STRATUM = 3000;
 

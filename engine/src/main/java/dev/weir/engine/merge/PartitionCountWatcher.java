@@ -14,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which topic the input was when the last window ended, and how many partitions it had. Asking
- * after each end matters: a result that overlooked a partition would be a tight bound over missing
- * data. So nothing is published without an answer, and a slow broker only makes it ask again, which
- * the admin client does on another connection.
+ * Finds the input topic's id and number of partitions after each window ends. Asking after each end
+ * matters: a result that overlooked a partition would be a tight bound over missing data. So
+ * nothing is published without an answer, and a slow broker only makes it ask again, which the
+ * admin client does on another connection.
  */
 public final class PartitionCountWatcher {
 
@@ -77,7 +77,10 @@ public final class PartitionCountWatcher {
     }
   }
 
-  /** The topic was replaced before this replica started, and no later than its oldest record. */
+  /**
+   * The topic was replaced before this replica started, so its oldest record gives the latest time
+   * at which that can have happened.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // Without an answer it asks again.
   private void dateReplacement(long windowMs, TopicDescription found) {
     Map<TopicPartition, OffsetSpec> oldest = new HashMap<>();
@@ -98,7 +101,10 @@ public final class PartitionCountWatcher {
             });
   }
 
-  /** The time is that by which the topic had replaced another, should it turn out to be new. */
+  /**
+   * Takes an answer. If the topic turns out to be a new one, {@code sinceMs} is a time by which it
+   * had replaced the old.
+   */
   private synchronized void confirm(long windowMs, TopicDescription found, long sinceMs) {
     String id = found.topicId().toString();
     if (!id.equals(topicId)) {

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How a starting node retries every error that Kafka calls retriable, however long that takes.
+ * Retries, for a starting node, every error that Kafka calls retriable, however long that takes.
  * After a power cut nodes are up long before brokers are, and one that gave up would need somebody
  * to start it.
  */

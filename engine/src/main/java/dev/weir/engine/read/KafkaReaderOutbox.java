@@ -75,7 +75,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
         output.samplingRecord().toBytes());
   }
 
-  /** Moves each parcel on to its next step. */
+  /** Advances each unsaved output to its next step. */
   void pump() {
     while (!savingSamplingRecord.isEmpty()
         && savingSamplingRecord.peek().unacknowledged.get() == 0) {
@@ -133,7 +133,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
             });
   }
 
-  /** While it is, the reader thread reads no more. */
+  /** Whether too much output is unsaved. The reader thread stops reading until that changes. */
   boolean isFull() {
     return bytes > maxBytes;
   }

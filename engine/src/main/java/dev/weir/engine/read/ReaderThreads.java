@@ -94,8 +94,9 @@ public final class ReaderThreads implements AutoCloseable {
   }
 
   /**
-   * Fewer than all, if the node's quota has been cut since it started. Each reader thread has
-   * requests of its own, and many would spend a small quota in the first moment of each period.
+   * The reader threads in use. They are fewer than all if the node's quota has been cut since it
+   * started, because each makes its own requests, and many threads would use up a small quota at
+   * the start of each period.
    */
   private List<ReaderThread> inUse() {
     return readerThreads.subList(0, Math.min(readerThreads.size(), readerThreadsWanted()));
@@ -132,7 +133,7 @@ public final class ReaderThreads implements AutoCloseable {
     return Math.min(readerThreads.size(), shared.cpu().cpus());
   }
 
-  /** Deals the node's part of a plan out to its reader threads. */
+  /** Divides the node's part of a rescue plan between its reader threads. */
   public synchronized void rescue(RescuePlan plan) {
     Map<Integer, Checkpoint> own = plan.tasksOf(context.node());
     rescuerOf.keySet().retainAll(plan.tasks().keySet());
@@ -216,7 +217,9 @@ public final class ReaderThreads implements AutoCloseable {
   private void move(int partition, ReaderThread to) {
     ReaderThread from = readerThreadOf.get(partition);
     if (from != null) {
-      Object ticket = new Object(); // The partition may be released, and assigned again, meanwhile.
+      // The ticket identifies this move, since the partition may be released and assigned again
+      // before it ends.
+      Object ticket = new Object();
       moving.put(partition, ticket);
       LOG.debug("Moving partition {} to reader thread {}", partition, readerThreads.indexOf(to));
       from.release(Set.of(partition), next -> arrive(partition, ticket, to, next));

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * Times how long after a window's end a reader thread has read each of its partitions to that end.
- * Between closes a look costs one comparison. For the reader thread's thread.
+ * Between closes a check costs one comparison. Only the reader thread may use it.
  */
 final class WindowCloseTimer {
 

@@ -66,7 +66,10 @@ final class RetentionWarning {
     used = 0;
   }
 
-  /** A limit in bytes shows as a time only once it has begun to delete. */
+  /**
+   * How long the input is kept. A limit in bytes can be turned into a time only once it has begun
+   * to delete.
+   */
   private double keptMs(JobTopicRangeReader reader, long nowMs) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config config =

@@ -54,7 +54,8 @@ public final class ProgressSender implements WorkerThread.Task {
       awaited = send();
       sentSince = 0;
     } else if (sentSince
-        < MOST_UNACKNOWLEDGED) { // A slow acknowledgement must not look like death.
+        // A slow acknowledgement must not delay the next report, or the node would look dead.
+        < MOST_UNACKNOWLEDGED) {
       var unused = send();
       sentSince++;
     }

@@ -33,8 +33,8 @@ public record AccessRights(
   }
 
   /**
-   * A key that is equal for all the requests of one caller, among whom a gateway shares itself out.
-   * Without a subject, tokens that grant the same count as one caller.
+   * A key that is equal for all the requests of one caller. A gateway shares its resources fairly
+   * between callers. Tokens without a subject count as one caller if they grant the same.
    */
   public Object caller() {
     return subject.isPresent() ? subject.get() : List.of(reader, only, operator);

@@ -72,7 +72,10 @@ final class IssuerKeys implements JWKSource<SecurityContext>, AutoCloseable {
     return JWKSet.load(secure(url).toURL(), TIMEOUT_MS, TIMEOUT_MS, MOST_BYTES);
   }
 
-  /** Whoever could change keys on their way here could sign any token. */
+  /**
+   * Requires a URL that is safe to fetch keys from, since an attacker who could change them in
+   * transit could sign any token.
+   */
   static URI secure(URI url) {
     boolean local =
         "http".equals(url.getScheme()) && LOOPBACK.matcher("" + url.getHost()).matches();
@@ -87,7 +90,7 @@ final class IssuerKeys implements JWKSource<SecurityContext>, AutoCloseable {
     return selector.select(current);
   }
 
-  /** False if there are none yet, which also has them read again soon. */
+  /** Whether any keys have been read yet. If not, it also schedules another read. */
   boolean areKnown() {
     if (current.isEmpty()) {
       var unused = readSoon();
@@ -95,7 +98,9 @@ final class IssuerKeys implements JWKSource<SecurityContext>, AutoCloseable {
     return !current.isEmpty();
   }
 
-  /** If a token names an unknown key, what completes once the keys have been read again. */
+  /**
+   * If a token names an unknown key, a future that completes once the keys have been read again.
+   */
   Optional<CompletableFuture<Void>> awaitKeyOf(String token) {
     String id = keyIdOf(token);
     return id == null || current.getKeyByKeyId(id) != null ? Optional.empty() : joinNextRead();
@@ -123,7 +128,10 @@ final class IssuerKeys implements JWKSource<SecurityContext>, AutoCloseable {
     return nextRead;
   }
 
-  /** Whoever asks from now on waits for a later read, since this one may predate its key. */
+  /**
+   * Starts a read. Later callers wait for the next one, since this one may be too early for their
+   * key.
+   */
   private synchronized CompletableFuture<Void> beginRead() {
     CompletableFuture<Void> begun = nextRead;
     nextRead = null;

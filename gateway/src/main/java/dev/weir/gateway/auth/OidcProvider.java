@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 
-/** An OpenID Connect provider. What it says of itself is read again whenever its keys are. */
+/** An OpenID Connect provider. Its discovery document is read again whenever its keys are. */
 final class OidcProvider {
 
   private final Issuer issuer;

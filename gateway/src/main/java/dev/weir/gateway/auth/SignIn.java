@@ -119,7 +119,10 @@ public final class SignIn {
     return new Start(location.toString(), state + "." + nonce + "." + verifier.getValue());
   }
 
-  /** Takes what the provider sent the browser back with, and what {@link #start} gave it. */
+  /**
+   * Completes a sign-in, given the code and state from the provider's redirect, and the value that
+   * {@link #start} told the browser to keep.
+   */
   public Session finish(String code, String state, String pending) throws Refused, IOException {
     Matcher kept = PENDING.matcher(pending);
     if (!kept.matches() || !kept.group(1).equals(state) || code.isBlank()) {

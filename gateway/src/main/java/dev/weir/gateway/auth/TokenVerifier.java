@@ -129,12 +129,12 @@ public final class TokenVerifier implements AutoCloseable {
     return signIn;
   }
 
-  /** False until the issuer's keys have been read, when no token can be told from a forgery. */
+  /** False until the issuer's keys have been read. Until then no token can be verified. */
   public boolean hasKeys() {
     return publicKeys.map(IssuerKeys::areKnown).orElse(true);
   }
 
-  /** If a token's key may be a new one, what to wait for before verifying it. */
+  /** If a token may be signed by a new key, a future to wait for before verifying it. */
   public Optional<CompletableFuture<Void>> awaitKeyOf(String token) {
     return publicKeys.flatMap(keys -> keys.awaitKeyOf(token));
   }
@@ -155,7 +155,10 @@ public final class TokenVerifier implements AutoCloseable {
     publicKeys.ifPresent(IssuerKeys::close);
   }
 
-  /** Makes a token that {@link #signedWith} the same secret and parties turns back into access. */
+  /**
+   * Makes a token for some rights. A verifier {@link #signedWith} the same secret and parties
+   * accepts it.
+   */
   public static String sign(Path secretFile, Parties parties, AccessRights access) {
     var claims =
         new JWTClaimsSet.Builder()

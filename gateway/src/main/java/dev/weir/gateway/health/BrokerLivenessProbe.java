@@ -81,7 +81,10 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     }
   }
 
-  /** Asks, listens for a second or until it first learns of brokers, and says what it knows. */
+  /**
+   * Runs one round, and returns the state. A round lasts a second, or until the brokers are first
+   * known.
+   */
   public KafkaState step() {
     round(() -> contacts.isEmpty() && topics.stream().anyMatch(this::isListed));
     return state();

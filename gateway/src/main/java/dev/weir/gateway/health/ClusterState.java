@@ -26,7 +26,7 @@ public final class ClusterState {
 
   private static final long STEP_MS = 2000;
 
-  /** Two reports in a row have not come. */
+  /** A node is silent after this long, which is two missed reports. */
   private static final long SILENT_MS = 5000;
 
   /** A report that is dated further than this from its stamp is junk. */
@@ -86,7 +86,7 @@ public final class ClusterState {
 
   /** Takes a record of the status topic, which the log stamped at a time. False if it is junk. */
   public boolean offer(byte[] json, long stampMs) {
-    // One report from the future would push out all the others.
+    // A report dated in the future is refused, since it would make all the others expire.
     Optional<NodeStatus> status =
         NodeStatus.parse(json)
             .filter(each -> each.timeMs() > stampMs - MOST_SKEW_MS)
@@ -190,8 +190,8 @@ public final class ClusterState {
   }
 
   /**
-   * Each start of a node has a new name, so any node that starts stands in for one that fell
-   * silent.
+   * The silent nodes that count as replaced. A node gets a new name at each start, so any node that
+   * starts is taken to replace one that fell silent.
    */
   private Set<String> replaced(long nowMs) {
     NavigableMap<Long, Deque<String>> silentByLastMs = new TreeMap<>();

@@ -39,7 +39,7 @@ final class InputTopicProbe {
   private static final int ANY_EPOCH = -1;
   private static final int HELD_BACK_ROUNDS = 8;
 
-  /** Of a partition's recent growth, each round keeps this much. */
+  /** The weight that a partition's recent growth keeps after each round. */
   private static final double GROWTH_KEPT = 0.7;
 
   /** The ends of one partition. */

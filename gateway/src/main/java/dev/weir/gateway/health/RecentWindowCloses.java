@@ -11,7 +11,10 @@ import java.util.function.Supplier;
 /** What the nodes have reported of the latest windows' closes. Thread safe. */
 public final class RecentWindowCloses {
 
-  /** The reads and commits of all the reports that are held. Beyond it the oldest windows go. */
+  /**
+   * The most reads and commits that all stored reports may hold. Beyond this the oldest windows are
+   * dropped.
+   */
   private static final int MOST_ENTRIES = 100_000;
 
   /** A node that held partitions just before a window ended. */

@@ -13,7 +13,7 @@ import java.util.Locale;
 public record Trouble(
     Cause cause, Severity severity, String subject, String headline, String detail, String advice) {
 
-  /** Whose trouble it is, in the order in which one explains the next. */
+  /** Which part of the system is at fault. Each cause can explain those after it. */
   public enum Cause {
     KAFKA,
     NODE,
@@ -34,7 +34,7 @@ public record Trouble(
   public enum Severity {
     /** Act now. */
     ALARM,
-    /** Results are still good, but somebody has something to mend. */
+    /** Results are still good, but something needs to be fixed. */
     WARNING,
     /** Nothing is broken. */
     NOTICE;

@@ -22,7 +22,8 @@ record Authenticator(Optional<TokenVerifier> tokens) {
       return AccessRights.MONITOR;
     }
     if (tokens.isEmpty()) {
-      // Any web page can point its own name at 127.0.0.1, and would then be allowed to read us.
+      // Guards against DNS rebinding: any web page can point its own host name at 127.0.0.1, and
+      // could then read this API.
       if (!LOOPBACK.matcher(Request.getServerName(request)).matches()) {
         throw ApiError.forbidden(
             "Without authentication this gateway answers only as localhost or 127.0.0.1.");
@@ -54,7 +55,10 @@ record Authenticator(Optional<TokenVerifier> tokens) {
         .map(header -> header.substring(BEARER.length()).strip());
   }
 
-  /** If the request's token may be signed by a new key, what to wait for before identifying it. */
+  /**
+   * If the request's token may be signed by a new key, a future to wait for before identifying the
+   * caller.
+   */
   Optional<CompletableFuture<Void>> awaitKey(Request request) {
     return tokens.flatMap(known -> bearer(request).flatMap(known::awaitKeyOf));
   }
@@ -69,7 +73,10 @@ record Authenticator(Optional<TokenVerifier> tokens) {
     return new ApiError(503, "no_provider", message);
   }
 
-  /** A browser lets another site set a header only if we allow it in a preflight. We never do. */
+  /**
+   * Guards against cross-site requests by requiring a header. A browser lets another site set it
+   * only after a CORS preflight, which this server never allows.
+   */
   static void requireOwnPage(Request request) {
     if (!request.getHeaders().contains("X-Requested-With")) {
       throw ApiError.forbidden("Send the header X-Requested-With, with any value.");

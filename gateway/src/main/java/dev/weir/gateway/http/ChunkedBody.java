@@ -70,7 +70,10 @@ final class ChunkedBody {
     return this;
   }
 
-  /** Says that each item was made for this answer, instead of being an index into the store. */
+  /**
+   * Declares that each item holds this much memory of its own, instead of only pointing into the
+   * store.
+   */
   ChunkedBody owningItemsOf(int bytes) {
     bytesPerItem = bytes;
     return this;

@@ -12,9 +12,9 @@ import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Request;
 
 /**
- * Limits what connections hold by closing some, never by ceasing to accept: a port that stops
- * accepting is closed to health checks too. Those that have shown a valid token are kept apart from
- * those that have not, so no flood without a token can displace them. {@link SseStreams} limits the
+ * Limits the number and memory of connections by closing some. It never stops accepting, since that
+ * would fail health checks too. Connections that have shown a valid token are kept apart from those
+ * that have not, so no flood without a token can displace them. {@link SseStreams} limits the
  * connections that carry streams.
  */
 final class ConnectionLimiter implements Connection.Listener {
@@ -23,7 +23,10 @@ final class ConnectionLimiter implements Connection.Listener {
   private static final int MOST_IDENTIFIED = 2000;
   private static final long MOST_UNSENT_BYTES = 96L << 20;
 
-  /** By address. The oldest goes first, so a client has time to send its request. */
+  /**
+   * Connections without a token, by address. The oldest is closed first, so that a new client has
+   * time to send its request.
+   */
   private final FairSharePool<Connection> anonymous;
 
   /** By caller, least recently used first. */
@@ -33,7 +36,7 @@ final class ConnectionLimiter implements Connection.Listener {
   private final FairSharePool<Connection> unsent;
 
   ConnectionLimiter(MeterRegistry meters) {
-    // Kafka's clients need descriptors too, and must not find that strangers have taken them all.
+    // Leaves file descriptors for Kafka's clients, which anonymous connections must not use up.
     long descriptors =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             ? unix.getMaxFileDescriptorCount()
@@ -97,7 +100,7 @@ final class ConnectionLimiter implements Connection.Listener {
     identified.remove(connection);
   }
 
-  /** Notes that an answer keeps some memory until {@link #sent}, and that it has just moved. */
+  /** Notes that an answer has made progress, and how much memory it holds until {@link #sent}. */
   void sending(Connection connection, Object caller, long heldBytes) {
     hold(unsent, caller, connection, heldBytes);
   }

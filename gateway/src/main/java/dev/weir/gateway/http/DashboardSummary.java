@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** A period's totals at one moment, from which each tab's {@code summary} event is cut. */
+/** A period's totals at one moment, from which each tab's {@code summary} event is made. */
 interface DashboardSummary {
 
   /** The whole event. Any thread may ask. */

@@ -11,10 +11,10 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Something scarce that clients hold, such as connections or memory. Anyone may use all of it while
- * nobody else wants any. Once it is full, whoever holds the most loses its oldest item, as in
- * longest-queue-drop buffer sharing. So a client that holds little is never displaced by one that
- * holds much, and there is no quota to configure.
+ * Shares a scarce resource, such as connections or memory, between clients. Anyone may use all of
+ * it while nobody else wants any. Once it is full, whoever holds the most loses its oldest item, as
+ * in longest-queue-drop buffer sharing. So a client that holds little is never displaced by one
+ * that holds much, and there is no quota to configure.
  *
  * <p>Thread safe. Items are told of their eviction outside the lock.
  */

@@ -37,7 +37,10 @@ public final class HttpListener implements AutoCloseable {
   private static final int MOST_HEADER_BYTES = 16 * 1024;
   private static final int IDLE_MS = 30_000;
 
-  /** Left to itself the kernel gives each stalled client megabytes, and hides that it is slow. */
+  /**
+   * Without a limit, the kernel buffers megabytes for each stalled client, which hides that it is
+   * slow.
+   */
   private static final int SEND_BUFFER_BYTES = 128 * 1024;
 
   /** A PKCS #12 file with the server's key and certificates, and a file with its password. */
@@ -104,7 +107,7 @@ public final class HttpListener implements AutoCloseable {
     requests.addEventListener(connections);
     var protocols =
         AbstractConnectionFactory.getFactories(tls.map(HttpListener::keys).orElse(null), requests);
-    // With no thread of its own to accept, the selector would do nothing else during a flood.
+    // One acceptor thread, since during a flood the selector would otherwise do nothing but accept.
     connector = new ServerConnector(server, 1, 1, protocols);
     connector.addEventListener(new Pending());
     connector.setHost(address.getHostAddress());

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * What one {@link SseThread} has lately found in the store and rendered. Nearly all subscribers are
- * at the same cursor, and most want just the bytes that another has had.
+ * Caches the events that one {@link SseThread} has recently read from the store and rendered.
+ * Nearly all subscribers are at the same cursor, and most need the same bytes.
  */
 final class RenderedSseEventCache {
 

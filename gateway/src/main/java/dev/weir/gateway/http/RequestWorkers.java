@@ -13,7 +13,7 @@ import java.util.Map;
  */
 final class RequestWorkers implements AutoCloseable {
 
-  /** One caller's tasks. It has a place in {@link #turns} while another of them may start. */
+  /** One caller's tasks. It is in {@link #turns} whenever another of them may start. */
   private static final class Caller {
     final Object key;
     final Deque<Task> waiting = new ArrayDeque<>();
@@ -45,7 +45,7 @@ final class RequestWorkers implements AutoCloseable {
   private final int threads;
   private boolean closed;
 
-  /** For questions that are answered from memory. */
+  /** Workers for requests that are answered from memory. */
   RequestWorkers() {
     this("weir-api", 3, 8000);
   }

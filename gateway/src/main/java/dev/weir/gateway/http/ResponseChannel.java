@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The way back to the client of one request. Whatever waits to be sent through it is charged to the
- * caller, in memory and in turns.
+ * Sends the response to one request. Its unsent bytes count against the caller's share of memory,
+ * and its work against the caller's turns.
  *
  * @param caller the holder of the request's token or, until that is known, its address
  */
@@ -39,7 +39,10 @@ record ResponseChannel(
     response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
   }
 
-  /** Writes a part of the answer, behind which {@code heldBytes} of memory wait. */
+  /**
+   * Writes a part of the answer. {@code heldBytes} is the memory that the answer holds until the
+   * write ends.
+   */
   void write(boolean last, ByteBuffer part, long heldBytes, Callback written) {
     connections.sending(connection(), caller, heldBytes);
     response.write(last, part, written);

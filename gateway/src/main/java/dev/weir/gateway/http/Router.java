@@ -28,10 +28,16 @@ import org.eclipse.jetty.util.Callback;
  */
 public final class Router extends Handler.Abstract {
 
-  /** A client that asks without a pause would otherwise keep one of the server's threads. */
+  /**
+   * Limits the requests on one connection, since a client that asks without a pause would keep one
+   * of the server's threads busy.
+   */
   private static final int MOST_PLAIN_REQUESTS_PER_CONNECTION = 64;
 
-  /** A range may move on while its rows are read, and a breakdown needs those of two queries. */
+  /**
+   * How often a request may read old rows. Its range may move on meanwhile, and a breakdown needs
+   * the rows of two queries.
+   */
   private static final int MOST_READS = 3;
 
   private static final String TOO_MANY_OLD_RANGES =
@@ -56,7 +62,10 @@ public final class Router extends Handler.Abstract {
   private final RequestWorkers archive = new RequestWorkers("weir-archive", 1, 256);
   private final Optional<SignInApi> signIn;
 
-  /** These wait for the identity provider, so that the others never do. */
+  /**
+   * Sign-in requests wait for the identity provider, so they have their own workers and delay no
+   * others.
+   */
   private final RequestWorkers signIns = new RequestWorkers("weir-sign-in", 8, 4000);
 
   private volatile ApiRoutes api;
@@ -193,7 +202,10 @@ public final class Router extends Handler.Abstract {
     };
   }
 
-  /** Checks the token in its address's turn, and queues the question for its holder's. */
+  /**
+   * Verifies the token in a turn of the client's address, and then queues the request for a turn of
+   * the token's holder.
+   */
   private Reply admit(String path, Request request) {
     AccessRights access = guard.identify(request);
     return exchange -> {
@@ -202,7 +214,10 @@ public final class Router extends Handler.Abstract {
     };
   }
 
-  /** A question that needs old rows gives up its worker, and waits for a turn at the archive. */
+  /**
+   * A request that needs old rows releases its worker, and queues for the threads that read the
+   * archive.
+   */
   private Reply answer(String path, Request request, AccessRights access) {
     try {
       return api().answer(path, request, access);
@@ -218,7 +233,10 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  /** The answer is made in the same turn, before another caller's read can displace its rows. */
+  /**
+   * Reads old rows and answers in the same turn, before another caller's read can evict them from
+   * the cache.
+   */
   private Reply readAndAnswer(String path, Request request, AccessRights access) {
     for (int reads = 0; ; reads++) {
       try {

@@ -4,7 +4,10 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
 import java.util.regex.Pattern;
 
-/** A cursor as a client sees it. It names its job, whose offsets mean nothing in another's log. */
+/**
+ * The id of a Server-Sent Event, which encodes a cursor. It also names the job, since offsets mean
+ * nothing in another job's topic.
+ */
 final class SseEventId {
 
   private static final Pattern FORM = Pattern.compile("[0-9a-z]+:[-0-9.]+");

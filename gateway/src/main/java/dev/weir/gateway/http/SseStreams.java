@@ -117,7 +117,8 @@ final class SseStreams implements AutoCloseable {
       } else if (current) {
         subscriber.advance();
       } else {
-        // Silence would look like a quiet job. Another gateway may be doing better.
+        // Ends the stream, since silence would look like an idle job. The client can reconnect to a
+        // gateway that is not behind.
         subscriber.end(ApiDataSource.behind());
       }
     }

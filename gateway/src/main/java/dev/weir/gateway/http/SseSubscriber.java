@@ -36,7 +36,7 @@ final class SseSubscriber {
   /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
   private DashboardSummary summary;
 
-  /** What is left of the event in hand, if anything. */
+  /** The unsent rest of the current event, if any. */
   private ChunkedBody rest;
 
   private long eventSinceMs;
@@ -55,7 +55,8 @@ final class SseSubscriber {
     this.selection = selection;
     this.exchange = exchange;
     this.streamThread = streamThread;
-    // Going to the back of the stream thread after each chunk makes large subscribers take turns.
+    // A subscriber goes to the back of its thread's queue after each chunk, so that large ones take
+    // turns.
     afterWrite =
         Callback.from(
             Invocable.InvocationType.NON_BLOCKING,
@@ -97,7 +98,10 @@ final class SseSubscriber {
     }
   }
 
-  /** Sends the next window, or the reason why it never will. False if there is neither yet. */
+  /**
+   * Sends the next window, or else the error that prevents it. Returns false if there is nothing to
+   * send yet.
+   */
   private boolean sendNext() {
     Optional<RenderedSseEventCache.Event> next;
     try {

@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
- * Keeps a {@link ClusterState} up with the state of the brokers and with the dead letters. Each has
- * a thread of its own, so that the brokers are still watched while no topic can be read.
+ * Keeps a {@link ClusterState} up to date with the state of the brokers and with the dead letters.
+ * Each has a thread of its own, so that the brokers are still watched while no topic can be read.
  */
 public final class BrokerAndDeadLetterWatcher implements AutoCloseable {
 

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives out the results in one run of the results or recounts topic, each once its own
+ * Returns the results in one stretch of the results or recounts topic, each once its own
  * transaction's commit marker has been seen. Mergers write only in transactions, so a record
  * outside one is not a result, whatever it says. For one thread.
  */
@@ -106,7 +106,10 @@ final class CommittedResultReader {
     return open.get(shard).values().stream().allMatch(ResultParser::isIdle);
   }
 
-  /** No result after this was passed over, although reading may have begun among its rows. */
+  /**
+   * A cursor after which every result has been read whole. Reading may have begun in the middle of
+   * an earlier one.
+   */
   ResultsCursor wholeAfter() {
     return new ResultsCursor(wholeAfter);
   }

@@ -11,9 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a store up with a job's topics, through a {@link ResultAndStatusFollower}. Much of what a
- * store holds is offsets, so if a topic is made again or loses its end, it empties the store and
- * starts afresh.
+ * Runs a {@link ResultAndStatusFollower} to keep a store up to date. Much of what a store holds is
+ * offsets, so if a topic is created again or truncated, this empties the store and starts a new
+ * follower.
  */
 public final class FollowerSupervisor implements AutoCloseable {
 

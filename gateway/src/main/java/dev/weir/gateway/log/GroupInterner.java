@@ -14,7 +14,10 @@ public final class GroupInterner {
 
   private final Map<GroupValues, WeakReference<GroupValues>> known = new WeakHashMap<>();
 
-  /** The equal group that is already in use; or null, and this one will be shared from now on. */
+  /**
+   * Returns the equal group that is already in use. If there is none it returns null, and shares
+   * this one from now on.
+   */
   synchronized GroupValues share(GroupValues group) {
     WeakReference<GroupValues> reference = known.get(group);
     GroupValues shared = reference == null ? null : reference.get();

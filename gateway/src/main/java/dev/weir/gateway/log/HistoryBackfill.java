@@ -13,15 +13,19 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
- * Reads the time before a gateway's start into its store, newest first because that is the order in
- * which people miss it: an hour if a snapshot gave the day's sums, and otherwise the day. That is
- * gigabytes of JSON and a reader may share the process, so it keeps to a share of one core.
+ * Loads the results from before a gateway's start into its store, newest first because those are
+ * wanted soonest. It reads an hour if a snapshot gave the day's sums, and otherwise the whole day.
+ * That is gigabytes of JSON and a reader may share the process, so it uses only a share of one
+ * core.
  */
 final class HistoryBackfill implements RetryingThread.Work {
 
   private static final long STEP_MS = 5 * 60_000;
 
-  /** A small job's whole day fits in this, and need not be drawn out. */
+  /**
+   * It uses this much CPU before it starts to throttle itself, which is enough for a small job's
+   * whole day.
+   */
   private static final long FREE_CPU_NS = 200_000_000;
 
   private final KafkaSettings kafka;

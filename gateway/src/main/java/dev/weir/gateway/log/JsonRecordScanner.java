@@ -37,7 +37,10 @@ final class JsonRecordScanner {
     end = start + length;
   }
 
-  /** Enters the object that comes next, or goes on in it. False, and past it, at its end. */
+  /**
+   * Moves to the next field, entering the object if it has not yet. At the object's end it moves
+   * past that and returns false.
+   */
   boolean nextField() throws IOException {
     if (!nextMember('{', '}')) {
       return false;
@@ -70,7 +73,7 @@ final class JsonRecordScanner {
         && Arrays.equals(bytes, nameStart, nameEnd, name, 0, name.length);
   }
 
-  /** The place of the field's name among some, or -1. */
+  /** The index of the current field's name among some names, or -1. */
   int nameAmong(byte[][] names) {
     int place = names.length - 1;
     while (place >= 0 && !nameIs(names[place])) {
@@ -110,7 +113,7 @@ final class JsonRecordScanner {
     return parseDouble(start, at - start);
   }
 
-  /** An exact bound is one number three times, so the last is remembered. */
+  /** It remembers the last number, since an exact bound is the same number three times. */
   private double parseDouble(int start, int length) throws IOException {
     if (length > digits.length) {
       throw malformed();

@@ -21,11 +21,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a store up with the results topic, and a view of the cluster up with the status topic, on
- * one thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is
- * soon ready. It takes the past from a snapshot if there is one, and leaves the rest to a {@link
- * HistoryBackfill}. Once it has caught up it starts that, the {@link RecountFollower} and the
- * {@link SnapshotSaver}.
+ * Follows the results topic into a store, and the status topic into a view of the cluster, on one
+ * thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is soon
+ * ready. It takes the past from a snapshot if there is one, and leaves the rest to a {@link
+ * HistoryBackfill}. Once it has caught up it starts the backfill, the {@link RecountFollower} and
+ * the {@link SnapshotSaver}.
  */
 final class ResultAndStatusFollower implements AutoCloseable {
 

@@ -27,7 +27,9 @@ record SnapshotIndex(
 
   record Part(ShardQuarterHourSums.Edition edition, long offset) {
 
-    /** Whether it can be listed in place of some sums with the same key. */
+    /**
+     * Whether a new index can refer to this saved part instead of saving the given edition again.
+     */
     boolean standsFor(ShardQuarterHourSums.Edition other) {
       return edition.results() == other.results()
           && edition.recounts() == other.recounts()

@@ -35,10 +35,10 @@ import org.slf4j.LoggerFactory;
  * read a day of rows.
  *
  * <p>The topic is only ever appended to. One partition holds {@link ShardQuarterHourSums}, and the
- * other {@link SnapshotIndex}s, each written after the parts that it lists. Every snapshot index is
- * true, and none replaces another, so writers need no lock and no fencing: one that is stale, or
- * that dies half way, only adds records that nobody chooses. Losing the topic costs a slow start
- * and nothing else.
+ * other {@link SnapshotIndex}s, each written after the parts that it lists. Every snapshot index
+ * stays valid, and none replaces another, so writers need no lock and no fencing: one that is
+ * stale, or that dies half way, only adds records that nobody chooses. Losing the topic costs a
+ * slow start and nothing else.
  */
 final class SnapshotTopic {
 
@@ -126,8 +126,9 @@ final class SnapshotTopic {
   }
 
   /**
-   * Saves a snapshot, unless the best that is saved lacks fewer than so many of its results and
-   * recounts. So of several gateways only the first writes, and one that is behind never does.
+   * Saves a snapshot, but only if it has at least {@code worthSaving} more results and recounts
+   * than the best saved one. So of several gateways only the first writes, and one that is behind
+   * never does.
    */
   void save(DaySumsSnapshot snapshot, int worthSaving) {
     SnapshotIndex best =

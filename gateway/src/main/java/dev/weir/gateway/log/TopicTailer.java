@@ -33,10 +33,13 @@ final class TopicTailer implements AutoCloseable {
 
   private static final long BACKOFF_MS = 50;
 
-  /** A deposed leader may be frozen, or go on answering and show no new records. */
+  /**
+   * How often it checks who leads, since a deposed leader may be frozen, or may go on answering
+   * with no new records.
+   */
   private static final long DOUBT_LEADERS_MS = 1000;
 
-  /** How long a first read waits for a second replica's word on who leads. */
+  /** How long a first read waits for a second replica to confirm who leads. */
   private static final long SECONDING_MS = 3000;
 
   private static final long ORIGIN_NS = System.nanoTime();
@@ -92,7 +95,10 @@ final class TopicTailer implements AutoCloseable {
     brokers.poll(timeoutMs);
   }
 
-  /** A new tail may have learnt all that it knows from a deposed leader, whose end is old. */
+  /**
+   * Whether another replica has confirmed the leader. A new tailer may have got all its metadata
+   * from a deposed leader, whose log is out of date.
+   */
   private boolean isSeconded(BrokerClient.Leader leader, long nowMs) {
     firstLeaderMs = firstLeaderMs == 0 ? nowMs : firstLeaderMs;
     if (nowMs - firstLeaderMs > SECONDING_MS) {

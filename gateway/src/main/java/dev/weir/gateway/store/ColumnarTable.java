@@ -135,7 +135,7 @@ final class ColumnarTable {
     return columns.length;
   }
 
-  /** Adds a row's first cells to as many sums. */
+  /** Adds a row's first columns to an array of sums, one column for each sum. */
   void addTo(double[] sums, int row) {
     for (int column = 0; column < sums.length; column++) {
       if (!allZero[column]) {
@@ -194,7 +194,7 @@ final class ColumnarTable {
     if (leading.isEmpty()) {
       return IntStream.range(0, groups.length).filter(row -> filter.test(groups[row])).toArray();
     }
-    // A day's total comes here for each of some 400 tables, and finds a row or two in each.
+    // This is a hot path: a day's total searches some 400 tables, and finds a row or two in each.
     boolean onlyLeading = filter.restrictedPositions() == 1;
     int[] rows = new int[8];
     int count = 0;

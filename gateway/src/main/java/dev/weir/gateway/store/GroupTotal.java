@@ -21,8 +21,9 @@ public record GroupTotal(
   static final String INVALID_INPUT = "invalid_input";
 
   /**
-   * Why it is degraded. An invalid event marks its whole window, whichever group sent it, and its
-   * worth is defined, so a total that has such a window is as good as its bounds say.
+   * Why it is degraded. Invalid input is not a reason here. An invalid event flags its whole
+   * window, whichever group sent it, but what it counts for is defined, so the total's bounds still
+   * hold.
    */
   public List<String> degradedBy() {
     return reasons.stream().filter(reason -> !reason.equals(INVALID_INPUT)).toList();

@@ -38,7 +38,9 @@ public final class RangeContributions {
     edition = Math.max(edition, period.edition());
   }
 
-  /** Two spans of one range and store have the same sums if they have the same edition. */
+  /**
+   * A version number. Two instances for the same range and store have the same sums if it is equal.
+   */
   long edition() {
     return edition;
   }

@@ -27,7 +27,10 @@ final class RepeatedTotalsCache {
 
   private final Map<Key, Early> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** Where to cut a range, or its start if nothing of it is worth remembering. */
+  /**
+   * The time up to which a range's total is cached, or the range's start if none of it is worth
+   * caching.
+   */
   static long cutMs(long fromMs, long toMs, GroupFilter filter) {
     if (filter.restrictedPositions() != 1 || filter.allowedAt(0).map(Set::size).orElse(0) != 1) {
       return fromMs;

@@ -25,7 +25,10 @@ final class RowCache {
   private volatile RowArchive archive = RowArchive.NONE;
   private long bytes;
 
-  /** What the last read was for. It stays even beyond the budget, or its caller would go round. */
+  /**
+   * The rows of the last read. They are kept even beyond the budget, or their caller would read
+   * them again for ever.
+   */
   private Set<ResultLocation> pinned = Set.of();
 
   RowCache(long budgetBytes, int mostAtOnce) {

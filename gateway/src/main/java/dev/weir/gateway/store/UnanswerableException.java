@@ -2,7 +2,10 @@ package dev.weir.gateway.store;
 
 import java.util.Optional;
 
-/** The store does not hold what an answer needs, and will not answer from less. */
+/**
+ * Thrown when the store lacks data that an answer needs, since it never answers from part of the
+ * data.
+ */
 public final class UnanswerableException extends RuntimeException {
 
   private static final long serialVersionUID = 1L;

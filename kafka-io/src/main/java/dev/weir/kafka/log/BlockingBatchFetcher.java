@@ -14,7 +14,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 /** Reads given offsets of a topic, batch by batch, and blocks until it has. For one thread. */
 public final class BlockingBatchFetcher implements AutoCloseable {
 
-  /** A new leader may show less than it has, for about this long at most. */
+  /** A new leader's high watermark may lag behind its log for about this long. */
   private static final Duration SHORT_LOG_PATIENCE = Duration.ofSeconds(5);
 
   private final BrokerClient brokers;
@@ -49,7 +49,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
         ask(partition, leader.get(), to, each);
       }
       brokers.poll(50);
-      // What was known before this call may be older than the partition.
+      // Only metadata that was fetched during this call can show that the partition does not exist.
       if (leader.isEmpty() && brokers.updates() > updates && lacks(partition)) {
         throw new OffsetOutOfRangeException("The topic no longer has " + where(partition));
       }

@@ -140,7 +140,10 @@ public final class BrokerClient implements AutoCloseable {
     return leaderOf(new TopicPartition(topic, partition));
   }
 
-  /** The same in another topic. That is watched from then on, but a leader is not hunted for. */
+  /**
+   * A partition's leader in another topic. That topic's metadata is followed from then on, but an
+   * unknown leader starts no refresh.
+   */
   public Optional<Leader> leaderOf(TopicPartition partition) {
     if (leadersVersion != metadata.updateVersion()) {
       leadersVersion = metadata.updateVersion();
@@ -153,7 +156,9 @@ public final class BrokerClient implements AutoCloseable {
     return leader;
   }
 
-  /** What is known of a topic, which is watched from then on; nothing if it is being looked for. */
+  /**
+   * The partitions of a topic, whose metadata is followed from then on. Empty until it has arrived.
+   */
   public List<PartitionInfo> partitionsOf(String name) {
     topics.add(name);
     List<PartitionInfo> known = metadata.fetch().partitionsForTopic(name);
@@ -182,26 +187,29 @@ public final class BrokerClient implements AutoCloseable {
             });
   }
 
-  /** An address for a connection of its own to a broker; Kafka's client keeps one for each id. */
+  /**
+   * An address that gives a separate connection to a broker. Kafka's client keeps one connection
+   * for each node id, so this has an id of its own.
+   */
   public static Node connection(Node broker, int number) {
     return number == 0
         ? broker
         : new Node(broker.id() ^ (number << 28), broker.host(), broker.port());
   }
 
-  /** A count that rises with each answer to who leads what. */
+  /** A count that rises with each metadata response. */
   int updates() {
     return metadata.updateVersion();
   }
 
-  /** Asks again who leads what. */
+  /** Starts a metadata refresh. */
   public void refresh() {
     metadata.requestUpdate(true);
   }
 
   /**
-   * The same, for when the leader itself may not know that it has been replaced. Kafka's client
-   * asks an idle connection if it has one, so this keeps one open to every replica.
+   * Starts a metadata refresh, for when a leader may not know that it has been replaced. Kafka's
+   * client asks over an idle connection if it has one, so this keeps one open to every replica.
    */
   public void refreshFromReplicas() {
     for (PartitionInfo partition : metadata.fetch().partitionsForTopic(topic)) {

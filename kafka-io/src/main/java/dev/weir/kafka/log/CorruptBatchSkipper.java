@@ -14,8 +14,8 @@ final class CorruptBatchSkipper {
   private CorruptBatchSkipper() {}
 
   /**
-   * The first offset of the next batch that passes its checksum. If there is none, it is only the
-   * damaged header's word for where its own batch ends, or 0.
+   * The first offset of the next batch that passes its checksum. If there is none, it is the end
+   * that the damaged header claims, or 0.
    *
    * @param bytes from the start of a corrupt batch on
    */

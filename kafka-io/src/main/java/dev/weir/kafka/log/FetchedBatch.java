@@ -28,8 +28,8 @@ public final class FetchedBatch implements EventBatch {
   }
 
   /**
-   * Those of some consecutive batches, fetched uncommitted, that a committed reader is sure to see:
-   * those in no transaction, and those whose commit marker is among them.
+   * Of some consecutive batches that were fetched as uncommitted, those that a committed reader is
+   * sure to see: those in no transaction, and those whose commit marker is among them.
    */
   public static List<FetchedBatch> settled(List<FetchedBatch> batches) {
     Deque<FetchedBatch> settled = new ArrayDeque<>();

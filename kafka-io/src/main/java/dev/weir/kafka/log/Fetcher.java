@@ -73,8 +73,8 @@ public final class Fetcher {
   }
 
   /**
-   * Fetches at most one batch, only to learn the outcomes. Of all that a client may ask, only a
-   * fetch is checked against the topic's id and the last epoch.
+   * Fetches at most one batch, only to learn each partition's outcome. A fetch is the only request
+   * that a broker checks against the topic's id and the last leader epoch.
    */
   public void probe(
       Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {

@@ -32,7 +32,7 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 /** Questions to a broker about where things are in the log. Unanswered partitions are left out. */
 public final class OffsetRequests {
 
-  /** A {@link Place} without the log's start, which would take a third request. */
+  /** A {@link Place} without the log's start offset, which would take a third request. */
   private record Reach(long offset, long stampMs, long visibleEnd) {}
 
   private final BrokerClient brokers;

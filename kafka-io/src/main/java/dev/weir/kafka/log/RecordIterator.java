@@ -21,7 +21,7 @@ final class RecordIterator implements EventBatch.Events {
 
   /** A batch's records, a piece at a time. */
   interface Source {
-    /** The room that {@link #read} needs. */
+    /** The buffer space that {@link #read} needs. */
     int pieceBytes();
 
     /** Gives the number of bytes that it wrote, or -1 at the end. */
@@ -131,7 +131,10 @@ final class RecordIterator implements EventBatch.Events {
     return offset < endOffset;
   }
 
-  /** Without a wrapper, so that the scan's loops meet only this one kind of view. */
+  /**
+   * Limits this iterator itself and returns no wrapper, so that the JIT sees only one
+   * implementation in the scan's loops.
+   */
   @Override
   public EventBatch.Events until(long end) {
     endOffset = end;
@@ -176,7 +179,7 @@ final class RecordIterator implements EventBatch.Events {
     return (raw >>> 1) ^ -(raw & 1);
   }
 
-  /** Makes so many bytes from the position on readable, or as many as the batch has left. */
+  /** Makes this many bytes readable from the position on, or as many as the batch has left. */
   private void fill(int bytes) {
     while (position > limit) { // The rest of a record that was too long.
       position -= limit;

@@ -15,8 +15,9 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Kafka's metadata for some topics, which forgets all about one that is deleted and created again.
- * Kafka's own forgets the leader epochs of only those partitions that the new topic has at first.
- * It would take any that is added later for a stale copy of the old one, and never list it.
+ * Kafka's own class forgets the leader epochs of only those partitions that the new topic starts
+ * with. It would take a partition that is added later for a stale copy of the old one, and never
+ * list it.
  */
 final class RecreationAwareMetadata extends Metadata {
 

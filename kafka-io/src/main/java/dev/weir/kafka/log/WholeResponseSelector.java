@@ -47,8 +47,8 @@ final class WholeResponseSelector extends Selector {
   }
 
   /**
-   * Whether to let a response's pieces gather for a moment between reads. That saves being woken
-   * for each, but may hold the broker up.
+   * Sets whether to pause briefly between reads of a response. That saves a wake-up for each piece,
+   * but may slow the broker's sending.
    */
   void gather(boolean gathers) {
     this.gathers = gathers;
@@ -82,7 +82,7 @@ final class WholeResponseSelector extends Selector {
     return bytes;
   }
 
-  /** Whether the last poll left anything for the client, which another poll would forget. */
+  /** Whether the last poll produced anything for the client, which another poll would discard. */
   private boolean hasNews() {
     return !completedReceives().isEmpty()
         || !completedSends().isEmpty()

@@ -27,7 +27,7 @@ final class ZstdDecompressor implements RecordIterator.Source {
     CLEANER.register(this, context::close);
   }
 
-  /** Starts on a batch, wherever the last one was left. */
+  /** Starts on a batch, even if the last one was not finished. */
   ZstdDecompressor open(ByteBuffer records) {
     this.records = records;
     context.reset();

@@ -26,7 +26,10 @@ final class AvroReader implements RecordReader {
   private static final int DEEPEST = 100;
   private static final int LONGEST_DECIMAL = 64;
 
-  /** Nulls take no bytes, so an event may have this many values beyond a few for each byte. */
+  /**
+   * An event may have a few values for each of its bytes, plus this many, since a null takes no
+   * bytes.
+   */
   private static final int SPARE_VALUES = 10_000;
 
   private static final FieldPathNode UNWANTED = new FieldPathNode();
@@ -37,7 +40,7 @@ final class AvroReader implements RecordReader {
   private final Schema schema;
   private final FieldPathNode top;
 
-  // The event in hand.
+  // The current event.
   private BinaryDecoder in;
   private byte[] buffer;
   private int end;
@@ -138,7 +141,7 @@ final class AvroReader implements RecordReader {
     }
   }
 
-  /** Passes some bytes, and says where they start. */
+  /** Skips some bytes, and returns where they start. */
   private int pass(int length) throws IOException {
     int left = in.inputStream().available();
     if (length < 0 || length > left) {

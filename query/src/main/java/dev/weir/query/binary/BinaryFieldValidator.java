@@ -38,7 +38,8 @@ public final class BinaryFieldValidator implements FullEventReader {
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
     illegal = null;
-    // To Protobuf no bytes are a message with every default, but to Kafka they may be no value.
+    // Protobuf would read an empty value as a message of defaults, but in Kafka it may mean that
+    // there is no value.
     if (length <= 0) {
       return "no value";
     }

@@ -76,7 +76,7 @@ final class ProtobufReader implements RecordReader {
       case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 -> ((Number) value).longValue();
       case FLOAT, DOUBLE -> FieldPathNode.decimal((Number) value);
       case BOOL -> value;
-      // Without presence, empty text is how a string is left out.
+      // In a field without explicit presence, an absent string reads as empty.
       case STRING -> !field.hasPresence() && value.equals("") ? null : value;
       case ENUM -> nameOf((EnumValueDescriptor) value);
       case BYTES -> BYTES;

@@ -51,7 +51,8 @@ final class AllowedFunctions {
               .split("\\s", -1));
 
   /**
-   * An event could make these take any time or memory, if it chose more than their first operand.
+   * Every operand of these but the first must be a constant, or an event could make them take
+   * unlimited time or memory.
    */
   private static final Set<String> WITH_CONSTANTS =
       Set.of(

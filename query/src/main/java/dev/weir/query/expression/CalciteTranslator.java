@@ -46,7 +46,9 @@ import org.apache.calcite.sql2rel.StandardConvertletTable;
 /** Has Calcite parse an expression and find its types, with the settings of Flink's dialect. */
 final class CalciteTranslator {
 
-  /** So many that Calcite never drops digits after the point to make room for those before it. */
+  /**
+   * Large enough that Calcite never drops digits after the point to make room for those before it.
+   */
   private static final int MOST_DECIMAL_DIGITS = 1000;
 
   private static final int DIGITS_OF_A_LONG = 19;

@@ -130,7 +130,10 @@ public final class FlinkFunctions {
     return count.scaleByPowerOfTen(3 - (int) digits).setScale(0, RoundingMode.FLOOR).longValue();
   }
 
-  /** Passes text on to a cast, but spoils any like 1e99999999, which takes minutes to round. */
+  /**
+   * Passes text on to a numeric cast. Text such as 1e99999999, which would take minutes to round,
+   * is made unparsable first.
+   */
   @Strict
   public static String modestNumber(String text) {
     String number = text.strip();

@@ -26,7 +26,8 @@ final class DecimalParser {
       }
       power -= inFraction ? 1 : 0;
       if (buffer[at] == '0') {
-        zeros++; // Held back, since those at the end may be beyond the scale.
+        // Zeros are counted and not yet applied, since trailing ones may lie beyond the scale.
+        zeros++;
         continue;
       }
       digits = shifted(digits, zeros + 1L);

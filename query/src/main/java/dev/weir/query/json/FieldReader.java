@@ -15,7 +15,7 @@ public final class FieldReader {
   private final Field field;
   private final ByteLiteral[] values;
 
-  // Made in advance, so that a flood of invalid events allocates nothing either.
+  // The messages are made in advance, so that a flood of invalid events allocates nothing.
   private final String missing;
   private final String rule;
 
@@ -123,7 +123,7 @@ public final class FieldReader {
   private boolean readNumber(byte[] buffer, int start, int end, Event into) {
     long word = SwarBytes.load(buffer, start);
     int digits = SwarBytes.leadingDigits(word);
-    // The usual case needs no loop, whose length the processor would often guess wrong.
+    // The usual case avoids a loop, whose exit the processor would often mispredict.
     boolean usual = digits > 0 && digits < Long.BYTES;
     int after = usual ? start + digits : JsonTokens.integer(buffer, start, end);
     if (after == JsonTokens.BAD

@@ -23,7 +23,8 @@ final class JsonEscapes {
     }
     int unit = 0;
     for (int i = at + 2; i < at + 6; i++) {
-      unit = (unit << 4) | Character.digit(buffer[i] & 0xFF, 16); // One -1 keeps it negative.
+      // A bad digit gives -1, which keeps the result negative.
+      unit = (unit << 4) | Character.digit(buffer[i] & 0xFF, 16);
     }
     return Math.max(unit, -1);
   }

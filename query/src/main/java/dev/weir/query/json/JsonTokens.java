@@ -45,7 +45,7 @@ final class JsonTokens {
     return at < end ? at + 1 : BAD;
   }
 
-  /** Passes ASCII that stands for itself inside a string. It may stop beyond the end. */
+  /** Skips ASCII that needs no escape inside a string. It may stop beyond the end. */
   static int plainText(byte[] buffer, int start, int end) {
     for (int at = start; ; at += Long.BYTES) {
       long special = firstSpecial(SwarBytes.load(buffer, at));
@@ -62,7 +62,7 @@ final class JsonTokens {
     return (quoteOrControl | backslash | word) & SwarBytes.HIGHS;
   }
 
-  /** Passes a comma or a colon, and any space around it. */
+  /** Skips a comma or a colon, and any space around it. */
   static int sign(char sign, byte[] buffer, int start, int end) {
     int at = skipSpace(buffer, start, end);
     return at < end && buffer[at] == sign ? skipSpace(buffer, at + 1, end) : BAD;

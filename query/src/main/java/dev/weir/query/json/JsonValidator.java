@@ -72,7 +72,7 @@ public final class JsonValidator {
     }
   }
 
-  /** Passes a member's name and its colon. */
+  /** Skips a member's name and its colon. */
   private int name(byte[] buffer, int quote, int end, boolean topLevel) {
     int at =
         quote < end && buffer[quote] == '"'

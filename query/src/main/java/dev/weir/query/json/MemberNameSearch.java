@@ -16,9 +16,9 @@ import java.util.List;
  * first one's object. If so the first stays, and otherwise it gives way. So a top-level member
  * displaces every earlier one, and only another top-level member can displace it.
  *
- * <p><b>With vectors.</b> If one name is wanted and {@link VectorApiSwitch} are fast, they find its
- * usual spelling instead. Any sign of another spelling leaves the event to the probes, so the
- * answer is the same for all bytes, valid or not.
+ * <p><b>With vectors.</b> If one name is wanted and {@link VectorApiSwitch} says that vectors are
+ * fast, they find its usual spelling instead. Any sign of another spelling leaves the event to the
+ * probes, so the answer is the same for all bytes, valid or not.
  *
  * <p>For valid JSON, then, the answer is the last top-level member of that name if there is one,
  * and otherwise perhaps a nested one. For other bytes it is arbitrary, but takes linear time. One
@@ -134,8 +134,9 @@ public final class MemberNameSearch {
   }
 
   /**
-   * Makes up to 64 probes and gives a bit for each, the first lowest. They go in eights, even past
-   * the end. It stands apart because, with anything else in the loop, registers run out.
+   * Makes up to 64 probes and returns a bit for each, the first lowest. It probes in groups of
+   * eight, even past the end. It is a separate method because the loop would run out of registers
+   * with anything else in it.
    */
   private long probe(byte[] buffer, int first, int end) {
     byte[] table = occupied;
@@ -163,7 +164,8 @@ public final class MemberNameSearch {
   }
 
   private static int hit(byte[] table, byte[] buffer, int at) {
-    return table[slot(SwarBytes.loadInt(buffer, at)) & (table.length - 1)]; // So it needs no check.
+    // The mask lets the JIT drop the bounds check.
+    return table[slot(SwarBytes.loadInt(buffer, at)) & (table.length - 1)];
   }
 
   private static int slot(int gram) {

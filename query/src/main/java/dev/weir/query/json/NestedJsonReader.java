@@ -45,7 +45,8 @@ public final class NestedJsonReader implements FullEventReader {
           valueStarts[field] = at;
         }
         if (inner[member] != null && at != JsonValidator.ABSENT && buffer[at] == '{') {
-          // It stops at the object's end, and can only complain that the event goes on.
+          // The check stops at the object's end. Its only possible complaint is that more bytes
+          // follow, so that is ignored.
           inner[member].validator.check(buffer, at, end);
           inner[member].locate(buffer, end);
         }

@@ -4,7 +4,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Eight bytes at a time. The first byte in memory is the lowest in a word. */
+/**
+ * Tests and parses eight bytes at a time, as one long (SWAR: SIMD within a register). The first
+ * byte in memory is the lowest in the long.
+ */
 final class SwarBytes {
 
   static final long ONES = 0x0101010101010101L;

@@ -15,12 +15,15 @@ public final class VectorApiSwitch {
   private static final int FEWEST_LANES = 32;
   private static final int SCANS_AT_A_TIME = 32;
 
-  /** Between the 50 ns or so of a compiled scan and the tens of microseconds of any other. */
+  /**
+   * A scan is fast if it takes less than this. A compiled one takes about 50 ns, and any other
+   * takes tens of microseconds.
+   */
   private static final long FAST_NS = 400;
 
   private static final long SLOW_NS = 10_000;
 
-  /** One slow scan may only have been descheduled. */
+  /** A single slow scan may only mean that the thread was descheduled. */
   private static final int SLOW_SCANS_IN_A_ROW = 3;
 
   private static final int SCANS_BETWEEN_TIMINGS = 128;
@@ -78,7 +81,8 @@ public final class VectorApiSwitch {
       int found = VectorScan.next(buffer, from, end, length, lastLetter);
       long allowedNs = SLOW_NS + Math.max(0, found - from); // An event may be a megabyte long.
       slowScans = System.nanoTime() - startNs > allowedNs ? slowScans + 1 : 0;
-      untilTiming = SCANS_BETWEEN_TIMINGS + (found & 1); // So as not to time only one kind of call.
+      // The interval varies, so that it does not always time the same kind of call.
+      untilTiming = SCANS_BETWEEN_TIMINGS + (found & 1);
       if (slowScans >= SLOW_SCANS_IN_A_ROW) {
         slowScans = 0;
         fast = false;
