@@ -5,10 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
-import dev.weir.engine.JobManifest;
-import dev.weir.engine.recount.TimeRangeRecount;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.recount.BilledRange;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
 import java.io.BufferedWriter;
@@ -53,32 +52,22 @@ final class RecountCommand implements Callable<Integer> {
     long askedFromMs = TimeArguments.parseMs("--from", from);
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
-    JobManifest manifest = jobOptions.manifest(settings);
-    Job job = manifest.job();
-    Query query = query(job);
-    long fromMs = job.windowOf(askedFromMs + job.windowLengthMs() - 1);
-    long toMs = job.windowOf(askedToMs + job.windowLengthMs() - 1);
-    if (toMs <= fromMs) {
-      throw new SetupException("No window starts between --from and --to. Give a longer range.");
+    JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
+    BilledRange bill = new BilledRange(history, queryName, askedFromMs, askedToMs);
+    ExactTotals totals = bill.recount(settings);
+    String range = Instant.ofEpochMilli(bill.fromMs()) + "," + Instant.ofEpochMilli(bill.toMs());
+    boolean printed = print(bill.job(), bill.query(), range, totals);
+    if (!bill.leftOut().isEmpty()) {
+      System.err.printf(
+          "weir: %s are left out, since the job did not have them as they are now throughout this time.%n",
+          bill.leftOut());
     }
-    ExactTotals totals = new TimeRangeRecount(settings, manifest, job, query, fromMs, toMs).run();
-    String range = Instant.ofEpochMilli(fromMs) + "," + Instant.ofEpochMilli(toMs);
-    boolean printed = print(job, query, range, totals);
     if (totals.invalid() > 0) {
       System.err.printf(
           "weir: %d of the %d events are invalid, and add nothing to sums.%n",
           totals.invalid(), totals.events());
     }
     return printed ? 0 : 1;
-  }
-
-  private Query query(Job job) {
-    List<String> names = job.queries().stream().map(Query::name).toList();
-    if (queryName != null && !names.contains(queryName)) {
-      throw new SetupException(
-          "The job has no query '%s'. Give --query one of %s.".formatted(queryName, names));
-    }
-    return job.queries().get(queryName == null ? 0 : names.indexOf(queryName));
   }
 
   /** Says whether all of it could be written. */

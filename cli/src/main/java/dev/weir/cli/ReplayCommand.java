@@ -1,6 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.KafkaFutures;
@@ -48,20 +49,26 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
   @Override
   public Integer call() {
     KafkaSettings settings = kafka.connect();
-    JobManifest manifest = job.manifest(settings);
+    JobHistory history = RunningJobOptions.history(settings, job.topics());
+    JobManifest manifest = history.latest();
     TopicNames topics = job.topics();
-    if (topics.isOwn(into) || into.equals(manifest.job().topic())) {
+    if (history.versions().stream()
+            .anyMatch(each -> topics.ofVersion(each.jobVersion()).isOwn(into))
+        || into.equals(manifest.job().topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);
     long toMs = to == null ? Long.MAX_VALUE : TimeArguments.parseMs("--to", to);
-    try (Replay replay = new Replay(settings, manifest);
-        var writer =
-            settings.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
+    try (var writer =
+        settings.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
       create(settings, manifest.shards());
       producer = writer;
       partitions = writer.partitionsFor(into).size();
-      replay.run(fromMs, toMs, this);
+      for (JobManifest version : history.between(fromMs, toMs)) {
+        try (Replay replay = new Replay(settings, history, version)) {
+          replay.run(fromMs, toMs, this);
+        }
+      }
     }
     System.out.printf("Replayed %d results into %s.%n", results, into);
     if (incomplete) {

@@ -39,7 +39,11 @@ final class RunCommand implements Callable<Integer> {
       description = "The node's own folder. Nothing in it matters: all state is in Kafka.")
   private Path dataDir;
 
-  @Option(names = "--job", paramLabel = "FILE", description = "Default: the pacing example.")
+  @Option(
+      names = "--job",
+      paramLabel = "FILE",
+      description =
+          "The job to begin, or to change the running one to. Default: the job that is running, or else the pacing example.")
   private Path job;
 
   @Option(
@@ -80,6 +84,7 @@ final class RunCommand implements Callable<Integer> {
         new Node.Options(
             settings,
             jobText(),
+            job != null,
             name(),
             EnumSet.copyOf(roles),
             cpus,

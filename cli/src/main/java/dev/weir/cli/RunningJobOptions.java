@@ -3,6 +3,7 @@ package dev.weir.cli;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
@@ -57,12 +58,17 @@ final class RunningJobOptions {
     }
   }
 
+  /** The latest version. */
   JobManifest manifest(KafkaSettings kafka) {
-    return JobManifest.read(kafka, topics())
+    return history(kafka, topics()).latest();
+  }
+
+  static JobHistory history(KafkaSettings kafka, TopicNames topics) {
+    return JobHistory.read(kafka, topics)
         .orElseThrow(
             () ->
                 new SetupException(
                     "No job has run in the namespace '%s' at %s. Start one with 'weir run', or check --namespace."
-                        .formatted(namespace, kafka.bootstrap())));
+                        .formatted(topics.namespace(), kafka.bootstrap())));
   }
 }

@@ -23,6 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InitCommand.class,
       CheckCommand.class,
       RunCommand.class,
+      ApplyCommand.class,
       ReplayCommand.class,
       RecountCommand.class,
       TailCommand.class,

@@ -31,7 +31,7 @@ public final class BrokerClock implements LogClock {
   private static final long SILENCE_MS = 2000;
 
   private final String inputTopic;
-  private final long windowMs;
+
   private final BrokerClient brokers;
   private final BrokerClockProbe stamps;
   private final ClockPartitionAssigner placement;
@@ -39,6 +39,7 @@ public final class BrokerClock implements LogClock {
   private final ClockOffsetEstimator readings =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
   private volatile long recoveredMs;
+  private volatile long windowMs;
   private long surveyAtMs = Long.MIN_VALUE / 2;
 
   public BrokerClock(
@@ -48,6 +49,11 @@ public final class BrokerClock implements LogClock {
     brokers = new BrokerClient(kafka, topics.clock());
     stamps = new BrokerClockProbe(brokers);
     placement = new ClockPartitionAssigner(admin, topics.clock());
+  }
+
+  @Override
+  public void readEvery(long lengthMs) {
+    windowMs = lengthMs;
   }
 
   @Override

@@ -2,30 +2,27 @@ package dev.weir.engine;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 
 /**
- * What every node of a job must agree on. Each new node proposes one, and the first in the job
- * topic holds for ever. If that is from a version which did not record the input's id, the first
- * copy of it that has one takes its place.
+ * One version of a job: what every node must agree on to publish its windows. Each new node of a
+ * new job proposes one, and the first in the job topic holds. Later versions are made from it, and
+ * together they are the {@link JobHistory}.
  *
  * @param jobFile the text of the job file
- * @param firstWindowMs the start of the first window that is owed a result
+ * @param firstWindowMs the start of the first window that is owed a result under this version
  * @param inputId Kafka's id for the input topic that the job began on; null if that is not known
- * @param format the {@link #FORMAT} of the Weir that began the job; 0 if that had none
+ * @param format the form of the records that nodes exchange, up to {@link #FORMAT}; 0 is read as 1
  * @param arrival null unless its windows are by arrival
+ * @param jobVersion counts from 1
+ * @param pinned whether only a command may replace it with an earlier version's file
  */
 public record JobManifest(
     @JsonProperty("job_file") String jobFile,
@@ -34,7 +31,9 @@ public record JobManifest(
     int shards,
     @JsonProperty("input_id") String inputId,
     int format,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Arrival arrival) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Arrival arrival,
+    @JsonProperty("job_version") int jobVersion,
+    boolean pinned) {
 
   /**
    * Says that windows are cut at recorded offsets, since brokers did not stamp the input when the
@@ -45,14 +44,23 @@ public record JobManifest(
   public record Arrival(boolean fromLogStart) {}
 
   /**
-   * The newest kind of job that this build can take part in. Raise it with any change that an older
-   * node would misread, in the manifest or in the records that nodes exchange. Every later manifest
-   * must keep this field, whatever else it changes.
+   * The newest format that this build can take part in. Raise it with any change that an older node
+   * would misread, and go on writing the old records for a version that has the old format. Every
+   * later manifest must keep the members {@code format} and {@code job_version}.
    */
   public static final int FORMAT = 2;
 
+  /** The first format in which a job may have more than one version. */
+  public static final int FORMAT_WITH_VERSIONS = 2;
+
+  /** A manifest from before versions is of the first. */
+  public JobManifest {
+    jobVersion = Math.max(1, jobVersion);
+  }
+
+  /** The first version of a new job. */
   public JobManifest(String jobFile, long firstWindowMs, long seed, int shards, String inputId) {
-    this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT, null);
+    this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT, null, 1, false);
   }
 
   public boolean byArrival() {
@@ -60,7 +68,14 @@ public record JobManifest(
   }
 
   public JobManifest withArrival(Arrival how) {
-    return new JobManifest(jobFile, firstWindowMs, seed, shards, inputId, format, how);
+    return new JobManifest(
+        jobFile, firstWindowMs, seed, shards, inputId, format, how, jobVersion, pinned);
+  }
+
+  /** The version that follows this one from a time on. */
+  public JobManifest next(String file, long fromMs, int nextFormat, boolean isPinned) {
+    return new JobManifest(
+        file, fromMs, seed, shards, inputId, nextFormat, arrival, jobVersion + 1, isPinned);
   }
 
   /** The job, unless its file uses something that this build does not have. */
@@ -69,8 +84,8 @@ public record JobManifest(
       return JobFile.parse(jobFile);
     } catch (SetupException unknown) {
       throw new SetupException(
-          "This version of Weir cannot read the file that the job was begun with. Use the version"
-              + " that began it, or give this one its own namespace. "
+          "This version of Weir cannot read the file that the job runs. Use the version that wrote it,"
+              + " or give this one its own namespace. "
               + unknown.getMessage(),
           unknown);
     }
@@ -93,50 +108,16 @@ public record JobManifest(
   }
 
   public JobManifest withInputId(String topicId) {
-    return new JobManifest(jobFile, firstWindowMs, seed, shards, topicId, format, arrival);
-  }
-
-  /** A later format may not even parse, and must not be passed over as junk. */
-  private static void requireKnownFormat(byte[] json, TopicNames topics) {
-    int format =
-        JsonRecords.parse(json, JsonNode.class).map(any -> any.path("format").asInt()).orElse(0);
-    if (format > FORMAT) {
-      throw new SetupException(
-          ("The job '%s' was begun by a later version of Weir: it has format %d, and this version"
-                  + " reads up to %d. Upgrade this one, or give it its own namespace.")
-              .formatted(topics.namespace(), format, FORMAT));
-    }
+    return new JobManifest(
+        jobFile, firstWindowMs, seed, shards, topicId, format, arrival, jobVersion, pinned);
   }
 
   /**
-   * The manifest in force, or empty if no node has ever run in this namespace.
+   * The latest version, or empty if no node has ever run in this namespace.
    *
    * @throws SetupException if it is of a later format
    */
   public static Optional<JobManifest> read(KafkaSettings kafka, TopicNames topics) {
-    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
-      if (consumer.partitionsFor(topics.job()).isEmpty()) {
-        return Optional.empty();
-      }
-      TopicPartition partition = new TopicPartition(topics.job(), 0);
-      consumer.assign(List.of(partition));
-      long end = consumer.endOffsets(List.of(partition)).get(partition);
-      JobManifest first = null;
-      while (consumer.position(partition) < end) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
-          if (first == null) {
-            requireKnownFormat(record.value(), topics);
-          }
-          JobManifest found = parse(record.value()).orElse(null);
-          first = first == null ? found : first;
-          if (found != null
-              && found.inputId != null
-              && found.equals(first.withInputId(found.inputId))) {
-            return Optional.of(found);
-          }
-        }
-      }
-      return Optional.ofNullable(first);
-    }
+    return JobHistory.read(kafka, topics).map(JobHistory::latest);
   }
 }

@@ -11,6 +11,9 @@ public interface LogClock extends WorkerThread.Task {
   /** When a broker last answered after a silence. For any thread. */
   long recoveredMs();
 
+  /** From now on, windows may end at any multiple of this length. For any thread. */
+  default void readEvery(long lengthMs) {}
+
   /** Waits a little for a broker's stamp, before which the time is only this machine's guess. */
   void awaitFirstReading();
 }

@@ -9,7 +9,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 
 /**
- * What the threads of one node share. Each part is safe for any thread.
+ * What the threads of one node share, for one version of the job. Each part is safe for any thread.
  *
  * @param node a name that is unique to the process
  * @param producer for small control messages; it retries for ever
@@ -21,6 +21,7 @@ public record NodeContext(
     String node,
     CompiledJob layout,
     JobManifest manifest,
+    JobHistoryFollower history,
     boolean exact,
     KafkaSettings kafka,
     TopicNames topics,
@@ -40,6 +41,7 @@ public record NodeContext(
         node,
         layout,
         manifest,
+        history,
         exact,
         kafka,
         topics,
@@ -52,6 +54,33 @@ public record NodeContext(
         new WindowCloseTimeRecorder(),
         meters,
         failure);
+  }
+
+  /** The same node at work on a version of the job, with producers of that version's own. */
+  public NodeContext ofVersion(
+      JobManifest version, Producer<byte[], byte[]> control, Producer<byte[], byte[]> bulk) {
+    return new NodeContext(
+        node,
+        new CompiledJob(history.get().job(version)),
+        version,
+        history,
+        exact,
+        kafka,
+        topics.ofVersion(version.jobVersion()),
+        admin,
+        control,
+        bulk,
+        clock,
+        input,
+        source,
+        closeTimes,
+        meters,
+        failure);
+  }
+
+  /** Where the next version begins, as far as this node has heard. */
+  public long endMs() {
+    return history.get().endMs(manifest);
   }
 
   public WorkerThread start(String name, WorkerThread.Task task) {

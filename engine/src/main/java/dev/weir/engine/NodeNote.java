@@ -20,7 +20,7 @@ public record NodeNote(String node, Kind kind, String text) {
 
   /** Empty for any other record of the status topic. */
   public static Optional<NodeNote> parse(byte[] json) {
-    return JsonRecords.parse(json, NodeNote.class)
+    return JsonRecords.parseVersioned(json, NodeNote.class)
         .filter(note -> note.node != null && note.kind != null && note.text != null)
         .filter(note -> note.node.length() <= LONGEST_TEXT && note.text.length() <= LONGEST_TEXT);
   }

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  * @param rowsKeptShare the share of rows that its last merge kept for breakdowns (stage 3)
  * @param backlogMs how far behind the log its slowest partition is
  * @param rebalances how many assignments it has been given since it started
+ * @param format the newest format of job that it can take part in; 0 from a build that has only 1
+ * @param asksFor the earlier version of the job that it was started to bring back, or 0
  */
 public record NodeStatus(
     String node,
@@ -43,11 +45,13 @@ public record NodeStatus(
     double decodedShare,
     double rowsKeptShare,
     long backlogMs,
-    long rebalances) {
+    long rebalances,
+    int format,
+    int asksFor) {
 
   /** Empty for anything else that somebody has written to the status topic. */
   public static Optional<NodeStatus> parse(byte[] json) {
-    return JsonRecords.parse(json, NodeStatus.class).filter(NodeStatus::isWhole);
+    return JsonRecords.parseVersioned(json, NodeStatus.class).filter(NodeStatus::isWhole);
   }
 
   private boolean isWhole() {

@@ -39,7 +39,8 @@ public record WindowCloseReport(
 
   /** Empty for any other record of the status topic. */
   public static Optional<WindowCloseReport> parse(byte[] json) {
-    return JsonRecords.parse(json, WindowCloseReport.class).filter(WindowCloseReport::isWhole);
+    return JsonRecords.parseVersioned(json, WindowCloseReport.class)
+        .filter(WindowCloseReport::isWhole);
   }
 
   private boolean isWhole() {

@@ -146,7 +146,9 @@ final class Scene implements AutoCloseable {
         readShare,
         0.1,
         40,
-        1);
+        1,
+        2,
+        0);
   }
 
   @Override

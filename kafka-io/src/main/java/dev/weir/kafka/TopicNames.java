@@ -3,8 +3,11 @@ package dev.weir.kafka;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** The names of everything that a job keeps in Kafka. */
-public record TopicNames(String namespace) {
+/**
+ * The names of everything that a job keeps in Kafka. Each version of the job has its own group, and
+ * its own topics between readers and mergers. The rest are shared by all versions.
+ */
+public record TopicNames(String namespace, int jobVersion) {
 
   /** What Weir's own topics accept: room for the largest partial. */
   public static final int LARGEST_RECORD_BYTES = 16 << 20;
@@ -17,6 +20,19 @@ public record TopicNames(String namespace) {
 
   /** Where Kafka records which transactions are committed. */
   public static final String TRANSACTION_LOG = "__transaction_state";
+
+  /** The names for a job's first version. */
+  public TopicNames(String namespace) {
+    this(namespace, 1);
+  }
+
+  public TopicNames ofVersion(int version) {
+    return new TopicNames(namespace, version);
+  }
+
+  private String ownedByVersion(String name) {
+    return namespace + (jobVersion == 1 ? "." : ".v" + jobVersion + ".") + name;
+  }
 
   /** The key of a reader's record in the decisions topic. */
   public static byte[] samplingRecordKey() {
@@ -43,9 +59,7 @@ public record TopicNames(String namespace) {
     return "largest".getBytes(StandardCharsets.UTF_8);
   }
 
-  /**
-   * One partition, kept for ever. Its first well-formed record is the job's {@code JobManifest}.
-   */
+  /** One partition, kept for ever: the {@code JobHistory}. */
   public String job() {
     return namespace + ".job";
   }
@@ -72,7 +86,7 @@ public record TopicNames(String namespace) {
 
   /** Sums from readers to mergers, one partition for each shard. */
   public String partials() {
-    return namespace + ".partials";
+    return ownedByVersion("partials");
   }
 
   /** What replay needs: every reader's thresholds, and which partials each result used. */
@@ -82,17 +96,17 @@ public record TopicNames(String namespace) {
 
   /** Which windows each shard has published; written in the same transaction as the result. */
   public String ledger() {
-    return namespace + ".ledger";
+    return ownedByVersion("ledger");
   }
 
   /** Reservoir sizes from mergers to readers, the latest for each shard. */
   public String plan() {
-    return namespace + ".plan";
+    return ownedByVersion("plan");
   }
 
   /** How far each reader has got, and who is to sample what a silent or slow one has left. */
   public String rescue() {
-    return namespace + ".rescue";
+    return ownedByVersion("rescue");
   }
 
   /** Each broker leads a partition. Writing to that reads that broker's clock. */
@@ -125,22 +139,22 @@ public record TopicNames(String namespace) {
 
   /** The results that a composer adds into windows, one partition for each shard. */
   public String panes() {
-    return namespace + ".panes";
+    return ownedByVersion("panes");
   }
 
   /** The same panes computed again exactly, one partition for each shard. */
   public String paneRecounts() {
-    return namespace + ".pane-recounts";
+    return ownedByVersion("pane-recounts");
   }
 
   /** Which composed windows are published: a partition for results, and one for recounts. */
   public String composerLedger() {
-    return namespace + ".composer-ledger";
+    return ownedByVersion("composer-ledger");
   }
 
   /** The latest snapshot of the open composed windows, partitioned in the same way. */
   public String composerSnapshots() {
-    return namespace + ".composer-snapshots";
+    return ownedByVersion("composer-snapshots");
   }
 
   /** The topics that nodes make only for a job with a composed query. */
@@ -172,9 +186,18 @@ public record TopicNames(String namespace) {
         deadLetters());
   }
 
+  /** The topics that are of no use once every window of this version is published. */
+  public List<String> scratch() {
+    return List.of(partials(), plan(), rescue());
+  }
+
   /** The consumer group through which nodes share partitions and shards. */
   public String group() {
-    return namespace + ".nodes";
+    return ownedByVersion("nodes");
+  }
+
+  public String changeTransactionalId() {
+    return namespace + ".changer";
   }
 
   public String recountTransactionalId() {
@@ -182,10 +205,10 @@ public record TopicNames(String namespace) {
   }
 
   public String composerTransactionalId(boolean ofRecounts) {
-    return namespace + (ofRecounts ? ".recount-composer" : ".composer");
+    return ownedByVersion(ofRecounts ? "recount-composer" : "composer");
   }
 
   public String transactionalId(int shard) {
-    return namespace + ".merger-" + shard;
+    return ownedByVersion("merger-" + shard);
   }
 }

@@ -68,7 +68,26 @@ class JsonFuzzTest {
     List<Integer> some = List.of(1);
     NodeStatus report =
         new NodeStatus(
-            "n", "p", 1, List.of("reader"), some, some, some, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+            "n",
+            "p",
+            1,
+            List.of("reader"),
+            some,
+            some,
+            some,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1,
+            1);
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 

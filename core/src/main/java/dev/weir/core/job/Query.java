@@ -47,4 +47,9 @@ public record Query(
       long deadlineMs) {
     this(name, groupBy, where, measures, target, confidence, deadlineMs, Map.of());
   }
+
+  public Query withMeasures(List<Measure> others) {
+    return new Query(
+        name, groupBy, where, others, target, confidence, deadlineMs, aliases, composition);
+  }
 }

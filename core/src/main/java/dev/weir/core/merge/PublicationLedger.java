@@ -30,6 +30,9 @@ public record PublicationLedger(
    */
   private static final int VERSION = 0;
 
+  /** Where the last run of a sealed ledger ends: the start of the year 10000. */
+  private static final long END_OF_TIME_MS = 253_402_300_800_000L;
+
   public static PublicationLedger startingAt(long firstWindowMs) {
     return new PublicationLedger(
         new TreeMap<>(Map.of(0L, firstWindowMs)), 0, OutlierMemory.EMPTY, PublishedEndOffsets.NONE);
@@ -43,6 +46,19 @@ public record PublicationLedger(
   /** The oldest window that is not published. */
   public long settledBeforeMs() {
     return published.firstEntry().getValue();
+  }
+
+  /** The end of the newest window that is published. */
+  public long publishedUntilMs() {
+    return published.lastEntry().getValue();
+  }
+
+  /**
+   * This one with every window from a time on, which belong to the job's next version. None of them
+   * may have been published.
+   */
+  public PublicationLedger sealedAt(long endMs) {
+    return has(endMs) ? this : plus(endMs, END_OF_TIME_MS, resumeOffset);
   }
 
   /** Grows with each window published, and so says which of two ledgers is the later. */

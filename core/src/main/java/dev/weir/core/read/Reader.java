@@ -103,6 +103,8 @@ public final class Reader {
 
   private long settledBeforeMs;
   private long tickedMs;
+  private long beginMs;
+  private long endMs = Long.MAX_VALUE;
   private long lateWindowMs;
   private long lateDueMs;
   private long rescueBeganMs;
@@ -150,10 +152,10 @@ public final class Reader {
     live.runAwaitingDrain();
     release(List.of(partition));
     rereadAtMs = 0;
-    live.add(cursor(partition, checkpoint));
+    live.add(liveCursor(partition, checkpoint));
     if (checkpoint.owedFromMs() < checkpoint.windowMs()) {
       PartitionCursor behind = cursor(partition, checkpoint.owed());
-      behind.stopAt(checkpoint.windowMs());
+      behind.stopAt(Math.min(checkpoint.windowMs(), endMs));
       late.add(behind);
     }
   }
@@ -208,6 +210,23 @@ public final class Reader {
     settledBeforeMs = newSettledBeforeMs;
   }
 
+  /**
+   * Makes it wait for its first window, which follows those of another reader. It leaves that one
+   * the CPU to finish, as it would its own last window.
+   */
+  public void beginAt(long windowMs) {
+    beginMs = windowMs + Math.min(schedule.readerLagMs(), schedule.windowLengthMs() / 20);
+  }
+
+  /** Makes it read no window from this one on. */
+  public void endAt(long windowMs) {
+    if (windowMs < endMs) {
+      endMs = windowMs;
+      live.cursors().forEach(cursor -> cursor.stopAt(endMs));
+      late.cursors().forEach(cursor -> cursor.stopAt(Math.min(cursor.stopsAtMs(), endMs)));
+    }
+  }
+
   /** Sets how many strata a partial may hold. */
   public void room(int strata) {
     scanners.room = strata;
@@ -260,7 +279,8 @@ public final class Reader {
     rescueBeganMs = isOwnFirst ? nowMs : rescueBeganMs;
     boolean isRescueStuck = nowMs - Math.max(rescueBeganMs, rescue.deliveredMs()) > 2 * roundMs;
     rescue.choose(cursor -> !isOwnFirst, roundMs / 4, nowMs);
-    live.choose(cursor -> cursor.windowMs() <= rescuedMs || isRescueStuck, roundMs, nowMs);
+    boolean hasBegun = nowMs >= beginMs;
+    live.choose(c -> hasBegun && (c.windowMs() <= rescuedMs || isRescueStuck), roundMs, nowMs);
 
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
     boolean isLatesTurn =
@@ -379,10 +399,10 @@ public final class Reader {
    * published already.
    */
   private void keepUp(long nowMs) {
-    long liveMs = schedule.liveWindow(nowMs);
+    long liveMs = Math.min(schedule.liveWindow(nowMs), endMs);
     if (!setup.keepsOrder()) {
       for (PartitionCursor behind : live.remove(cursor -> cursor.windowMs() < liveMs)) {
-        PartitionCursor successor = cursor(behind.partition(), Checkpoint.startOf(liveMs));
+        PartitionCursor successor = liveCursor(behind.partition(), Checkpoint.startOf(liveMs));
         successor.arrivals.continueFrom(behind.arrivals);
         live.add(successor);
         leaveForLater(behind, liveMs);
@@ -428,6 +448,12 @@ public final class Reader {
         live.cursors().stream().mapToLong(PartitionCursor::backlog).sum(),
         1e6 / throughput.eventsPerMs(true),
         1e6 / throughput.eventsPerMs(false));
+  }
+
+  private PartitionCursor liveCursor(int partition, Checkpoint at) {
+    PartitionCursor cursor = cursor(partition, at);
+    cursor.stopAt(endMs);
+    return cursor;
   }
 
   private PartitionCursor cursor(int partition, Checkpoint at) {

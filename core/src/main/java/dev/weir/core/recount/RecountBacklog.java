@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +46,7 @@ public final class RecountBacklog {
   /** A window of which some shards have no result yet. */
   private record Incomplete(BitSet shards, Need need) {}
 
-  private final Job job;
+  private final LongFunction<Job> jobAt;
   private final String recountsId;
   private final long[] resultOffsets;
   private final NavigableMap<Long, Incomplete> incomplete = new TreeMap<>();
@@ -54,9 +55,14 @@ public final class RecountBacklog {
   /** Its resume offset is in shard 0's partition of the recounts topic. */
   private PublicationLedger settled;
 
-  /** An empty backlog, for the recounts topic that Kafka knows by this id. */
-  public RecountBacklog(Job job, int shards, long firstWindowMs, String recountsId) {
-    this.job = job;
+  /**
+   * An empty backlog, for the recounts topic that Kafka knows by this id.
+   *
+   * @param jobAt the version of the job that holds in a window
+   */
+  public RecountBacklog(
+      LongFunction<Job> jobAt, int shards, long firstWindowMs, String recountsId) {
+    this.jobAt = jobAt;
     this.recountsId = recountsId;
     resultOffsets = new long[shards];
     settled = PublicationLedger.startingAt(firstWindowMs);
@@ -74,13 +80,20 @@ public final class RecountBacklog {
     Need worst = need.orWorse(before.need());
     if (before.shards().cardinality() < resultOffsets.length) {
       incomplete.put(windowMs, new Incomplete(before.shards(), worst));
-    } else if (worst == Need.NONE
-        || (worst == Need.SAMPLED && job.recounts() != Job.Recounts.ALL)) {
+    } else if (!isWanted(worst, jobAt.apply(windowMs).recounts())) {
       settle(windowMs, settled.resumeOffset());
     } else {
       incomplete.remove(windowMs);
       waiting.get(worst).add(windowMs);
     }
+  }
+
+  private static boolean isWanted(Need need, Job.Recounts setting) {
+    return switch (setting) {
+      case ALL -> need != Need.NONE;
+      case DEGRADED -> need == Need.OPEN || need == Need.DEGRADED;
+      case OFF -> false;
+    };
   }
 
   private boolean isWaiting(long windowMs) {
@@ -96,7 +109,8 @@ public final class RecountBacklog {
     incomplete.remove(windowMs);
     waiting.values().forEach(windows -> windows.remove(windowMs));
     if (!settled.has(windowMs)) {
-      settled = settled.plus(windowMs, windowMs + job.windowLengthMs(), recountsOffset);
+      settled =
+          settled.plus(windowMs, windowMs + jobAt.apply(windowMs).windowLengthMs(), recountsOffset);
     }
   }
 
@@ -158,12 +172,12 @@ public final class RecountBacklog {
    * that case the windows that they list as settled must be recounted again.
    */
   public static Optional<RecountBacklog> parse(
-      Job job, int shards, String recountsId, byte[] bytes) {
+      LongFunction<Job> jobAt, int shards, String recountsId, byte[] bytes) {
     return WireReader.parse(
         bytes,
         in ->
             in.number() == VERSION
-                ? new RecountBacklog(job, shards, 0, recountsId).read(in)
+                ? new RecountBacklog(jobAt, shards, 0, recountsId).read(in)
                 : null);
   }
 

@@ -12,7 +12,7 @@ class RecountBacklogTest {
 
   private static final Job JOB = Toy.LAYOUT.job();
 
-  private RecountBacklog backlog = new RecountBacklog(JOB, 2, window(0), "recounts");
+  private RecountBacklog backlog = new RecountBacklog(w -> JOB, 2, window(0), "recounts");
 
   @Test
   void openWindowsGoFirstThenDegradedThenSampledAndTheOldestAmongEquals() {
@@ -55,7 +55,7 @@ class RecountBacklogTest {
     saw(0, Need.OPEN, Need.OPEN);
     backlog.settle(window(0), 40);
 
-    assertThat(RecountBacklog.parse(JOB, 2, "another", backlog.toBytes())).isEmpty();
+    assertThat(RecountBacklog.parse(w -> JOB, 2, "another", backlog.toBytes())).isEmpty();
   }
 
   private void saw(int window, Need inShard0, Need inShard1) {
@@ -64,6 +64,6 @@ class RecountBacklogTest {
   }
 
   private void restart() {
-    backlog = RecountBacklog.parse(JOB, 2, "recounts", backlog.toBytes()).orElseThrow();
+    backlog = RecountBacklog.parse(w -> JOB, 2, "recounts", backlog.toBytes()).orElseThrow();
   }
 }

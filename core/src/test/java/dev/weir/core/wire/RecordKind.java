@@ -5,6 +5,7 @@ import static dev.weir.core.Toy.window;
 import dev.weir.core.Toy;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
+import dev.weir.core.failover.Claim;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
@@ -59,7 +60,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
     Checkpoint at = Checkpoint.startOf(window(0));
     RescuePlan rescue = new RescuePlan(window(1), Map.of(0, new RescuePlan.Task("node", at)));
     Job job = Toy.LAYOUT.job();
-    RecountBacklog backlog = new RecountBacklog(job, 1, window(0), "id");
+    RecountBacklog backlog = new RecountBacklog(w -> job, 1, window(0), "id");
     backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
     RecountRequest request = new RecountRequest(1, window(1), Map.of(0, WindowExtent.UNKNOWN));
     PartitionRecountReport report =
@@ -67,7 +68,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
     var largest = new LargestEvents(List.of(new LargestEvents.OfGroup(1, 2, 30, 400, 50)));
     return List.of(
         new RecordKind(
-            "backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(job, 1, "id", bytes)),
+            "backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(w -> job, 1, "id", bytes)),
         new RecordKind("requests", RecountRequest.toBytes(List.of(request)), RecountRequest::parse),
         new RecordKind("largest events", largest.toBytes(), LargestEvents::parse),
         new RecordKind("report", report.toBytes(), PartitionRecountReport::parse),
@@ -78,6 +79,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
             "ledger", PublicationLedger.startingAt(window(0)).toBytes(), PublicationLedger::parse),
         new RecordKind(
             "plan", SamplePlan.of(new long[] {9}, true, 2, List.of()).toBytes(), SamplePlan::parse),
+        new RecordKind("claim", new Claim("node").toBytes(2), bytes -> Claim.parse(bytes, 2)),
         new RecordKind(
             "heartbeat", new Heartbeat("node", true, window(1)).toBytes(), Heartbeat::parse),
         new RecordKind(

@@ -38,6 +38,7 @@ public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Ob
   private ComposerReplica replica;
 
   private long warnedMs;
+  private volatile long settledToMs;
 
   public ComposerTask(NodeContext context, MergerReplicas mergers, boolean ofRecounts) {
     this.context = context;
@@ -58,6 +59,7 @@ public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Ob
     }
     try {
       replica.step(shouldLead);
+      settledToMs = replica.settledToMs();
     } catch (AuthorizationException e) {
       throw e;
     } catch (KafkaException e) {
@@ -69,6 +71,11 @@ public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Ob
       log.reconnect();
       WorkerThread.rest(REST_AFTER_FAILURE_MS);
     }
+  }
+
+  /** Every window that closes by this time is known to be published. For any thread. */
+  public long settledToMs() {
+    return settledToMs;
   }
 
   private void start() {

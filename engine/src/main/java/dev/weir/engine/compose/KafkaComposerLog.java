@@ -12,6 +12,7 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
+import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import java.time.Duration;
 import java.util.List;
@@ -174,7 +175,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   private Future<RecordMetadata> send(TopicPartition to, byte[] key, byte[] value) {
-    return producer.send(new ProducerRecord<>(to.topic(), to.partition(), key, value));
+    var record = new ProducerRecord<>(to.topic(), to.partition(), key, value);
+    return producer.send(JobVersionHeader.mark(record, context.manifest().jobVersion()));
   }
 
   @Override

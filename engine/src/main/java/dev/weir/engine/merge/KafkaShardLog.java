@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
+import dev.weir.core.failover.Claim;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -54,7 +55,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     this.edges = edges;
     this.context = context;
     this.shard = shard;
-    consumer = ShardConsumer.open(context, shard);
+    consumer =
+        ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest().format());
     width = new PartitionCountWatcher(context);
   }
 
@@ -112,7 +114,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             consumer
                 .lastLedger()
                 .orElse(PublicationLedger.startingAt(context.manifest().firstWindowMs()));
-        listener.published(LedgerRecovery.recover(context, shard, known));
+        // A ledger that was lost may have been sealed.
+        long endMs = context.history().refresh().endMs(context.manifest());
+        listener.published(
+            new LedgerRecovery(context.kafka(), context.topics(), context.layout().job(), shard)
+                .recover(known, nowMs(), endMs));
       }
       unvouchedClaim = NONE;
     }
@@ -181,7 +187,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         publisher = TransactionalPublisher.open(context, context.kafka(), shard);
       }
       try {
-        long offset = publisher.claim(node);
+        long offset = publisher.claim(new Claim(node).toBytes(context.manifest().format()));
         staleEpochs = 0;
         return offset;
       } catch (InvalidProducerEpochException stale) {

@@ -2,7 +2,9 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.PublicationLedger;
-import dev.weir.engine.NodeContext;
+import dev.weir.engine.JobHistory;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.List;
 import org.slf4j.Logger;
@@ -19,22 +21,31 @@ final class LedgerRecovery {
 
   private static final long FIRST_LOOK_BACK_MS = 600_000;
 
-  private LedgerRecovery() {}
+  private final KafkaSettings kafka;
+  private final TopicNames topics;
+  private final Job job;
+  private final int shard;
+
+  LedgerRecovery(KafkaSettings kafka, TopicNames topics, Job job, int shard) {
+    this.kafka = kafka;
+    this.topics = topics;
+    this.job = job;
+    this.shard = shard;
+  }
 
   /**
    * Call only after a claim, when no earlier leader can commit any more. It looks back until it
    * finds a decision, and takes still older windows to be published: better none than two results.
    *
    * @param known the last ledger that could be read
+   * @param endMs where the job's next version begins, if there is one
    */
-  static PublicationLedger recover(NodeContext context, int shard, PublicationLedger known) {
-    Job job = context.layout().job();
-    try (DecisionsTopicReader log =
-        DecisionsTopicReader.ofShard(context.kafka(), context.topics(), shard)) {
+  PublicationLedger recover(PublicationLedger known, long nowMs, long endMs) {
+    try (DecisionsTopicReader log = DecisionsTopicReader.ofShard(kafka, topics, shard)) {
       for (long backMs = FIRST_LOOK_BACK_MS; ; backMs *= 8) {
         long fromMs =
-            Math.max(known.settledBeforeMs(), job.windowOf(context.clock().nowMs() - backMs));
-        List<Long> found = List.copyOf(log.results(fromMs, Long.MAX_VALUE).keySet());
+            Math.max(known.settledBeforeMs(), job.windowOf(Math.min(nowMs, endMs) - backMs));
+        List<Long> found = List.copyOf(log.results(fromMs, endMs).keySet());
         PublicationLedger recovered = known.including(fromMs, found, job.windowLengthMs());
         if (!found.isEmpty() && !recovered.equals(known)) {
           LOG.warn(
@@ -43,7 +54,7 @@ final class LedgerRecovery {
               Instant.ofEpochMilli(recovered.settledBeforeMs()));
         }
         if (!found.isEmpty() || fromMs == known.settledBeforeMs()) {
-          return recovered;
+          return endMs == JobHistory.OPEN_END ? recovered : recovered.sealedAt(endMs);
         }
       }
     }

@@ -3,12 +3,12 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
+import dev.weir.core.failover.Claim;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.NodeContext;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.KafkaConventions;
@@ -57,6 +57,7 @@ final class ShardConsumer implements AutoCloseable {
   private final Function<String, Consumer<byte[], byte[]>> consumerFrom;
   private final TopicPartition ledger;
   private final TopicPartition partials;
+  private final int format;
 
   /** For each partition that it follows, the offset after the last record heard. */
   private final Map<TopicPartition, Long> heardTo = new HashMap<>();
@@ -72,7 +73,9 @@ final class ShardConsumer implements AutoCloseable {
       Function<String, Consumer<byte[], byte[]>> consumerFrom,
       String bootstrap,
       TopicNames topics,
-      int shard) {
+      int shard,
+      int format) {
+    this.format = format;
     this.consumerFrom = consumerFrom;
     ledger = new TopicPartition(topics.ledger(), shard);
     partials = new TopicPartition(topics.partials(), shard);
@@ -80,13 +83,9 @@ final class ShardConsumer implements AutoCloseable {
     connect(bootstrap);
   }
 
-  static ShardConsumer open(NodeContext context, int shard) {
-    KafkaSettings kafka = context.kafka();
+  static ShardConsumer open(KafkaSettings kafka, TopicNames topics, int shard, int format) {
     return new ShardConsumer(
-        address -> kafka.at(address).consumer(SETTINGS),
-        kafka.bootstrap(),
-        context.topics(),
-        shard);
+        address -> kafka.at(address).consumer(SETTINGS), kafka.bootstrap(), topics, shard, format);
   }
 
   private void connect(String bootstrap) {
@@ -140,6 +139,19 @@ final class ShardConsumer implements AutoCloseable {
     return consumer.position(ledger, TIMEOUT);
   }
 
+  /** Reads the ledger to its end, for one who is no replica, and gives that offset. */
+  long readLedger(Duration patience) {
+    long end = ledgerEnd();
+    long giveUpNs = System.nanoTime() + patience.toNanos();
+    while (ledgerPosition() < end) {
+      if (System.nanoTime() - giveUpNs > 0) {
+        throw new TimeoutException("Cannot read " + ledger);
+      }
+      consumer.poll(Duration.ofMillis(20)).forEach(this::newLedgerIn);
+    }
+    return ledgerPosition();
+  }
+
   void followPartials(long offset) {
     heardTo.put(partials, offset);
     consumer.assign(heardTo.keySet());
@@ -178,21 +190,28 @@ final class ShardConsumer implements AutoCloseable {
   }
 
   private void hearLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
-    inDoubt |= record.offset() < heardTo.put(ledger, record.offset() + 1);
-    if (isKeyed(record, TransactionalPublisher.CLAIM_KEY) && record.value() != null) {
-      listener.claimed(new String(record.value(), UTF_8), record.offset());
-    } else if (isKeyed(record, TransactionalPublisher.LEDGER_KEY)) {
-      Optional<PublicationLedger> read =
-          PublicationLedger.parse(record.value()).filter(this::isNoOlder);
-      inDoubt = read.isEmpty();
-      if (inDoubt) {
-        LOG.warn(
-            "The record at offset {} of {} is no ledger, or an old one", record.offset(), ledger);
-      } else {
-        lastLedger = read;
-        listener.published(read.get());
-      }
+    newLedgerIn(record).ifPresent(listener::published);
+    if (isKeyed(record, TransactionalPublisher.CLAIM_KEY)) {
+      Claim.parse(record.value(), format)
+          .ifPresent(claim -> listener.claimed(claim.node(), record.offset()));
     }
+  }
+
+  private Optional<PublicationLedger> newLedgerIn(ConsumerRecord<byte[], byte[]> record) {
+    inDoubt |= record.offset() < heardTo.put(ledger, record.offset() + 1);
+    if (!isKeyed(record, TransactionalPublisher.LEDGER_KEY)) {
+      return Optional.empty();
+    }
+    Optional<PublicationLedger> read =
+        PublicationLedger.parse(record.value()).filter(this::isNoOlder);
+    inDoubt = read.isEmpty();
+    if (inDoubt) {
+      LOG.warn(
+          "The record at offset {} of {} is no ledger, or an old one", record.offset(), ledger);
+    } else {
+      lastLedger = read;
+    }
+    return read;
   }
 
   private boolean isNoOlder(PublicationLedger read) {

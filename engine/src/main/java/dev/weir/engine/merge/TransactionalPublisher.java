@@ -6,6 +6,7 @@ import static java.util.Map.entry;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.NodeContext;
+import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -64,12 +65,11 @@ public final class TransactionalPublisher implements AutoCloseable {
     return kafka.producer(settings);
   }
 
-  /** Fences every earlier publisher, commits a node's name to the ledger, and gives its offset. */
-  long claim(String node) {
+  /** Fences every earlier publisher, commits a claim to the ledger, and gives its offset. */
+  long claim(byte[] record) {
     producer.initTransactions();
     producer.beginTransaction();
-    Future<RecordMetadata> claim =
-        send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), node.getBytes(UTF_8));
+    Future<RecordMetadata> claim = send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), record);
     producer.commitTransaction();
     return KafkaFutures.await(claim).offset();
   }
@@ -102,7 +102,8 @@ public final class TransactionalPublisher implements AutoCloseable {
   }
 
   private Future<RecordMetadata> send(String topic, byte[] key, byte[] value) {
-    return producer.send(new ProducerRecord<>(topic, shard, key, value));
+    return producer.send(
+        JobVersionHeader.mark(new ProducerRecord<>(topic, shard, key, value), topics.jobVersion()));
   }
 
   /** Fetches metadata now, which a takeover would otherwise wait for. */

@@ -6,6 +6,7 @@ import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.arrival.TimestampProbe;
@@ -63,7 +64,7 @@ final class JobBootstrap {
   private final JobTopicMaintainer ownTopics;
   private final boolean byArrival;
   private final int partitions;
-  private final Optional<JobManifest> existing;
+  private final Optional<JobHistory> existing;
   private boolean waitedForInput;
 
   /** Returns once Kafka answers, and the input topic exists and is fit to read. */
@@ -77,14 +78,11 @@ final class JobBootstrap {
     List<TopicPartitionInfo> input =
         retrier.waitFor("the input topic " + job.topic(), this::inputPartitions);
     partitions = input.size();
-    existing = readManifest();
+    existing = existingHistory();
     byArrival = checkInput();
     int replicas = input.get(0).replicas().size();
     ownTopics =
-        new JobTopicMaintainer(
-            admin,
-            kafka.bootstrap(),
-            new TopicReplicaPlacement(admin, topics, awaitBrokers(), replicas, !byArrival));
+        new JobTopicMaintainer(admin, kafka.bootstrap(), awaitBrokers(), replicas, !byArrival);
   }
 
   private List<Integer> awaitBrokers() {
@@ -100,9 +98,9 @@ final class JobBootstrap {
     }
   }
 
-  private Optional<JobManifest> readManifest() {
+  private Optional<JobHistory> existingHistory() {
     try {
-      return persist(() -> JobManifest.read(kafka, topics));
+      return history();
     } catch (AuthorizationException e) {
       return Optional.empty(); // Making the topics will meet the same refusal, and explain it.
     }
@@ -115,7 +113,7 @@ final class JobBootstrap {
         persist(() -> InputSettingsWatcher.settingsOf(admin, job.topic(), options));
     boolean cuts =
         existing
-            .map(JobManifest::byArrival)
+            .map(history -> history.first().byArrival())
             .orElse(config.filter(InputSettingsWatcher::isStampedByBrokers).isEmpty());
     if (config.isEmpty()) {
       String hidden = "Kafka will not show the settings of topic " + job.topic();
@@ -155,9 +153,8 @@ final class JobBootstrap {
   }
 
   /** Stops a node that may not join the job in its namespace, before it has changed anything. */
-  void requireJoinable(String jobFile) {
-
-    existing.ifPresent(manifest -> requireSameJob(manifest, jobFile));
+  void requireJoinable() {
+    existing.ifPresent(this::requireRunnable);
   }
 
   /** The topics that are needed to agree a manifest. */
@@ -165,36 +162,38 @@ final class JobBootstrap {
     // A new cluster makes its coordinators when first asked for one, which takes seconds.
     admin.describeConsumerGroups(List.of(topics.group()));
     admin.describeTransactions(List.of(topics.transactionalId(0)));
-    ensure(TopicSpec.unsharded(topics, byArrival));
+    persist(
+        () -> {
+          ownTopics.ensure(topics, TopicSpec.unsharded(topics, byArrival));
+          return topics;
+        });
   }
 
-  void createShardedTopics(JobManifest manifest) {
-    ensure(TopicSpec.sharded(topics, manifest.shards()));
-    if (job.composes()) {
-      ensure(TopicSpec.ofComposers(topics, manifest.shards()));
+  void createShardedTopics(JobHistory history) {
+    for (JobManifest version : history.unfinished()) {
+      persist(
+          () -> {
+            ownTopics.ensure(version, history.job(version));
+            return version;
+          });
     }
   }
 
   /** For a node that would take part in publishing. A gateway can still serve what there is. */
-  void requireRecordOfResults(JobManifest manifest) {
-    OffsetSpec ofThisJob = OffsetSpec.forTimestamp(manifest.firstWindowMs() + job.windowLengthMs());
+  void requireRecordOfResults(JobHistory history) {
+    JobManifest first = history.first();
+    OffsetSpec ofThisJob =
+        OffsetSpec.forTimestamp(first.firstWindowMs() + history.job(first).windowLengthMs());
+    String ledger = topics.ofVersion(history.latest().jobVersion()).ledger();
     if (offsetIn(topics.results(), ofThisJob) >= 0
-        && isEmpty(topics.ledger())
+        && isEmpty(ledger)
         && isEmpty(topics.decisions())) {
       throw new SetupException(
           ("Topic %s has results, but %s and %s, which say what was published, are empty. Windows"
                   + " would be published twice. Give the job a new `namespace:`, or delete all"
                   + " topics that begin with '%s.' to begin again.")
-              .formatted(topics.results(), topics.ledger(), topics.decisions(), job.namespace()));
+              .formatted(topics.results(), ledger, topics.decisions(), job.namespace()));
     }
-  }
-
-  private void ensure(List<TopicSpec> specs) {
-    persist(
-        () -> {
-          ownTopics.ensure(specs);
-          return specs;
-        });
   }
 
   JobTopicMaintainer ownTopics() {
@@ -220,14 +219,12 @@ final class JobBootstrap {
     return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
   }
 
-  /** The manifest in force, which is this node's proposal if there was none. */
-  JobManifest agree(Producer<byte[], byte[]> producer, Node.Options options, LogClock clock) {
-    Optional<JobManifest> manifest =
-        existing.or(() -> persist(() -> JobManifest.read(kafka, topics)));
-    if (manifest.isEmpty() && hasRunBefore()) {
-      manifest =
-          persist(() -> JobManifest.read(kafka, topics)); // Another node may just have begun.
-      if (manifest.isEmpty()) {
+  /** The job's history, which begins with this node's proposal if there was none. */
+  JobHistory agree(Producer<byte[], byte[]> producer, Node.Options options, LogClock clock) {
+    Optional<JobHistory> history = existing.or(this::history);
+    if (history.isEmpty() && hasRunBefore()) {
+      history = history(); // Another node may just have begun.
+      if (history.isEmpty()) {
         throw new SetupException(
             ("Topic %s has lost its first record, which defined the job, but %s shows that one has"
                     + " run. A node that is still running writes it again within seconds. If there"
@@ -236,7 +233,7 @@ final class JobBootstrap {
                 .formatted(topics.job(), topics.ledger(), job.namespace()));
       }
     }
-    if (manifest.isEmpty()) {
+    if (history.isEmpty()) {
       int shards = job.shards() > 0 ? job.shards() : defaultShards();
       long startMs = startMs(options.startMs(), clock.nowMs());
       JobManifest proposal =
@@ -255,37 +252,37 @@ final class JobBootstrap {
       }
       await(producer.send(proposal.toRecord(job)));
     }
-    while (manifest.isEmpty()) {
-      manifest = persist(() -> JobManifest.read(kafka, topics));
+    while (history.isEmpty()) {
+      history = history();
     }
-    requireSameJob(manifest.get(), options.jobFile());
-    if (manifest.get().byArrival() != byArrival) {
+    requireRunnable(history.get());
+    if (history.get().first().byArrival() != byArrival) {
       throw new SetupException(
           "The settings of topic %s changed while the job began. Start this node again."
               .formatted(job.topic()));
     }
-    return withInputId(manifest.get(), producer);
+    return withInputId(history.get(), producer);
   }
 
-  private void requireSameJob(JobManifest manifest, String jobFile) {
-    if (!manifest.jobFile().equals(jobFile) && !manifest.job().equals(job)) {
-      throw new SetupException(
-          ("A different job already runs as '%s'. Pass its file with --job (the first record of"
-                  + " topic %s has it), or give this job its own `namespace:`.")
-              .formatted(job.namespace(), topics.job()));
-    }
+  private Optional<JobHistory> history() {
+    return persist(() -> JobHistory.read(kafka, topics));
+  }
+
+  private void requireRunnable(JobHistory history) {
+    history.unfinished().forEach(history::job);
+    JobChanger.requireChangeable(history, job);
   }
 
   /** A job from before ids were recorded takes the topic that it finds to be its input. */
-  private JobManifest withInputId(JobManifest agreed, Producer<byte[], byte[]> producer) {
-    JobManifest manifest = agreed;
-    if (manifest.inputId() == null) {
-      await(producer.send(agreed.withInputId(inputId()).toRecord(job)));
+  private JobHistory withInputId(JobHistory agreed, Producer<byte[], byte[]> producer) {
+    JobHistory history = agreed;
+    if (history.first().inputId() == null) {
+      await(producer.send(agreed.first().withInputId(inputId()).toRecord(job)));
     }
-    while (manifest.inputId() == null) {
-      manifest = persist(() -> JobManifest.read(kafka, topics)).orElse(agreed);
+    while (history.first().inputId() == null) {
+      history = history().orElse(agreed);
     }
-    return manifest;
+    return history;
   }
 
   private String inputId() {

@@ -3,7 +3,9 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.joining;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import java.util.ArrayList;
@@ -40,12 +42,21 @@ final class JobTopicMaintainer {
 
   private final Admin admin;
   private final String bootstrap;
-  private final TopicReplicaPlacement placement;
+  private final List<Integer> brokers;
+  private final int inputReplicas;
+  private final boolean choosesReplicas;
 
-  JobTopicMaintainer(Admin admin, String bootstrap, TopicReplicaPlacement placement) {
+  JobTopicMaintainer(
+      Admin admin,
+      String bootstrap,
+      List<Integer> brokers,
+      int inputReplicas,
+      boolean choosesReplicas) {
+    this.choosesReplicas = choosesReplicas;
     this.admin = admin;
     this.bootstrap = bootstrap;
-    this.placement = placement;
+    this.brokers = brokers;
+    this.inputReplicas = inputReplicas;
   }
 
   /**
@@ -54,20 +65,31 @@ final class JobTopicMaintainer {
    * @throws RetriableException if it should be tried again
    * @throws SetupException with the command to run, if Kafka refuses
    */
-  void ensure(List<TopicSpec> specs) {
+  void ensure(TopicNames topics, List<TopicSpec> specs) {
+    TopicReplicaPlacement placement =
+        new TopicReplicaPlacement(admin, topics, brokers, inputReplicas, choosesReplicas);
     Set<String> existing = await(admin.listTopics().names());
     List<TopicSpec> absent = specs.stream().filter(s -> !existing.contains(s.name())).toList();
-    create(absent.stream().filter(spec -> !placement.followsLedger(spec)).toList());
-    create(absent.stream().filter(placement::followsLedger).toList());
+    create(placement, absent.stream().filter(spec -> !placement.followsLedger(spec)).toList());
+    create(placement, absent.stream().filter(placement::followsLedger).toList());
     check(specs.stream().filter(spec -> existing.contains(spec.name())).toList());
   }
 
-  private void create(List<TopicSpec> specs) {
+  /** The same for the topics that a version of a job needs. */
+  void ensure(JobManifest version, Job job) {
+    TopicNames topics = new TopicNames(job.namespace(), version.jobVersion());
+    ensure(topics, TopicSpec.sharded(topics, version.shards()));
+    if (job.composes()) {
+      ensure(topics, TopicSpec.ofComposers(topics, version.shards()));
+    }
+  }
+
+  private void create(TopicReplicaPlacement placement, List<TopicSpec> specs) {
     if (specs.isEmpty()) {
       return;
     }
     Map<String, List<NewTopic>> forms = new HashMap<>();
-    specs.forEach(spec -> forms.put(spec.name(), formsOf(spec)));
+    specs.forEach(spec -> forms.put(spec.name(), formsOf(spec, placement)));
     var replies =
         admin.createTopics(forms.values().stream().map(each -> each.get(0)).toList()).values();
     for (TopicSpec spec : specs) {
@@ -94,7 +116,7 @@ final class JobTopicMaintainer {
   /**
    * From the best to the plainest, since hosted clusters refuse chosen replicas and some settings.
    */
-  private List<NewTopic> formsOf(TopicSpec spec) {
+  private List<NewTopic> formsOf(TopicSpec spec, TopicReplicaPlacement placement) {
     Map<String, String> all = new HashMap<>();
     all.put("min.insync.replicas", Integer.toString(placement.leastInSync()));
     all.put("unclean.leader.election.enable", "false");

@@ -3,11 +3,14 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.TopicSpec;
 import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -19,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the job's own topics in order while it runs, as {@link JobBootstrap} did at the start, and
- * writes the manifest again if the job topic has lost it.
+ * writes the job's versions again if the job topic has lost them.
  */
 final class JobTopicWatcher implements WorkerThread.Task {
 
@@ -45,13 +48,11 @@ final class JobTopicWatcher implements WorkerThread.Task {
     WorkerThread.rest(EVERY_MS);
     try {
       ownTopics.ensure(
-          TopicSpec.all(
-              context.topics(), context.manifest().shards(), context.manifest().byArrival()));
-      if (context.layout().job().composes()) {
-        ownTopics.ensure(TopicSpec.ofComposers(context.topics(), context.manifest().shards()));
-      }
+          context.topics(), TopicSpec.unsharded(context.topics(), context.manifest().byArrival()));
+      JobHistory history = context.history().get();
+      history.unfinished().forEach(version -> ownTopics.ensure(version, history.job(version)));
       fault = "";
-      keepManifest();
+      keepHistory();
     } catch (SetupException refusal) {
       if (!refusal.getMessage().equals(fault)) {
         fault = refusal.getMessage();
@@ -63,7 +64,7 @@ final class JobTopicWatcher implements WorkerThread.Task {
   }
 
   /** Reads the topic only if it is a new one, or records have been deleted from it. */
-  private void keepManifest() {
+  private void keepHistory() {
     String name = context.topics().job();
     TopicPartition only = new TopicPartition(name, 0);
     var start = context.admin().listOffsets(Map.of(only, OffsetSpec.earliest()));
@@ -71,8 +72,11 @@ final class JobTopicWatcher implements WorkerThread.Task {
         await(context.admin().describeTopics(List.of(name)).allTopicNames()).get(name).topicId();
     String seen = id + "@" + await(start.partitionResult(only)).offset();
     if (!seen.equals(lastSeen) && JobManifest.read(context.kafka(), context.topics()).isEmpty()) {
-      LOG.warn("Topic {} has lost the job's manifest, so this node writes it again", name);
-      await(context.producer().send(context.manifest().toRecord(context.layout().job())));
+      LOG.warn("Topic {} has lost the job's definition, so this node writes it again", name);
+      List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
+      Collections.reverse(versions); // So a build that knows only the first format stays out.
+      versions.forEach(
+          each -> await(context.producer().send(each.toRecord(context.layout().job()))));
     }
     lastSeen = seen;
   }

@@ -2,12 +2,12 @@ package dev.weir.engine.node;
 
 import dev.weir.core.read.Reader;
 import dev.weir.engine.CpuLimit;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
-import dev.weir.engine.read.DecodeCapacityProbe;
+import dev.weir.engine.node.Pipelines.Total;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.kafka.JsonRecords;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.slf4j.Logger;
@@ -40,10 +41,8 @@ final class NodeMetrics implements WorkerThread.Task {
   private final NodeContext context;
   private final List<String> roles;
   private final CpuLimit cpu;
-  private final DecodeCapacityProbe capacity;
-  private final ReaderThreads readerThreads;
-  private final MergerReplicas replicas;
-  private final GroupMembership membership;
+  private final Pipelines pipelines;
+  private final IntSupplier asksFor;
 
   private Future<?> lastReport = CompletableFuture.completedFuture(null);
   private long steps;
@@ -58,45 +57,42 @@ final class NodeMetrics implements WorkerThread.Task {
       NodeContext context,
       List<String> roles,
       CpuLimit cpu,
-      DecodeCapacityProbe capacity,
-      ReaderThreads readerThreads,
-      MergerReplicas replicas,
-      GroupMembership membership) {
+      Pipelines pipelines,
+      IntSupplier asksFor) {
     this.context = context;
     this.roles = roles;
     this.cpu = cpu;
-    this.capacity = capacity;
-    this.readerThreads = readerThreads;
-    this.replicas = replicas;
-    this.membership = membership;
-    counter("weir.events", "Events accounted for", v -> sum(Reader.Stats::events));
-    counter("weir.events.opened", "Events in opened blocks", v -> sum(Reader.Stats::opened));
-    counter("weir.events.decoded", "Events decoded", v -> sum(Reader.Stats::decoded));
+    this.pipelines = pipelines;
+    this.asksFor = asksFor;
+    counter("weir.events", "Events accounted for", Total.EVENTS);
+    counter("weir.events.opened", "Events in opened blocks", Total.OPENED);
+    counter("weir.events.decoded", "Events decoded", Total.DECODED);
     counter(
         "weir.events.stragglers",
         "Events stamped inside a window that was proven closed: a broker's clock went back",
-        v -> sum(Reader.Stats::stragglers));
-    counter(
-        "weir.rescues",
-        "Partitions sampled for a silent reader at a close",
-        v -> (double) readerThreads.rescues());
-    counter("weir.rebalances", "Assignments received", v -> (double) membership.assignments());
+        Total.STRAGGLERS);
+    counter("weir.rescues", "Partitions sampled for a silent reader at a close", Total.RESCUES);
+    counter("weir.rebalances", "Assignments received", Total.ASSIGNMENTS);
     gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
     gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());
     gauge(
         "weir.capacity.exact",
         "Events a second that could be decoded",
-        v -> capacity.eventsPerSecond());
+        v -> pipelines.current().capacity().eventsPerSecond());
     gauge("weir.block.keep", "Share of recent events that were read", v -> openedShare);
     gauge(
         "weir.sampling",
         "1 while any reader thread is shedding",
         v -> skips() || samples() ? 1 : 0);
+    gauge(
+        "weir.job.version",
+        "The version of the job that holds now",
+        v -> pipelines.current().context().manifest().jobVersion());
     gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
     gauge("weir.cpus.used", "CPU that the process uses", v -> cpu.used());
-    gauge("weir.partitions", "Partitions being read", v -> readerThreads.partitions().size());
-    gauge("weir.shards.seated", "Shards being merged", v -> replicas.shards().size());
-    gauge("weir.shards.publishing", "Shards being published", v -> replicas.publishing().size());
+    gauge("weir.partitions", "Partitions being read", v -> readers().partitions().size());
+    gauge("weir.shards.seated", "Shards being merged", v -> replicas().shards().size());
+    gauge("weir.shards.publishing", "Shards being published", v -> replicas().publishing().size());
   }
 
   /** Without asking DNS, which may take seconds. */
@@ -108,8 +104,10 @@ final class NodeMetrics implements WorkerThread.Task {
     }
   }
 
-  private void counter(String name, String description, ToDoubleFunction<NodeMetrics> value) {
-    FunctionCounter.builder(name, this, value).description(description).register(context.meters());
+  private void counter(String name, String description, Total total) {
+    FunctionCounter.builder(name, this, v -> v.total(total))
+        .description(description)
+        .register(context.meters());
   }
 
   private void gauge(String name, String description, ToDoubleFunction<NodeMetrics> value) {
@@ -120,7 +118,7 @@ final class NodeMetrics implements WorkerThread.Task {
   public void step() {
     WorkerThread.rest(STEP_MS);
     cpu.measure();
-    readerThreads.balance();
+    pipelines.running().forEach(pipeline -> pipeline.readerThreads().balance());
     if (++steps % STEPS_PER_RECHECK == 0) {
       cpu.recheck();
     }
@@ -132,7 +130,7 @@ final class NodeMetrics implements WorkerThread.Task {
               .producer()
               .send(
                   new ProducerRecord<>(
-                      context.topics().status(), key, JsonRecords.write(status())));
+                      context.topics().status(), key, JsonRecords.writeVersioned(status())));
     }
   }
 
@@ -142,16 +140,16 @@ final class NodeMetrics implements WorkerThread.Task {
       mode = now;
       LOG.info("Now {}, at {} events/s", now, Math.round(sum(Reader.Stats::eventsPerSecond)));
     }
-    if (sum(Reader.Stats::stragglers) > stragglers) {
-      stragglers = sum(Reader.Stats::stragglers);
+    if (total(Total.STRAGGLERS) > stragglers) {
+      stragglers = total(Total.STRAGGLERS);
       LOG.error("Events were stamped inside a closed window. Has a broker's clock been set back?");
     }
   }
 
   private NodeStatus status() {
-    double newEvents = sum(Reader.Stats::events) - events;
-    double newOpened = sum(Reader.Stats::opened) - opened;
-    double newDecoded = sum(Reader.Stats::decoded) - decoded;
+    double newEvents = total(Total.EVENTS) - events;
+    double newOpened = total(Total.OPENED) - opened;
+    double newDecoded = total(Total.DECODED) - decoded;
     events += newEvents;
     opened += newOpened;
     decoded += newDecoded;
@@ -161,24 +159,26 @@ final class NodeMetrics implements WorkerThread.Task {
         process,
         context.clock().nowMs(),
         roles,
-        readerThreads.partitions().stream().sorted().toList(),
-        replicas.shards(),
-        replicas.publishing(),
+        readers().partitions().stream().sorted().toList(),
+        replicas().shards(),
+        replicas().publishing(),
         cpu.cpus(),
         cpu.used(),
         sum(Reader.Stats::eventsPerSecond),
-        capacity.eventsPerSecond(),
+        pipelines.current().capacity().eventsPerSecond(),
         throughput(Reader.Stats::exactNs),
         throughput(Reader.Stats::scanNs),
         openedShare,
         newEvents == 0 ? 1 : Math.min(1, newDecoded / newEvents),
-        replicas.rowsKeptShare(),
+        replicas().rowsKeptShare(),
         Math.round(1e3 * backlogSeconds()),
-        membership.assignments());
+        pipelines.total(Total.ASSIGNMENTS),
+        JobManifest.FORMAT,
+        asksFor.getAsInt());
   }
 
   private double backlogSeconds() {
-    return readerThreads.stats().stream()
+    return readers().stats().stream()
         .mapToDouble(
             readerThread ->
                 readerThread.backlogEvents() / Math.max(1, readerThread.eventsPerSecond()))
@@ -190,16 +190,28 @@ final class NodeMetrics implements WorkerThread.Task {
     return sum(readerThread -> 1e9 / costNs.applyAsDouble(readerThread));
   }
 
+  private double total(Total total) {
+    return (double) pipelines.total(total);
+  }
+
+  private ReaderThreads readers() {
+    return pipelines.current().readerThreads();
+  }
+
+  private MergerReplicas replicas() {
+    return pipelines.current().replicas();
+  }
+
   private boolean skips() {
-    return readerThreads.stats().stream().anyMatch(Reader.Stats::skips);
+    return readers().stats().stream().anyMatch(Reader.Stats::skips);
   }
 
   private boolean samples() {
-    return !readerThreads.stats().stream().allMatch(Reader.Stats::decodesAll);
+    return !readers().stats().stream().allMatch(Reader.Stats::decodesAll);
   }
 
   private double sum(ToDoubleFunction<Reader.Stats> figure) {
-    return readerThreads.stats().stream().mapToDouble(figure).sum();
+    return readers().stats().stream().mapToDouble(figure).sum();
   }
 
   @Override

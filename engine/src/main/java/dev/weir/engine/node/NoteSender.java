@@ -70,6 +70,7 @@ final class NoteSender implements WorkerThread.Task {
 
   private void send(Record message) {
     byte[] key = node.getBytes(StandardCharsets.UTF_8);
-    var unused = producer.send(new ProducerRecord<>(topic, key, JsonRecords.write(message)));
+    var unused =
+        producer.send(new ProducerRecord<>(topic, key, JsonRecords.writeVersioned(message)));
   }
 }

@@ -62,6 +62,8 @@ final class TopicReplicaPlacement {
       return homes;
     } else if (spec.name().equals(topics.clock())) {
       brokers.forEach(broker -> homes.put(homes.size(), List.of(broker)));
+    } else if (spec.name().equals(topics.ledger()) && topics.jobVersion() > 1) {
+      partitionsOf(topics.results()).forEach(each -> homes.put(each.partition(), replicasOf(each)));
     } else if (spec.name().equals(topics.ledger())) {
       homes.putAll(coordinatorReplicas(spec.partitions()));
     } else if (followsLedger(spec)) {

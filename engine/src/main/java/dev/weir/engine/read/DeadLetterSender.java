@@ -47,7 +47,9 @@ final class DeadLetterSender implements BatchScanner.Rejects {
               context.layout().job().topic(), partition, offset, reason, decoder.illegalValue());
       context
           .bulkProducer()
-          .send(new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.write(letter)));
+          .send(
+              new ProducerRecord<>(
+                  context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
     }
   }
 }

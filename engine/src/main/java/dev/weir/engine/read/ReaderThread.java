@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -57,6 +58,7 @@ final class ReaderThread implements WorkerThread.Task {
 
   private final Shared shared;
   private final LogClock clock;
+  private final LongSupplier endMs;
   private final InputConnection input;
   private final KafkaReaderOutbox outbox;
   private final Reader reader;
@@ -73,6 +75,7 @@ final class ReaderThread implements WorkerThread.Task {
     this.shared = shared;
     Job job = context.layout().job();
     clock = context.clock();
+    endMs = context::endMs;
     meter = new ReaderDutyCycle(shared.cpu());
     input = context.source().connect();
     outbox = new KafkaReaderOutbox(context, shared.onSaved(), input::wakeUp, shared.outboxBytes());
@@ -90,6 +93,9 @@ final class ReaderThread implements WorkerThread.Task {
             new Reader.Setup(
                 scanning, context.exact(), outbox, ids::nextLong, Decoders.decodableNow(job)));
     reader.room(shared.room());
+    if (context.manifest().jobVersion() > 1) {
+      reader.beginAt(context.manifest().firstWindowMs());
+    }
     feed = new InputFeed(reader, input.log(), ReaderThread::warnOfLoss);
     stats = reader.stats();
     LongUnaryOperator liveWindow =
@@ -203,6 +209,7 @@ final class ReaderThread implements WorkerThread.Task {
     tickedMs = clock.nowMs();
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
+    reader.endAt(endMs.getAsLong());
     reader.tick(tickedMs, busyShare);
     stats = reader.stats();
     demand =

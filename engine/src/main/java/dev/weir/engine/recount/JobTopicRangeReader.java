@@ -3,6 +3,7 @@ package dev.weir.engine.recount;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -102,14 +103,15 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** Shard 0's results, for those of some windows that have one. */
-  NavigableMap<Long, WindowRecord> results(Job job, NavigableSet<Long> windowsMs) {
+  NavigableMap<Long, WindowRecord> results(JobHistory history, NavigableSet<Long> windowsMs) {
     NavigableMap<Long, WindowRecord> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
+      Job job = history.jobAt(windowsMs.first());
       readSince(
           new TopicPartition(new TopicNames(job.namespace()).results(), 0),
           windowsMs.first() + job.windowLengthMs(),
           record -> {
-            WindowRecord.of(record, job)
+            WindowRecord.of(record, history)
                 .filter(result -> windowsMs.contains(result.windowMs()))
                 .ifPresent(result -> found.put(result.windowMs(), result));
             return found.size() < windowsMs.size();

@@ -1,6 +1,5 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.job.CompiledJob;
 import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
@@ -17,7 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
@@ -48,9 +47,9 @@ final class RecountCoordinator implements WorkerThread.Task {
   private static final long BACKOFF_MS = 3000;
 
   private final NodeContext context;
-  private final CompiledJob layout;
+
   private final RecountCpuThrottle pacer;
-  private final BooleanSupplier publishesShardZero;
+  private final Supplier<LiveWork> live;
   private final RetentionWarning retention;
   private final Counter exact;
   private final Counter unrecountable;
@@ -69,15 +68,11 @@ final class RecountCoordinator implements WorkerThread.Task {
   private long savedMs;
   private long checkedMs;
 
-  RecountCoordinator(
-      NodeContext context,
-      CompiledJob layout,
-      RecountCpuThrottle pacer,
-      BooleanSupplier publishesShardZero) {
+  RecountCoordinator(NodeContext context, RecountCpuThrottle pacer, Supplier<LiveWork> live) {
     this.context = context;
-    this.layout = layout;
+
     this.pacer = pacer;
-    this.publishesShardZero = publishesShardZero;
+    this.live = live;
     retention = new RetentionWarning(context);
     exact = published("exact");
     unrecountable = published("unrecountable");
@@ -99,7 +94,7 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   @Override
   public void step() {
-    if (!publishesShardZero.getAsBoolean()) {
+    if (!live.get().replicas().publishing().contains(0)) {
       finish();
     }
     calmMs = pacer.isInBurst() && calmMs > 0 ? calmMs : nowMs();
@@ -137,7 +132,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     for (long windowMs : next) {
       WindowRecountState window = inHand.get(windowMs);
       if (window == null) {
-        inHand.put(windowMs, new WindowRecountState(context, layout, reader, windowMs));
+        inHand.put(windowMs, new WindowRecountState(context, live, reader, windowMs));
         return;
       }
       if (window.isReported()) {

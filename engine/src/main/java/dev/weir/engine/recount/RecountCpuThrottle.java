@@ -4,11 +4,9 @@ import dev.weir.core.job.Job;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
-import dev.weir.engine.NodeContext;
-import dev.weir.engine.read.ReaderThreads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Holds a node's recounts to the CPU that nothing else wants. For any thread.
@@ -38,27 +36,23 @@ final class RecountCpuThrottle {
 
   private static final long QUIET_BEFORE_CLOSE_MS = 100;
 
-  private final Job job;
   private final LogClock clock;
   private final CpuLimit cpu;
-  private final ReaderThreads readerThreads;
-  private final BooleanSupplier isWarm;
+  private final Supplier<LiveWork> live;
 
   private long filledNs = System.nanoTime();
   private double creditNs;
   private long shedMs;
 
-  RecountCpuThrottle(
-      NodeContext context, CpuLimit cpu, ReaderThreads readerThreads, BooleanSupplier isWarm) {
-    job = context.layout().job();
-    clock = context.clock();
+  RecountCpuThrottle(LogClock clock, CpuLimit cpu, Supplier<LiveWork> live) {
+    this.clock = clock;
     this.cpu = cpu;
-    this.readerThreads = readerThreads;
-    this.isWarm = isWarm;
+    this.live = live;
   }
 
   /** How much longer a window is closing, so that readers and mergers want all the CPU; or 0. */
   long closingMs() {
+    Job job = live.get().context().layout().job();
     long quietMs = Math.min(QUIET_BEFORE_CLOSE_MS + job.deadlineMs() / 4, job.windowLengthMs() / 5);
     long beforeMs = Math.min(QUIET_BEFORE_CLOSE_MS, quietMs / 2);
     return Math.max(0, quietMs - Math.floorMod(clock.nowMs() + beforeMs, job.windowLengthMs()));
@@ -66,7 +60,7 @@ final class RecountCpuThrottle {
 
   /** Whether the node is shedding, or has just been. */
   synchronized boolean isInBurst() {
-    if (!readerThreads.stats().stream()
+    if (!live.get().readerThreads().stats().stream()
         .allMatch(readerThread -> readerThread.decodesAll() && !readerThread.skips())) {
       shedMs = clock.nowMs();
     }
@@ -87,13 +81,13 @@ final class RecountCpuThrottle {
 
   private double spareCores() {
     if (isInBurst()
-        || readerThreads.stats().stream().anyMatch(Reader.Stats::hasLateWindows)
-        || !isWarm.getAsBoolean()) {
+        || live.get().readerThreads().stats().stream().anyMatch(Reader.Stats::hasLateWindows)
+        || !live.get().isAvailable()) {
       return 0;
     }
     // What was measured is a second old. The arrival rate shows a rise in a tenth of that.
     double liveCores =
-        readerThreads.stats().stream()
+        live.get().readerThreads().stats().stream()
             .mapToDouble(l -> l.eventsPerSecond() * l.exactNs() / 1e9)
             .sum();
     double spare = Math.min(cpu.idleCores(), cpu.forReaderThreads() - liveCores);

@@ -2,12 +2,14 @@ package dev.weir.engine.recount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.failover.Claim;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.engine.NodeContext;
+import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -54,7 +56,7 @@ final class RecountPublisher implements AutoCloseable {
           Map.entry("max.request.size", TopicNames.LARGEST_RECORD_BYTES));
 
   private final NodeContext context;
-  private final Job job;
+
   private final TopicNames topics;
   private final int shards;
   private final TopicPartition ledger;
@@ -71,7 +73,7 @@ final class RecountPublisher implements AutoCloseable {
 
   RecountPublisher(NodeContext context) {
     this.context = context;
-    job = context.layout().job();
+
     topics = context.topics();
     shards = context.manifest().shards();
     ledger = new TopicPartition(topics.recountLedger(), 0);
@@ -104,18 +106,24 @@ final class RecountPublisher implements AutoCloseable {
   RecountBacklog claim(JobTopicRangeReader reader) {
     producer.initTransactions();
     producer.beginTransaction();
-    Future<RecordMetadata> sent = send(CLAIM, key(context.node()));
+    Future<RecordMetadata> sent =
+        send(CLAIM, new Claim(context.node()).toBytes(context.history().get().latest().format()));
     producer.commitTransaction();
     long claim = KafkaFutures.await(sent).offset();
     recountsId = recountsId(reader);
-    backlog = new RecountBacklog(job, shards, context.manifest().firstWindowMs(), recountsId);
+    context.history().refresh(); // The backlog may be of versions that this node has not heard of.
+    backlog =
+        new RecountBacklog(
+            this::jobAt, shards, context.history().get().first().firstWindowMs(), recountsId);
     reader.read(
         ledger,
         0,
         claim + 1,
         record -> {
           if (Arrays.equals(record.key(), key(BACKLOG))) {
-            backlog = RecountBacklog.parse(job, shards, recountsId, record.value()).orElse(backlog);
+            backlog =
+                RecountBacklog.parse(this::jobAt, shards, recountsId, record.value())
+                    .orElse(backlog);
           }
           return true;
         });
@@ -126,6 +134,10 @@ final class RecountPublisher implements AutoCloseable {
     follower.seek(ledger, claim);
     results.forEach(each -> follower.seek(each, backlog.resultOffset(each.partition())));
     return backlog;
+  }
+
+  private Job jobAt(long windowMs) {
+    return context.history().get().jobAt(windowMs);
   }
 
   /** Whether the recounts topic has been created again, so that the backlog is of no more use. */
@@ -145,7 +157,7 @@ final class RecountPublisher implements AutoCloseable {
         backlog.recountsOffset(),
         reader.end(recounts),
         record -> {
-          WindowRecord.of(record, job)
+          WindowRecord.of(record, context.history().covering(record))
               .ifPresent(window -> backlog.settle(window.windowMs(), record.offset()));
           return true;
         });
@@ -171,7 +183,7 @@ final class RecountPublisher implements AutoCloseable {
 
   private void takeResult(ConsumerRecord<byte[], byte[]> record) {
     int shard = record.partition();
-    Optional<WindowRecord> window = WindowRecord.of(record, job);
+    Optional<WindowRecord> window = WindowRecord.of(record, context.history().covering(record));
     if (window.isEmpty()) {
       hasEstimatedRows[shard] = hasEstimatedRows[shard] || WindowRecord.isEstimatedRow(record);
       return;
@@ -206,6 +218,7 @@ final class RecountPublisher implements AutoCloseable {
   boolean publish(long windowMs, IntFunction<Optional<List<byte[]>>> recordsOfShard) {
     producer.beginTransaction();
     Future<RecordMetadata> first = null;
+    int version = context.history().get().at(windowMs).jobVersion();
     for (int shard = 0; shard < shards; shard++) {
       Optional<List<byte[]>> records = recordsOfShard.apply(shard);
       if (records.isEmpty()) {
@@ -213,7 +226,10 @@ final class RecountPublisher implements AutoCloseable {
         return false;
       }
       for (byte[] record : records.get()) {
-        var sent = producer.send(new ProducerRecord<>(topics.recounts(), shard, null, record));
+        var sent =
+            producer.send(
+                JobVersionHeader.mark(
+                    new ProducerRecord<>(topics.recounts(), shard, null, record), version));
         first = first == null ? sent : first;
       }
     }
@@ -224,7 +240,9 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   private Future<RecordMetadata> send(String key, byte[] value) {
-    return producer.send(new ProducerRecord<>(ledger.topic(), 0, key(key), value));
+    var record = new ProducerRecord<>(ledger.topic(), 0, key(key), value);
+    return producer.send(
+        JobVersionHeader.mark(record, context.history().get().latest().jobVersion()));
   }
 
   @Override

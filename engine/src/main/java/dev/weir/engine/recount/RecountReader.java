@@ -6,11 +6,12 @@ import dev.weir.core.recount.ExactPartitionScan;
 import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.recount.UnsampledJob;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.read.ReaderThreads;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.query.Decoders;
 import io.micrometer.core.instrument.Counter;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -39,14 +41,14 @@ final class RecountReader implements WorkerThread.Task {
   private static final long PATIENCE_MS = 10_000;
 
   private final NodeContext context;
-  private final CompiledJob layout;
-  private final ReaderThreads readerThreads;
+  private final Supplier<LiveWork> live;
   private final RecountCpuThrottle pacer;
   private final RecountRequestFollower requests;
   private final Counter events;
   private final SecureRandom random = new SecureRandom();
   private final List<Future<?>> unacknowledged = new ArrayList<>();
 
+  private JobManifest scannedVersion;
   private BatchScanner.Setup scanning;
   private RecountInputReader input;
   private Producer<byte[], byte[]> producer;
@@ -58,14 +60,12 @@ final class RecountReader implements WorkerThread.Task {
 
   RecountReader(
       NodeContext context,
-      CompiledJob layout,
-      ReaderThreads readerThreads,
+      Supplier<LiveWork> live,
       RecountCpuThrottle pacer,
       RecountRequestFollower requests,
       Counter events) {
     this.context = context;
-    this.layout = layout;
-    this.readerThreads = readerThreads;
+    this.live = live;
     this.pacer = pacer;
     this.requests = requests;
     this.events = events;
@@ -74,7 +74,7 @@ final class RecountReader implements WorkerThread.Task {
   @Override
   public void step() {
     if (task == null) {
-      task = requests.take(readerThreads.partitions()).orElse(null);
+      task = requests.take(live.get().readerThreads().partitions()).orElse(null);
     } else if (!requests.isWanted(task)) {
       endTask();
     } else {
@@ -105,11 +105,16 @@ final class RecountReader implements WorkerThread.Task {
   }
 
   private void begin() {
-    Job job = layout.job();
-    if (input == null) {
-      int shards = context.manifest().shards();
+    JobManifest version = context.history().get().at(task.windowMs());
+    Job job = context.history().get().job(version);
+    if (!version.equals(scannedVersion)) {
+      scannedVersion = version;
+      CompiledJob layout = UnsampledJob.layout(job, job.queries());
       scanning =
-          new BatchScanner.Setup(layout, Decoders.of(job), 0, shards, (p, offset, why) -> {});
+          new BatchScanner.Setup(
+              layout, Decoders.of(layout.job()), 0, version.shards(), (p, offset, why) -> {});
+    }
+    if (input == null) {
       producer = context.kafka().producer(RecountPublisher.PRODUCER);
       input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS);
     }

@@ -2,9 +2,11 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.RecountRequest;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,10 +31,12 @@ final class RecountRequestFollower implements WorkerThread.Task {
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final LogClock clock;
+  private final JobHistoryFollower history;
   private final NodeRecountQueue work = new NodeRecountQueue(new SplittableRandom());
 
   RecountRequestFollower(NodeContext context) {
     clock = context.clock();
+    history = context.history();
     consumer =
         context
             .kafka()
@@ -54,7 +58,10 @@ final class RecountRequestFollower implements WorkerThread.Task {
     try {
       for (var record : consumer.poll(Duration.ofMillis(WAIT_MS))) {
         if (Arrays.equals(record.key(), RecountPublisher.key(RecountPublisher.REQUESTS))) {
-          RecountRequest.parse(record.value()).ifPresent(this::heard);
+          // Readers must know the version of each window that they are asked for.
+          if (history.covering(record).versions().size() >= JobVersionHeader.of(record)) {
+            RecountRequest.parse(record.value()).ifPresent(this::heard);
+          }
         }
       }
     } catch (KafkaException e) {

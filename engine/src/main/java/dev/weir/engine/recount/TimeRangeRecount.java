@@ -12,6 +12,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSetup;
 import dev.weir.engine.InputSource;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
@@ -69,6 +70,7 @@ public final class TimeRangeRecount {
   private static final int MOST_THREADS = 16;
 
   private final KafkaSettings kafka;
+  private final JobHistory history;
   private final JobManifest manifest;
   private final Job job;
   private final Query query;
@@ -79,12 +81,16 @@ public final class TimeRangeRecount {
   /** For each window that has a result and no decision, the events that are yet to be found. */
   private final Map<Long, Long> unfound = new ConcurrentHashMap<>();
 
-  /** For the windows that start in [fromMs, toMs). Both times are starts of windows. */
+  /**
+   * For the windows that start in [fromMs, toMs). Both times are starts of windows, and one version
+   * of the job holds between them.
+   */
   public TimeRangeRecount(
-      KafkaSettings kafka, JobManifest manifest, Job job, Query query, long fromMs, long toMs) {
+      KafkaSettings kafka, JobHistory history, Query query, long fromMs, long toMs) {
     this.kafka = kafka;
-    this.manifest = manifest;
-    this.job = job;
+    this.history = history;
+    manifest = history.at(fromMs);
+    job = history.job(manifest);
     this.query = query;
     this.fromMs = fromMs;
     this.toMs = toMs;
@@ -106,7 +112,7 @@ public final class TimeRangeRecount {
         settings.look();
         var setup =
             new InputSetup(
-                kafka, job, manifest, clock, settings, "recount", new CompletableFuture<>());
+                kafka, job, history.first(), clock, settings, "recount", new CompletableFuture<>());
         try (InputSource source = InputSources.open(setup)) {
           return addUp(reader, source);
         }
@@ -156,7 +162,7 @@ public final class TimeRangeRecount {
         undecided.add(w);
       }
     }
-    NavigableMap<Long, WindowRecord> results = reader.results(job, undecided);
+    NavigableMap<Long, WindowRecord> results = reader.results(history, undecided);
     // The result cannot say whether what it did not count was lost.
     refuse(
         results.values().stream()

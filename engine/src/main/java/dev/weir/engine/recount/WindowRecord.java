@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.engine.JobHistory;
 import dev.weir.kafka.JsonRecords;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -29,14 +30,21 @@ record WindowRecord(
   private static final long SKEW_MS = 60_000;
 
   /** Empty for a row, and for anything that no merger wrote. */
-  static Optional<WindowRecord> of(ConsumerRecord<byte[], byte[]> record, Job job) {
+  static Optional<WindowRecord> of(ConsumerRecord<byte[], byte[]> record, JobHistory history) {
     if (!text(record).startsWith("{\"kind\":\"window\"")) {
       return Optional.empty();
     }
     return JsonRecords.parse(record.value(), JsonNode.class)
-        .map(json -> of(json, job))
-        .filter(window -> window.windowMs > 0 && job.windowOf(window.windowMs) == window.windowMs)
-        .filter(window -> window.windowMs < record.timestamp() + SKEW_MS - job.windowLengthMs());
+        .flatMap(
+            json -> {
+              long windowMs = json.path("window_start").asLong();
+              Job job = history.jobAt(windowMs);
+              boolean isPlausible =
+                  windowMs > 0
+                      && job.windowOf(windowMs) == windowMs
+                      && windowMs < record.timestamp() + SKEW_MS - job.windowLengthMs();
+              return isPlausible ? Optional.of(of(json, job)) : Optional.empty();
+            });
   }
 
   private static WindowRecord of(JsonNode json, Job job) {

@@ -14,6 +14,7 @@ import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.recount.UnsampledJob;
 import dev.weir.core.sample.Partial;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ResultJson;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +35,8 @@ import org.apache.kafka.common.TopicPartition;
 final class WindowRecountState {
 
   private final NodeContext context;
+  private final Supplier<LiveWork> live;
+  private final JobManifest version;
   private final CompiledJob layout;
   private final JobTopicRangeReader reader;
   private final long windowMs;
@@ -52,18 +56,21 @@ final class WindowRecountState {
   private boolean anyTooLarge;
 
   WindowRecountState(
-      NodeContext context, CompiledJob layout, JobTopicRangeReader reader, long windowMs) {
+      NodeContext context, Supplier<LiveWork> live, JobTopicRangeReader reader, long windowMs) {
     this.context = context;
-    this.layout = layout;
+    this.live = live;
+    version = context.history().get().at(windowMs);
+    Job job = context.history().get().job(version);
+    layout = UnsampledJob.layout(job, job.queries());
     this.reader = reader;
     this.windowMs = windowMs;
     partialsFrom =
         IntStream.range(0, context.manifest().shards())
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
-    Job job = layout.job();
+
     PublishedOffsetRanges known =
-        reader.extents(job, context.manifest(), windowMs, windowMs + job.windowLengthMs());
+        reader.extents(job, version, windowMs, windowMs + job.windowLengthMs());
     inputId = known.input().id();
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
@@ -143,9 +150,10 @@ final class WindowRecountState {
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
   private void tellMergers(int shard, LargestEvents largest) {
-    if (!largest.groups().isEmpty()) {
-      String topic = context.topics().partials();
-      context
+    NodeContext current = live.get().context();
+    if (!largest.groups().isEmpty() && current.manifest().equals(version)) {
+      String topic = current.topics().partials();
+      current
           .bulkProducer()
           .send(
               new ProducerRecord<>(topic, shard, TopicNames.largestEventsKey(), largest.toBytes()));

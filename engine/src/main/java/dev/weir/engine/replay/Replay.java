@@ -9,15 +9,16 @@ import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SamplingRecord;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.arrival.ConsumerRangeReader;
 import dev.weir.engine.merge.DecisionsTopicReader;
+import dev.weir.engine.merge.LedgerReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.query.Decoders;
-import dev.weir.query.JobFile;
 import java.nio.BufferUnderflowException;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,22 +57,27 @@ public final class Replay implements AutoCloseable {
   private final KafkaSettings kafka;
   private final JobManifest manifest;
   private final CompiledJob layout;
+  private final long endMs;
   private final Map<Integer, PublicationLedger> ledgers;
   private final DecisionsTopicReader decisions;
   private final Queue<RangeReader> idleFetchers = new ConcurrentLinkedQueue<>();
 
-  public Replay(KafkaSettings kafka, JobManifest manifest) {
+  /** For the windows of one version of a job. */
+  public Replay(KafkaSettings kafka, JobHistory history, JobManifest manifest) {
+    endMs = history.endMs(manifest);
     this.kafka = kafka;
     this.manifest = manifest;
-    layout = new CompiledJob(JobFile.parse(manifest.jobFile()));
-    TopicNames topics = new TopicNames(layout.job().namespace());
+    layout = new CompiledJob(history.job(manifest));
+    TopicNames topics = new TopicNames(layout.job().namespace(), manifest.jobVersion());
     ledgers =
         LedgerReader.latest(kafka, topics); // First, so that all it lists has a decision by now.
     decisions = new DecisionsTopicReader(kafka, topics);
   }
 
   /** Replays the published windows that start in [fromMs, toMs). */
-  public void run(long fromMs, long toMs, Listener listener) {
+  public void run(long askedFromMs, long askedToMs, Listener listener) {
+    long fromMs = Math.max(askedFromMs, manifest.firstWindowMs());
+    long toMs = Math.min(askedToMs, endMs);
     NavigableMap<Long, List<MergeDecision>> left = decisions.results(fromMs, toMs);
     reportExpired(fromMs, toMs, left, listener);
     while (!left.isEmpty()) {
@@ -87,14 +93,11 @@ public final class Replay implements AutoCloseable {
   private void reportExpired(
       long fromMs, long toMs, Map<Long, List<MergeDecision>> found, Listener listener) {
     long lengthMs = layout.job().windowLengthMs();
-    long firstMs = layout.job().windowOf(Math.max(fromMs, manifest.firstWindowMs()) + lengthMs - 1);
-    long endMs =
-        ledgers.values().stream()
-            .mapToLong(each -> each.published().lastEntry().getValue())
-            .max()
-            .orElse(0);
+    long firstMs = layout.job().windowOf(fromMs + lengthMs - 1);
+    long untilMs =
+        ledgers.values().stream().mapToLong(PublicationLedger::publishedUntilMs).max().orElse(0);
     LongSummaryStatistics expired = new LongSummaryStatistics();
-    for (long windowMs = firstMs; windowMs < Math.min(toMs, endMs); windowMs += lengthMs) {
+    for (long windowMs = firstMs; windowMs < Math.min(toMs, untilMs); windowMs += lengthMs) {
       long start = windowMs;
       long published = ledgers.values().stream().filter(ledger -> ledger.has(start)).count();
       if (found.getOrDefault(windowMs, List.of()).size() < published) {

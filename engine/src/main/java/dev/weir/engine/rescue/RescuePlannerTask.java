@@ -67,7 +67,8 @@ public final class RescuePlannerTask implements WorkerThread.Task {
         connect();
       }
       long nowMs = context.clock().nowMs();
-      long window = Math.max(times.window(nowMs), plans.get().settledBeforeMs());
+      long owedFromMs = Math.max(context.manifest().firstWindowMs(), plans.get().settledBeforeMs());
+      long window = Math.max(times.window(nowMs), owedFromMs);
       if (nowMs < times.watchFromMs(window) && nowMs - readToMs < MOST_UNREAD_MS) {
         WorkerThread.rest(Math.min(IDLE_MS, times.watchFromMs(window) - nowMs));
       } else {

@@ -51,13 +51,19 @@ public final class JitWarmUp implements WorkerThread.Task {
   private long compiledMs = compiledMs();
   private boolean compilerIsIdle;
 
-  public JitWarmUp(NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans) {
+  /** A node that is warm from an earlier version of the job stays so. */
+  public JitWarmUp(
+      NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans, boolean isWarm) {
     this.context = context;
     this.cpu = cpu;
     this.plans = plans;
     schedule = new DeadlineSchedule(context.layout().job());
     startedMs = context.clock().nowMs();
     measuredMs = startedMs;
+    warm = isWarm;
+    if (isWarm) {
+      available.complete(null);
+    }
   }
 
   /** For any thread. */

@@ -160,7 +160,9 @@ class RebalancePlannerTest {
         sampling ? 0.05 : 1,
         1,
         0,
-        rebalances);
+        rebalances,
+        2,
+        0);
   }
 
   private void place() {

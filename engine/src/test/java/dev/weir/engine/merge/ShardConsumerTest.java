@@ -31,7 +31,7 @@ class ShardConsumerTest {
   private final List<LargestEvents> recounts = new ArrayList<>();
   private final List<String> asked = new ArrayList<>();
   private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
-  private final ShardConsumer log = new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0);
+  private final ShardConsumer log = new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0, 1);
 
   @Test
   void aReplicaThatReadsFromADeposedLeaderCarriesOnFromItsSuccessor() {

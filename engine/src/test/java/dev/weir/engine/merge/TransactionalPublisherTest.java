@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.failover.Claim;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PastStratumRates;
@@ -28,7 +29,7 @@ class TransactionalPublisherTest {
   @Test
   void writingGivesTheStampThatTheLogPutOnTheResult() {
     TransactionalPublisher publisher = new TransactionalPublisher(new Log(), TOPICS, 0);
-    publisher.claim("node");
+    publisher.claim(new Claim("node").toBytes(2));
     PriorWindowEvidence none =
         PriorWindowEvidence.none(new CompiledJob(JobFile.parse(JobFile.defaultText())));
     MergeDecision decision =

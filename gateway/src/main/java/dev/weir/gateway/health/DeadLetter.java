@@ -10,7 +10,7 @@ public record DeadLetter(int partition, long offset, String reason) {
 
   /** Empty for junk. */
   public static Optional<DeadLetter> parse(byte[] json) {
-    return JsonRecords.parse(json, DeadLetter.class)
+    return JsonRecords.parseVersioned(json, DeadLetter.class)
         .filter(letter -> letter.reason != null && letter.reason.length() <= LONGEST_REASON);
   }
 }

@@ -3,7 +3,7 @@ package dev.weir.lab.faults;
 import dev.weir.cli.watch.ResultRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.JobManifest;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.TimeRangeRecount;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -145,7 +145,7 @@ final class PowerCutsCommand implements Callable<Integer> {
   /** The bill across a cut may be refused, and that of the latest window after it may not. */
   private boolean billsAreRight(
       KafkaSettings kafka, RecordingProducer producer, long beforeMs, long afterMs) {
-    JobManifest manifest = JobManifest.read(kafka, new TopicNames(job.namespace())).orElseThrow();
+    JobHistory history = JobHistory.read(kafka, new TopicNames(job.namespace())).orElseThrow();
     boolean right = true;
     for (long fromMs : List.of(beforeMs, afterMs)) {
       WindowRange span = new WindowRange(fromMs, afterMs + job.windowLengthMs());
@@ -155,7 +155,7 @@ final class PowerCutsCommand implements Callable<Integer> {
               .sum();
       try {
         long billed =
-            new TimeRangeRecount(kafka, manifest, job, job.queries().get(0), fromMs, span.toMs())
+            new TimeRangeRecount(kafka, history, job.queries().get(0), fromMs, span.toMs())
                 .run()
                 .events();
         say("  Billed %d events of %d".formatted(billed, truth));

@@ -3,6 +3,7 @@ package dev.weir.lab.faults;
 import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.core.job.Job;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.KafkaSettings;
@@ -183,7 +184,7 @@ final class RollingVerifier {
 
   private Comparison compare(long fromMs, long toMs) {
     Comparison comparison = new Comparison();
-    try (Replay replay = new Replay(kafka, manifest)) {
+    try (Replay replay = new Replay(kafka, JobHistory.of(manifest), manifest)) {
       replayers.submit(() -> replay.run(fromMs, toMs, comparison)).join();
     }
     return comparison;

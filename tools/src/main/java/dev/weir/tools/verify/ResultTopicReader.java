@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
@@ -33,15 +34,24 @@ final class ResultTopicReader implements AutoCloseable {
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final ResultParser parser;
+  private final Predicate<ConsumerRecord<byte[], byte[]>> wanted;
   private final Consumer<ConsumerRecord<byte[], byte[]>> copy;
   private final List<TopicPartition> partitions;
   private final long[] positions;
   private long transactions;
   private long intactFromMs = Long.MIN_VALUE;
 
-  /** {@code copy} gets each record as it was written. */
+  /**
+   * It passes over the records that are not wanted. {@code copy} gets each of the others as it was
+   * written.
+   */
   ResultTopicReader(
-      KafkaSettings kafka, Job job, String topic, Consumer<ConsumerRecord<byte[], byte[]>> copy) {
+      KafkaSettings kafka,
+      Job job,
+      String topic,
+      Predicate<ConsumerRecord<byte[], byte[]>> wanted,
+      Consumer<ConsumerRecord<byte[], byte[]>> copy) {
+    this.wanted = wanted;
     this.copy = copy;
     consumer =
         kafka.consumer(
@@ -100,7 +110,7 @@ final class ResultTopicReader implements AutoCloseable {
     while (consumer.position(partition) < end) {
       for (var record : consumer.poll(POLL)) {
         progressed = Instant.now();
-        if (record.offset() < end) {
+        if (record.offset() < end && wanted.test(record)) {
           copy.accept(record);
           records.add(
               new Appended(parser.parse(record.value()), record.offset(), record.timestamp()));

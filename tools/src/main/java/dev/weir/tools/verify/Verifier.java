@@ -4,10 +4,10 @@ import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.query.JobFile;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
 import dev.weir.tools.verify.audit.Audit;
@@ -85,17 +85,43 @@ public final class Verifier {
 
   private final KafkaSettings kafka;
   private final Options options;
+  private final Optional<JobVersion> version;
   private final Optional<JobManifest> manifest;
   private final Job job;
   private final InputTopicReader input;
 
-  /** The job is the one in the manifest of {@code given}'s namespace, if there is one. */
+  /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
+    this(
+        kafka, given, options, history(kafka, given).map(all -> new JobVersion(all, all.latest())));
+  }
+
+  private Verifier(KafkaSettings kafka, Job given, Options options, Optional<JobVersion> version) {
     this.kafka = kafka;
     this.options = options;
-    manifest = JobManifest.read(kafka, new TopicNames(given.namespace()));
-    job = manifest.map(found -> JobFile.parse(found.jobFile())).orElse(given);
+    this.version = version;
+    manifest = version.map(JobVersion::manifest);
+    job = version.map(JobVersion::job).orElse(given);
     input = new InputTopicReader(kafka, job);
+  }
+
+  /** One for each version of the job that has held during the time to verify, oldest first. */
+  static List<Verifier> ofEachVersion(KafkaSettings kafka, Job given, Options options) {
+    long toMs = options.toMs().orElse(System.currentTimeMillis());
+    return history(kafka, given)
+        .map(
+            all ->
+                all.between(options.fromMs().orElse(0), toMs).stream()
+                    .map(each -> Optional.of(new JobVersion(all, each)))
+                    .toList())
+        .orElse(List.of(Optional.empty()))
+        .stream()
+        .map(version -> new Verifier(kafka, given, options, version))
+        .toList();
+  }
+
+  private static Optional<JobHistory> history(KafkaSettings kafka, Job given) {
+    return JobHistory.read(kafka, new TopicNames(given.namespace()));
   }
 
   /** Both steps, on this machine. */
@@ -118,7 +144,8 @@ public final class Verifier {
     long lastStampMs = input.lastStampMs().orElse(0);
     long inputEndMs =
         (lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs) + job.windowLengthMs();
-    long toMs = job.windowOf(options.toMs().orElse(Math.max(dueMs, inputEndMs)));
+    long endMs = version.map(JobVersion::endMs).orElse(Long.MAX_VALUE);
+    long toMs = job.windowOf(Math.min(endMs, options.toMs().orElse(Math.max(dueMs, inputEndMs))));
     Thread.sleep(Math.max(0, toMs - dueMs));
     return input.census(new WindowRange(firstWindowMs(toMs), toMs), part, acked, threads, progress);
   }
@@ -157,6 +184,7 @@ public final class Verifier {
         kafka,
         job,
         topic,
+        each -> version.map(own -> own.owns(each)).orElse(true),
         each -> totals.add(recounts, each.partition(), each.offset(), each.value()));
   }
 
@@ -190,11 +218,15 @@ public final class Verifier {
   private long firstWindowMs(long otherwiseMs) throws InterruptedException {
     if (options.fromMs().isPresent()) {
       long asked = job.windowOf(options.fromMs().getAsLong() + job.windowLengthMs() - 1);
-      return Math.max(asked, isChartered() ? manifest.get().firstWindowMs() : 0);
+      return Math.max(asked, beginsAtManifest() ? manifest.get().firstWindowMs() : 0);
     }
-    return isChartered()
+    return beginsAtManifest()
         ? manifest.get().firstWindowMs()
         : job.windowOf(input.firstStampMs().orElse(otherwiseMs));
+  }
+
+  private boolean beginsAtManifest() {
+    return isChartered() || manifest.filter(found -> found.jobVersion() > 1).isPresent();
   }
 
   /** Whether these are the results that the manifest promises. */

@@ -146,21 +146,30 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!merge.isEmpty() && (save != null || !acks.isEmpty())) {
       throw new SetupException("--merge reads no input. Give --save and --acks to each part.");
     }
-    Verifier verifier = new Verifier(kafkaOptions.connect(), job(), options());
+    List<Verifier> versions = Verifier.ofEachVersion(kafkaOptions.connect(), job(), options());
+    if (versions.size() > 1 && (save != null || !merge.isEmpty())) {
+      throw new SetupException(
+          "The job was changed during this time. Give --from and --to within one version; 'weir apply --list' has them.");
+    }
     if (save != null) {
-      write(save, census(verifier));
+      write(save, census(versions.get(0)));
       return 0;
     }
-    AuditReport report;
-    if (merge.isEmpty()) {
-      InputCensus census = census(verifier);
-      report = verifier.audit(List.of(census));
-      report = noBill || valuesOnly ? report : verifier.withBills(report, census, kafkaOptions);
-    } else {
-      report = verifier.audit(merge.stream().map(VerifyCommand::load).toList());
+    AuditReport report = audit(versions.get(0));
+    for (Verifier later : versions.subList(1, versions.size())) {
+      report = report.followedBy(audit(later));
     }
     print(report);
     return report.passed() ? 0 : 1;
+  }
+
+  private AuditReport audit(Verifier verifier) throws InterruptedException {
+    if (!merge.isEmpty()) {
+      return verifier.audit(merge.stream().map(VerifyCommand::load).toList());
+    }
+    InputCensus census = census(verifier);
+    AuditReport report = verifier.audit(List.of(census));
+    return noBill || valuesOnly ? report : verifier.withBills(report, census, kafkaOptions);
   }
 
   private Job job() {

@@ -226,7 +226,8 @@ class GenerateAndVerifyIT {
 
     List<ResultDelivery> seen = new ArrayList<>();
     try (ResultTopicReader results =
-        new ResultTopicReader(kafka.settings(), job, "slow.results", record -> {})) {
+        new ResultTopicReader(
+            kafka.settings(), job, "slow.results", record -> true, record -> {})) {
       await()
           .atMost(Duration.ofSeconds(60))
           .untilAsserted(

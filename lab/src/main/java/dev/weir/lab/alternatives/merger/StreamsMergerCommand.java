@@ -101,7 +101,8 @@ public final class StreamsMergerCommand implements Callable<Integer> {
   private static JobManifest found(KafkaSettings kafka, String jobText, String name) {
     long seed = new SecureRandom().nextLong() >>> 11;
     var options =
-        new Node.Options(kafka, jobText, name, Set.of(), 1, false, OptionalLong.empty(), seed);
+        new Node.Options(
+            kafka, jobText, false, name, Set.of(), 1, false, OptionalLong.empty(), seed);
     try (Node node = Node.start(options, new SimpleMeterRegistry(), excuse -> {})) {
       return node.manifest();
     }

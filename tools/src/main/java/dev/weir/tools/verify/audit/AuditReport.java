@@ -5,6 +5,8 @@ import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What an audit found. As JSON, it is the output of {@code verify --json}.
@@ -55,6 +57,41 @@ public record AuditReport(
         recounts,
         totals,
         judged);
+  }
+
+  /** This report together with that of the job's next version. */
+  public AuditReport followedBy(AuditReport next) {
+    List<Window> all = join(windows, next.windows);
+    List<Violation> found = new ArrayList<>(join(violations, next.violations));
+    found.removeIf(each -> each.breach() == ContractBreach.NOTHING_CHECKED && !all.isEmpty());
+    Map<String, Integer> unrecountable = new TreeMap<>(recounts.unrecountable());
+    next.recounts
+        .unrecountable()
+        .forEach((why, count) -> unrecountable.merge(why, count, Integer::sum));
+    return new AuditReport(
+        found.isEmpty(),
+        found,
+        join(queries, next.queries).stream()
+            .map(Summary::query)
+            .distinct()
+            .map(name -> Summary.of(name, all))
+            .toList(),
+        join(coverage, next.coverage),
+        all,
+        windowsExpired + next.windowsExpired,
+        windowsUnplaced + next.windowsUnplaced,
+        acks.plus(next.acks),
+        new Recounts(
+            recounts.exact() + next.recounts.exact(),
+            recounts.awaited() + next.recounts.awaited(),
+            unrecountable),
+        new Totals(
+            totals.exact() + next.totals.exact(), join(totals.coverage(), next.totals.coverage())),
+        join(bills, next.bills));
+  }
+
+  private static <T> List<T> join(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   /**

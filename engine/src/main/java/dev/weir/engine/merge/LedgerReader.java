@@ -1,4 +1,4 @@
-package dev.weir.engine.replay;
+package dev.weir.engine.merge;
 
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.kafka.KafkaSettings;
@@ -10,12 +10,12 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the ledger topic once. */
-final class LedgerReader {
+public final class LedgerReader {
 
   private LedgerReader() {}
 
   /** The last ledger of each shard that has one. */
-  static Map<Integer, PublicationLedger> latest(KafkaSettings kafka, TopicNames topics) {
+  public static Map<Integer, PublicationLedger> latest(KafkaSettings kafka, TopicNames topics) {
     Map<Integer, PublicationLedger> latest = new HashMap<>();
     try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50))) {
       List<TopicPartition> partitions =

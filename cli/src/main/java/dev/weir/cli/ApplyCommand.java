@@ -1,0 +1,88 @@
+package dev.weir.cli;
+
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.node.JobChanger;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "apply",
+    description = "Change a running job from a window boundary on, without restarting its nodes.")
+final class ApplyCommand implements Callable<Integer> {
+
+  @Mixin private KafkaOptions kafka = new KafkaOptions();
+  @Mixin private RunningJobOptions running = new RunningJobOptions();
+
+  @ArgGroup(multiplicity = "1")
+  private Change change;
+
+  private static final class Change {
+    @Option(
+        names = "--job",
+        paramLabel = "FILE",
+        description = "The new job file. It names the namespace itself.")
+    private Path file;
+
+    @Option(
+        names = "--back-to",
+        paramLabel = "VERSION",
+        description = "Bring an earlier version's file back, as a new version.")
+    private Integer backTo;
+
+    @Option(
+        names = "--raise-format",
+        description = "End an upgrade: move the job to this build's format. There is no way back.")
+    private boolean raisesFormat;
+
+    @Option(names = "--list", description = "Change nothing, and list the job's versions.")
+    private boolean lists;
+  }
+
+  @Override
+  public Integer call() {
+    String given = change.file == null ? null : JobFile.read(change.file);
+    TopicNames topics =
+        given == null ? running.topics() : new TopicNames(JobFile.parse(given).namespace());
+    KafkaSettings settings = kafka.connect();
+    JobHistory history = RunningJobOptions.history(settings, topics);
+    if (change.lists) {
+      history.versions().forEach(version -> System.out.println(describe(version)));
+      return 0;
+    }
+    String jobFile = given != null ? given : earlierFile(history);
+    JobManifest latest = JobChanger.apply(settings, history, jobFile, change.raisesFormat);
+    System.out.println(
+        (latest.equals(history.latest()) ? "Nothing has changed. " : "") + describe(latest));
+    return 0;
+  }
+
+  private String earlierFile(JobHistory history) {
+    int count = history.versions().size();
+    int number = change.raisesFormat ? count : Objects.requireNonNullElse(change.backTo, 0);
+    if (number < 1 || number > count) {
+      throw new SetupException("Give --back-to a version from 1 to " + count + ".");
+    }
+    return history.versions().get(number - 1).jobFile();
+  }
+
+  private static String describe(JobManifest version) {
+    return "Version %d holds from %s, in format %d, with the queries %s."
+        .formatted(
+            version.jobVersion(),
+            Instant.ofEpochMilli(version.firstWindowMs()),
+            Math.max(1, version.format()),
+            version.job().queries().stream().map(Query::name).toList());
+  }
+}

@@ -1,0 +1,77 @@
+package dev.weir.core.job;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What a query asks of the events, with fields called by name and not by their place in a job.
+ * Answers from two versions of a job may be added up where their meanings agree. A target, a
+ * deadline, the strata, a field's limits and a lookup table's rows are no part of it.
+ *
+ * @param groups its groups, and the events that it admits
+ * @param measures what each measure is, by name and in order
+ */
+public record QueryMeaning(String groups, List<Map.Entry<String, String>> measures) {
+
+  public static QueryMeaning of(Job job, Query query) {
+    String groupBy =
+        query.groupBy().stream()
+            .map(i -> describe(job, i) + " as " + query.aliases().get(i))
+            .collect(joining(", "));
+    return new QueryMeaning(
+        groupBy + " where " + describe(job, query.where()),
+        query.measures().stream().map(m -> Map.entry(m.name(), describe(job, m))).toList());
+  }
+
+  /** The names of the measures that mean the same in both, which none does if the groups differ. */
+  public Set<String> measuresSharedWith(QueryMeaning other) {
+    return measures.stream()
+        .filter(measure -> groups.equals(other.groups) && other.measures.contains(measure))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private static String describe(Job job, Measure measure) {
+    return measure.factor()
+        + describe(job, measure.numerator())
+        + measure.denominator().map(bottom -> " / " + describe(job, bottom)).orElse("");
+  }
+
+  private static String describe(Job job, Aggregate aggregate) {
+    int field = aggregate.field();
+    String of =
+        field == Aggregate.COUNT
+            ? "*"
+            : describe(job, field) + (job.fields().get(field).optional() ? " or null" : "");
+    return aggregate.kind() + "(" + of + ") where " + describe(job, aggregate.filter());
+  }
+
+  private static String describe(Job job, Condition condition) {
+    if (condition instanceof Condition.All all) {
+      return "all" + all.parts().stream().map(part -> describe(job, part)).toList();
+    } else if (condition instanceof Condition.Any any) {
+      return "any" + any.parts().stream().map(part -> describe(job, part)).toList();
+    }
+    Condition.Leaf leaf = (Condition.Leaf) condition;
+    return describe(job, leaf.field()) + " " + onFirstField(leaf);
+  }
+
+  private static Condition onFirstField(Condition.Leaf leaf) {
+    if (leaf instanceof Condition.TextIn text) {
+      return new Condition.TextIn(0, text.values(), text.negated());
+    } else if (leaf instanceof Condition.Between range) {
+      return new Condition.Between(0, range.low(), range.high(), range.negated());
+    }
+    return new Condition.Present(0, ((Condition.Present) leaf).negated());
+  }
+
+  /** A computed field is named by its expression. */
+  private static String describe(Job job, int index) {
+    Field field = job.fields().get(index);
+    return field.name() + field.path() + field.type() + field.scale();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.weir.engine;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Every version that a job has had, as its job topic records them. Each version holds from its
+ * first window until the first window of the next. Immutable.
+ *
+ * <p>The first record of each version counts, in whatever order the versions come. Anything else in
+ * the topic is passed over.
+ */
+public final class JobHistory {
+
+  /** The end of the latest version. */
+  public static final long OPEN_END = Long.MAX_VALUE;
+
+  /** Says that every window of a version is published, so that no node need run it again. */
+  private record Finished(int format, int finished) {}
+
+  private final Map<Integer, JobManifest> byNumber;
+  private final List<JobManifest> versions;
+  private final Set<Integer> finished;
+
+  /** By the text of the file, since parsing its SQL is slow. */
+  private final Map<String, Job> jobs;
+
+  private JobHistory(
+      Map<Integer, JobManifest> byNumber, Set<Integer> finished, Map<String, Job> jobs) {
+    this.byNumber = byNumber;
+    this.finished = finished;
+    this.jobs = jobs;
+    versions = Stream.iterate(1, byNumber::containsKey, n -> n + 1).map(byNumber::get).toList();
+  }
+
+  /** A history of these versions, the first among them. */
+  public static JobHistory of(JobManifest... versions) {
+    JobHistory history = empty();
+    for (JobManifest version : versions) {
+      history = history.plus(version);
+    }
+    return history;
+  }
+
+  /**
+   * What the job topic says now, or empty if no node has ever run in this namespace.
+   *
+   * @throws SetupException if a version is of a later format
+   */
+  public static Optional<JobHistory> read(KafkaSettings kafka, TopicNames topics) {
+    JobHistory history = empty();
+    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
+      if (consumer.partitionsFor(topics.job()).isEmpty()) {
+        return Optional.empty();
+      }
+      TopicPartition partition = new TopicPartition(topics.job(), 0);
+      consumer.assign(List.of(partition));
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      while (consumer.position(partition) < end) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          history = history.plus(record.value(), topics);
+        }
+      }
+    }
+    return Optional.of(history).filter(found -> !found.versions.isEmpty());
+  }
+
+  private static JobHistory empty() {
+    return new JobHistory(Map.of(), Set.of(), new ConcurrentHashMap<>());
+  }
+
+  /** This history with one more record of the job topic. */
+  JobHistory plus(byte[] json, TopicNames topics) {
+    JsonNode record = JsonRecords.parse(json, JsonNode.class).orElse(MissingNode.getInstance());
+    int format = record.path("format").asInt();
+    // A later format may not even parse, and must not be passed over as junk.
+    if (format > JobManifest.FORMAT
+        && (versions.isEmpty() || record.path("job_version").asInt() == versions.size() + 1)) {
+      throw new SetupException(
+          ("The job '%s' needs a later version of Weir: it has format %d, and this version reads"
+                  + " up to %d. Upgrade this one, or give it its own namespace.")
+              .formatted(topics.namespace(), format, JobManifest.FORMAT));
+    }
+    int done = record.path("finished").asInt();
+    if (done > 0 && byNumber.containsKey(done + 1)) {
+      Set<Integer> more = new HashSet<>(finished);
+      more.add(done);
+      return new JobHistory(byNumber, more, jobs);
+    }
+    return JobManifest.parse(json).map(this::plus).orElse(this);
+  }
+
+  /** A job from before 0.1.0 has no input id, and takes that of the first copy which has one. */
+  private JobHistory plus(JobManifest version) {
+    JobManifest known = byNumber.get(version.jobVersion());
+    if (known != null
+        && (known.inputId() != null || !version.equals(known.withInputId(version.inputId())))) {
+      return this;
+    }
+    Map<Integer, JobManifest> more = new HashMap<>(byNumber);
+    more.put(version.jobVersion(), version);
+    return new JobHistory(more, finished, jobs);
+  }
+
+  /** This history with whatever versions another has besides. */
+  JobHistory including(JobHistory other) {
+    return other.versions.stream().reduce(this, JobHistory::plus, (first, second) -> second);
+  }
+
+  /** Oldest first. */
+  public List<JobManifest> versions() {
+    return versions;
+  }
+
+  public JobManifest first() {
+    return versions.get(0);
+  }
+
+  /** It may not have begun yet. */
+  public JobManifest latest() {
+    return versions.get(versions.size() - 1);
+  }
+
+  /** The version that holds at a time. The first also stands for the time before the job began. */
+  public JobManifest at(long timeMs) {
+    int index = versions.size() - 1;
+    while (index > 0 && versions.get(index).firstWindowMs() > timeMs) {
+      index--;
+    }
+    return versions.get(index);
+  }
+
+  /** The start of the first window that is no longer a version's, or {@link #OPEN_END}. */
+  public long endMs(JobManifest version) {
+    int number = version.jobVersion();
+    return number < versions.size() ? versions.get(number).firstWindowMs() : OPEN_END;
+  }
+
+  /** The versions that hold at some time in [fromMs, toMs), oldest first. */
+  public List<JobManifest> between(long fromMs, long toMs) {
+    return versions.subList(
+        at(fromMs).jobVersion() - 1, at(Math.max(fromMs, toMs - 1)).jobVersion());
+  }
+
+  /** The versions that may still owe results, oldest first. */
+  public List<JobManifest> unfinished() {
+    return versions.stream().filter(each -> !finished.contains(each.jobVersion())).toList();
+  }
+
+  /** As {@link JobManifest#job}, and quick after the first time. */
+  public Job job(JobManifest version) {
+    return jobs.computeIfAbsent(version.jobFile(), text -> version.job());
+  }
+
+  public Job jobAt(long timeMs) {
+    return job(at(timeMs));
+  }
+
+  /** The latest version that is this job, whatever the comments and layout of its file. */
+  public Optional<JobManifest> find(String jobFile) {
+    Job job = jobs.computeIfAbsent(jobFile, JobFile::parse);
+    return IntStream.range(0, versions.size())
+        .mapToObj(back -> versions.get(versions.size() - 1 - back))
+        .filter(version -> job(version).equals(job))
+        .findFirst();
+  }
+
+  /** The record which says that every window of a version is published. */
+  public static ProducerRecord<byte[], byte[]> finishedRecord(TopicNames topics, int version) {
+    byte[] json = JsonRecords.write(new Finished(JobManifest.FORMAT_WITH_VERSIONS, version));
+    return new ProducerRecord<>(topics.job(), 0, null, json);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.weir.engine;
+
+import dev.weir.kafka.JobVersionHeader;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a job's history at hand as versions are added. What it has may be out of date, as after a
+ * pause. So a record that depends on a later version names it in a header, and whoever reads such
+ * records gets the history {@link #covering} each.
+ */
+public final class JobHistoryFollower implements WorkerThread.Task, Supplier<JobHistory> {
+
+  private static final Logger LOG = LoggerFactory.getLogger(JobHistoryFollower.class);
+
+  /** Long, so that a node spends nothing on waking. A new record ends the wait. */
+  private static final int WAIT_MS = 3000;
+
+  private static final long RETRY_MS = 500;
+
+  private final KafkaSettings kafka;
+  private final TopicNames topics;
+  private volatile KafkaConsumer<byte[], byte[]> consumer;
+  private volatile JobHistory history;
+
+  /** It connects when it takes its first step. Without steps, it learns only when it must. */
+  public JobHistoryFollower(KafkaSettings kafka, TopicNames topics, JobHistory known) {
+    this.kafka = kafka;
+    this.topics = topics;
+    history = known;
+  }
+
+  /** For any thread. */
+  @Override
+  public JobHistory get() {
+    return history;
+  }
+
+  /** A history that has the version under which a record was written. For any thread. */
+  public JobHistory covering(ConsumerRecord<byte[], byte[]> record) {
+    int version = JobVersionHeader.of(record);
+    if (version > history.versions().size() && version > refresh().versions().size()) {
+      LOG.debug("A record of {} names version {}, which does not exist", record.topic(), version);
+    }
+    return history;
+  }
+
+  /** Reads the job topic to its end, and blocks until it has. For any thread. */
+  public JobHistory refresh() {
+    JobHistory.read(kafka, topics).ifPresent(read -> update(known -> known.including(read)));
+    return history;
+  }
+
+  private synchronized void update(UnaryOperator<JobHistory> change) {
+    history = change.apply(history);
+  }
+
+  @Override
+  public void step() {
+    try {
+      if (consumer == null) {
+        consumer =
+            kafka.consumer(
+                Map.of("fetch.max.wait.ms", WAIT_MS, "request.timeout.ms", WAIT_MS + 2000));
+        consumer.assign(List.of(new TopicPartition(topics.job(), 0)));
+      }
+      for (var record : consumer.poll(Duration.ofMillis(WAIT_MS))) {
+        update(known -> known.plus(record.value(), topics));
+      }
+    } catch (WakeupException stopping) {
+      // The thread ends before the next step.
+    } catch (KafkaException e) {
+      LOG.debug("The job topic cannot be read", e);
+      WorkerThread.rest(RETRY_MS);
+    }
+  }
+
+  @Override
+  public void wakeUp() {
+    if (consumer != null) {
+      consumer.wakeup();
+    }
+  }
+
+  @Override
+  public void finish() {
+    if (consumer != null) {
+      KafkaSettings.closeNow(consumer);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package dev.weir.engine.node;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.NodeStatus;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.merge.LedgerSeal;
+import dev.weir.engine.read.InputSources;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds a version to a job. One transaction records the version and {@linkplain LedgerSeal seals}
+ * the ledgers of the one before, so either both happen or neither does. Every changer uses one
+ * transactional id, so Kafka lets only the last of them commit. One thread owns an instance.
+ */
+public final class JobChanger {
+
+  private static final Logger LOG = LoggerFactory.getLogger(JobChanger.class);
+
+  /** Nodes get this long to hear of a version, form its group, and claim its shards. */
+  private static final long NOTICE_MS = 8000;
+
+  /** Publishers wait for the transaction, so one that is abandoned must not last long. */
+  private static final int TRANSACTION_TIMEOUT_MS = 4000;
+
+  /** Fenced publishers get this long before a close to claim their shards again. */
+  private static final long RECLAIM_MS = 4000;
+
+  private static final long LONGEST_JITTER_MS = 1000;
+  private static final int MOST_ATTEMPTS = 20;
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final LongSupplier clock;
+  private final TopicNames topics;
+
+  JobChanger(KafkaSettings kafka, Admin admin, TopicNames topics, LongSupplier clock) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.topics = topics;
+    this.clock = clock;
+  }
+
+  /**
+   * Makes a file the job's latest version, in the newest format, for a command that is no node.
+   *
+   * @param raisesFormat whether to add a version even if only the format would change
+   * @return that version, which is not a new one if there was nothing to change
+   */
+  public static JobManifest apply(
+      KafkaSettings kafka, JobHistory known, String jobFile, boolean raisesFormat) {
+    Job job = known.job(known.latest());
+    requireChangeable(known, JobFile.parse(jobFile));
+    TopicNames topics = new TopicNames(job.namespace());
+    try (Admin admin = kafka.admin()) {
+      LogClock clock = InputSources.clock(kafka, admin, job, known.first().byArrival());
+      WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
+      try {
+        clock.awaitFirstReading();
+        return new JobChanger(kafka, admin, topics, clock::nowMs).insist(jobFile, raisesFormat);
+      } finally {
+        ticking.abandon();
+      }
+    }
+  }
+
+  private JobManifest insist(String jobFile, boolean raisesFormat) {
+    Predicate<JobHistory> isDone =
+        history ->
+            (!raisesFormat || history.latest().format() == JobManifest.FORMAT)
+                && history.find(jobFile).equals(Optional.of(history.latest()));
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return attempt(jobFile, true, isDone);
+      } catch (KafkaException e) {
+        if (attempt == MOST_ATTEMPTS || e instanceof AuthorizationException) {
+          throw new SetupException(
+              "The change could not be confirmed: " + e.getMessage() + " Run this again.", e);
+        }
+      }
+    }
+  }
+
+  /** Refuses what no version may change. */
+  static void requireChangeable(JobHistory history, Job wanted) {
+    JobManifest latest = history.latest();
+    Job job = history.job(latest);
+    if (!wanted.topic().equals(job.topic())) {
+      throw new SetupException(
+          ("The job '%s' reads topic %s, and a job's input cannot be changed. Give this job its own"
+                  + " `namespace:`.")
+              .formatted(job.namespace(), job.topic()));
+    }
+    if (wanted.shards() > 0 && wanted.shards() != latest.shards()) {
+      throw new SetupException(
+          ("The job '%s' has %d shards, which are the partitions of its results and cannot be"
+                  + " changed. Leave `shards:` out, or give this job its own `namespace:`.")
+              .formatted(job.namespace(), latest.shards()));
+    }
+  }
+
+  /**
+   * Tries once to add a version, and gives the latest.
+   *
+   * @param isDone whether a history needs no change, as when another node was quicker
+   * @throws KafkaException if it should be tried again; the version may or may not have been added
+   * @throws SetupException if a running node could not follow, or Kafka refuses the topics
+   */
+  JobManifest attempt(String jobFile, boolean pinned, Predicate<JobHistory> isDone) {
+    JobHistory history = history();
+    if (isDone.test(history)) {
+      return history.latest();
+    }
+    JobManifest last = history.latest();
+    Job job = history.job(last);
+    requireUpgradedNodes();
+    Job nextJob = JobFile.parse(jobFile);
+    createTopics(last.next(jobFile, 0, JobManifest.FORMAT, pinned), nextJob);
+    awaitQuietMoment(job);
+    // Looking first spares a rival that is just committing from being fenced.
+    if (!history().latest().equals(last)) {
+      throw new TimeoutException("Another change came first.");
+    }
+    Producer<byte[], byte[]> producer = kafka.producer(producerSettings());
+    try {
+      producer.initTransactions();
+      if (!history().latest().equals(last)) {
+        throw new TimeoutException("Another change came first.");
+      }
+
+      LedgerSeal seal = new LedgerSeal(kafka, admin, last, job, clock.getAsLong());
+      long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, seal.publishedUntilMs() + 1);
+      long fromMs = boundaryMs(earliestMs, job.windowLengthMs(), nextJob.windowLengthMs());
+      JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
+      commit(producer, seal, history, next);
+      deleteScratch(history);
+      return next;
+    } finally {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  /** The first time from another on at which windows of both lengths begin. */
+  static long boundaryMs(long earliestMs, long lengthMs, long nextLengthMs) {
+    long common = BigInteger.valueOf(lengthMs).gcd(BigInteger.valueOf(nextLengthMs)).longValue();
+    long stepMs = lengthMs / common * nextLengthMs;
+    return (earliestMs + stepMs - 1) / stepMs * stepMs;
+  }
+
+  private Map<String, Object> producerSettings() {
+    return Map.of(
+        "transactional.id",
+        topics.changeTransactionalId(),
+        "transaction.timeout.ms",
+        TRANSACTION_TIMEOUT_MS,
+        "acks",
+        "all",
+        "delivery.timeout.ms",
+        TRANSACTION_TIMEOUT_MS,
+        "max.block.ms",
+        10_000,
+        "max.request.size",
+        TopicNames.LARGEST_RECORD_BYTES);
+  }
+
+  private JobHistory history() {
+    return JobHistory.read(kafka, topics)
+        .orElseThrow(() -> new TimeoutException("Topic " + topics.job() + " has no job."));
+  }
+
+  private void requireUpgradedNodes() {
+    List<String> old =
+        RecentStatuses.read(kafka, topics, clock.getAsLong()).stream()
+            .filter(status -> status.format() < JobManifest.FORMAT)
+            .map(NodeStatus::node)
+            .toList();
+    if (!old.isEmpty()) {
+      throw new SetupException(
+          ("A changed job has format %d, which the nodes %s are too old to read. Upgrade or stop"
+                  + " them first.")
+              .formatted(JobManifest.FORMAT, old));
+    }
+  }
+
+  private void createTopics(JobManifest next, Job job) {
+    var results = await(admin.describeTopics(List.of(topics.results())).allTopicNames());
+    int replicas = results.get(topics.results()).partitions().get(0).replicas().size();
+    new JobTopicMaintainer(
+            admin,
+            kafka.bootstrap(),
+            kafka.liveBrokers(admin, Duration.ofSeconds(3)),
+            replicas,
+            !next.byArrival())
+        .ensure(next, job);
+  }
+
+  /** Waits until no window is closing, and a random time more, so that rivals seldom collide. */
+  private void awaitQuietMoment(Job job) {
+    long lengthMs = job.windowLengthMs();
+    long fromMs = Math.min(job.deadlineMs(), lengthMs / 4);
+    long untilMs = lengthMs - Math.min(RECLAIM_MS, lengthMs / 2);
+    long jitterMs = Math.min(LONGEST_JITTER_MS, untilMs - fromMs);
+    long sinceCloseMs = Math.floorMod(clock.getAsLong(), lengthMs);
+    boolean isQuiet = sinceCloseMs >= fromMs && sinceCloseMs <= untilMs - jitterMs;
+    WorkerThread.rest(
+        (isQuiet ? 0 : Math.floorMod(fromMs - sinceCloseMs, lengthMs))
+            + ThreadLocalRandom.current().nextLong(jitterMs + 1));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
+  private void commit(
+      Producer<byte[], byte[]> producer, LedgerSeal seal, JobHistory history, JobManifest next) {
+    Job job = history.job(history.latest());
+    boolean isFirstOfItsFormat = history.latest().format() < JobManifest.FORMAT_WITH_VERSIONS;
+    producer.beginTransaction();
+    long offset = await(producer.send(next.toRecord(job))).offset();
+    if (isFirstOfItsFormat) {
+      producer.send(history.first().toRecord(job));
+    }
+    if (!seal.write(producer, next)) {
+      producer.abortTransaction();
+      throw new TimeoutException("A merger was publishing.");
+    }
+    producer.commitTransaction();
+    if (isFirstOfItsFormat) {
+      // A build from before versions looks only at the topic's first record. Now that is refused.
+      TopicPartition only = new TopicPartition(topics.job(), 0);
+      tidyUp(admin.deleteRecords(Map.of(only, RecordsToDelete.beforeOffset(offset))).all());
+    }
+  }
+
+  /** Ledgers stay, since they are what stops a node that has slept through the change. */
+  private void deleteScratch(JobHistory history) {
+    List<String> unused =
+        history.versions().stream()
+            .filter(version -> !history.unfinished().contains(version))
+            .flatMap(version -> topics.ofVersion(version.jobVersion()).scratch().stream())
+            .toList();
+    tidyUp(admin.deleteTopics(unused).all());
+  }
+
+  /** No answer depends on it. */
+  private static void tidyUp(Future<?> request) {
+    try {
+      await(request);
+    } catch (KafkaException e) {
+      LOG.debug("Something that the change made needless is left", e);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.weir.engine.node;
+
+import dev.weir.engine.CpuLimit;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.compose.ComposerTask;
+import dev.weir.engine.group.GroupMembership;
+import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.read.DecodeCapacityProbe;
+import dev.weir.engine.read.ReaderThreads;
+import dev.weir.engine.recount.LiveWork;
+import dev.weir.engine.rescue.ProgressSender;
+import dev.weir.engine.rescue.RescuePlanFollower;
+import dev.weir.engine.rescue.RescuePlannerTask;
+import dev.weir.engine.warm.JitWarmUp;
+import dev.weir.engine.warm.VectorWarmUp;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.clients.producer.Producer;
+
+/**
+ * A node's readers and mergers for one version of the job. Each version has a consumer group and
+ * topics of its own, so two pipelines run side by side while one takes over from the other.
+ */
+final class Pipeline implements LiveWork, AutoCloseable {
+
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final NodeContext context;
+  private final SamplePlanFollower plans;
+  private final ReaderThreads readerThreads;
+  private final MergerReplicas replicas;
+  private final JitWarmUp warmUp;
+  private final GroupMembership membership;
+  private final ComposerTask composer;
+  private final DecodeCapacityProbe capacity;
+
+  /** Starts it. */
+  Pipeline(
+      NodeContext node,
+      JobManifest version,
+      CpuLimit cpu,
+      GroupMembership.Offer offer,
+      boolean isWarm) {
+    Producer<byte[], byte[]> control = PatientProducers.forControl(node.kafka());
+    closers.push(() -> PatientProducers.close(control));
+    Producer<byte[], byte[]> bulk = PatientProducers.inOrder(node.kafka());
+    closers.push(() -> PatientProducers.close(bulk));
+    context = node.ofVersion(version, control, bulk);
+    plans = new SamplePlanFollower(context);
+    closers.push(context.start("plans", plans)::close);
+    readerThreads = new ReaderThreads(context, cpu, plans);
+    replicas = new MergerReplicas(context);
+    warmUp = new JitWarmUp(context, cpu, plans, isWarm);
+    closers.push(context.start("warm-up", warmUp)::close);
+    membership = new GroupMembership(context, offer, readerThreads, replicas, plans, warmUp);
+    // These close in reverse: reader threads save their work, membership commits it and leaves, and
+    // replicas stop last.
+    closers.push(replicas::close);
+    closers.push(context.start("group", membership)::close);
+    closers.push(readerThreads::close);
+    composer = new ComposerTask(context, replicas, false);
+    if (context.layout().job().composes() && offer.merges()) {
+      closers.push(context.start("composer", composer)::close);
+    }
+    if (!context.exact()) {
+      startRescue(offer.reads(), cpu);
+    }
+    capacity =
+        new DecodeCapacityProbe(context, cpu, readerThreads::partitions, warmUp::isQuietMoment);
+    closers.push(context.start("capacity", capacity)::abandon);
+  }
+
+  private void startRescue(boolean reads, CpuLimit cpu) {
+    closers.push(
+        context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);
+    if (reads) {
+      closers.push(context.start("vectors", new VectorWarmUp(cpu, warmUp::isQuietMoment))::close);
+      closers.push(context.start("rescue", new RescuePlanFollower(context, readerThreads))::close);
+      var progress = new ProgressSender(context, readerThreads, plans, this::isAvailable);
+      closers.push(context.start("progress", progress)::close);
+    }
+  }
+
+  @Override
+  public NodeContext context() {
+    return context;
+  }
+
+  @Override
+  public ReaderThreads readerThreads() {
+    return readerThreads;
+  }
+
+  @Override
+  public MergerReplicas replicas() {
+    return replicas;
+  }
+
+  @Override
+  public boolean isAvailable() {
+    return warmUp.available().isDone();
+  }
+
+  JitWarmUp warmUp() {
+    return warmUp;
+  }
+
+  GroupMembership membership() {
+    return membership;
+  }
+
+  DecodeCapacityProbe capacity() {
+    return capacity;
+  }
+
+  /** As far as this node's composer knows, every window that closes by this time is published. */
+  long composedToMs() {
+    return composer.settledToMs();
+  }
+
+  /** As far as mergers' plans say, every window that starts before this is published. */
+  long settledBeforeMs() {
+    return plans.get().settledBeforeMs();
+  }
+
+  /** Hands its work over to the other nodes. */
+  @Override
+  public synchronized void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.weir.engine.recount;
+
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.read.ReaderThreads;
+
+/** What recounts need to know of a node's work on the version of the job that holds now. */
+public interface LiveWork {
+
+  NodeContext context();
+
+  ReaderThreads readerThreads();
+
+  MergerReplicas replicas();
+
+  /** False while the node is warming up. */
+  boolean isAvailable();
+}

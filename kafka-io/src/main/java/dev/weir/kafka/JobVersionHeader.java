@@ -1,0 +1,36 @@
+package dev.weir.kafka;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * The record header that says which version of a job a record was written under, in decimal digits.
+ * Records of the first version have none.
+ */
+public final class JobVersionHeader {
+
+  private static final String NAME = "weir.job.version";
+
+  private JobVersionHeader() {}
+
+  /** Adds the header to a record, and returns that record. */
+  public static ProducerRecord<byte[], byte[]> mark(
+      ProducerRecord<byte[], byte[]> record, int version) {
+    if (version > 1) {
+      record.headers().add(NAME, Integer.toString(version).getBytes(US_ASCII));
+    }
+    return record;
+  }
+
+  public static int of(ConsumerRecord<byte[], byte[]> record) {
+    Header header = record.headers().lastHeader(NAME);
+    if (header == null || header.value() == null) {
+      return 1;
+    }
+    String digits = new String(header.value(), US_ASCII);
+    return digits.matches("\\d{1,9}") ? Integer.parseInt(digits) : 1;
+  }
+}
