@@ -29,7 +29,13 @@ public final class Decoders {
 
   /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
-    return job.slotFields().isEmpty() ? ofFields(job) : new EventTimeDecoder(job, ofFields(job));
+    if (job.slotFields().isEmpty()) {
+      return ofFields(job);
+    }
+    Decoder placing = new EventTimeDecoder(job, ofFields(job));
+    return job.keySeparator().isEmpty() || job.keyGivesStratum()
+        ? placing
+        : new KeyOverridingDecoder(job, placing);
   }
 
   private static Decoder ofFields(Job job) {

@@ -16,7 +16,7 @@ final class EventTimeDecoder implements Decoder {
 
   // The batch in hand.
   private long paneMs;
-  private RecordTime record;
+  private KafkaRecord record;
 
   EventTimeDecoder(Job job, Decoder fields) {
     this.fields = fields;
@@ -29,7 +29,7 @@ final class EventTimeDecoder implements Decoder {
   }
 
   @Override
-  public void beginBatch(long paneStartMs, RecordTime inHand) {
+  public void beginBatch(long paneStartMs, KafkaRecord inHand) {
     record = inHand;
     if (paneStartMs != paneMs) {
       paneMs = paneStartMs;

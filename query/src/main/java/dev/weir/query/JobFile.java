@@ -199,21 +199,25 @@ public final class JobFile {
     if (key.isPresent() && strata.isPresent()) {
       throw strata.get().wrong("the fields of the key are the strata. Remove `strata` or `key`.");
     }
+    List<Integer> chosen = defaultStrata(queries, schema.fields());
     if (key.isPresent()) {
       String separator = Pattern.quote(String.valueOf(keySeparator(key.get())));
-      return stratumFields(key.get(), List.of(key.get().text().split(separator, -1)), schema);
-    }
-    List<Integer> chosen = defaultStrata(queries, schema.fields());
-    if (strata.isPresent()) {
+      chosen = stratumFields(key.get(), List.of(key.get().text().split(separator, -1)), schema);
+    } else if (strata.isPresent()) {
       List<String> names = strata.get().items().stream().map(JobFileSetting::text).toList();
       chosen = stratumFields(strata.get(), names, schema);
     }
-    // Every group of a query in event time is divided by slot, so its strata must be too.
-    Stream<Integer> slots =
+    List<Integer> slots =
         queries.stream()
             .flatMap(query -> query.composition().flatMap(Composition::eventTime).stream())
-            .map(EventTime::slotField);
-    return Stream.concat(chosen.stream(), slots).distinct().toList();
+            .map(EventTime::slotField)
+            .toList();
+    // A query in event time groups by slot, and is bounded far better if the strata do too. But a
+    // query by arrival must count invalid events that have keys, and those have no slot.
+    boolean keyMustSuffice = key.isPresent() && slots.size() < queries.size();
+    return keyMustSuffice
+        ? chosen
+        : Stream.concat(chosen.stream(), slots.stream()).distinct().toList();
   }
 
   private static List<Integer> stratumFields(

@@ -45,7 +45,11 @@ public final class JsonDecoder implements Decoder {
     summed = job.summedFields().stream().mapToInt(f -> f).filter(f -> f < fields.size()).toArray();
     peeksSizes = job.peek() && summed.length > 0;
 
-    List<FieldReader> keyParts = stratumFields.stream().map(field -> readers[field]).toList();
+    List<FieldReader> keyParts =
+        job.keyFields().stream()
+            .filter(stratumFields::contains)
+            .map(field -> readers[field])
+            .toList();
     keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
     validator = new JsonValidator(fields.stream().map(field -> field.path().get(0)).toList());
     sizeSearch = searchFor(IntStream.of(summed));

@@ -26,7 +26,7 @@ final class PeeklessDecoder implements Decoder {
     this.values = values;
     summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
     List<FieldReader> parts =
-        job.strata().stream().map(i -> new FieldReader(i, job.fields().get(i))).toList();
+        job.keyFields().stream().map(i -> new FieldReader(i, job.fields().get(i))).toList();
     keys = job.keySeparator().map(separator -> new KeyReader(parts, separator)).orElse(null);
   }
 

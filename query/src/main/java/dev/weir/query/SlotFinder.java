@@ -1,6 +1,6 @@
 package dev.weir.query;
 
-import dev.weir.core.job.Decoder.RecordTime;
+import dev.weir.core.job.Decoder.KafkaRecord;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlot;
@@ -44,10 +44,10 @@ final class SlotFinder {
     Arrays.setAll(near, i -> rule.slot(windows, nearFromMs + i * sliceMs, paneMs, paneLengthMs));
   }
 
-  void place(Event event, RecordTime record) {
+  void place(Event event, KafkaRecord record) {
     boolean ofRecord = timeField == EventTimeSlot.RECORD_TIME;
     long timeMs = ofRecord ? record.timestampMs() : event.number(timeField);
-    boolean hasTime = ofRecord ? timeMs != RecordTime.NONE : event.has(timeField);
+    boolean hasTime = ofRecord ? timeMs != KafkaRecord.NO_TIMESTAMP : event.has(timeField);
     event.setNumber(rule.slotField(), hasTime ? slotOf(timeMs) : EventTime.WILD);
   }
 

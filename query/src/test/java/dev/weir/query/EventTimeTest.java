@@ -63,10 +63,11 @@ class EventTimeTest {
   }
 
   @Test
-  void theSlotJoinsTheStratumUnlessAKeyGivesThat() {
+  void theSlotJoinsTheStratumUnlessAQueryByArrivalCountsFromKeys() {
     assertThat(job("", TUMBLE).strata()).containsExactly(0, 5);
     assertThat(job("strata: [k]", TUMBLE, TUMBLE).strata()).containsExactly(0, 5);
-    assertThat(job("key: k", TUMBLE).strata()).containsExactly(0);
+    assertThat(job("key: k", TUMBLE).strata()).containsExactly(0, 5);
+    assertThat(job("key: k", TUMBLE, "TUMBLE(INTERVAL '1' SECOND)").strata()).containsExactly(0);
     assertThat(Decoders.hasCheapPeek(job("", TUMBLE))).isTrue();
   }
 
@@ -86,7 +87,7 @@ class EventTimeTest {
     for (int i = 0; i < 20_000; i++) {
       long paneMs = PANE + random.nextInt(100) * job.windowLengthMs();
       long timeMs = paneMs + 250L * random.nextInt(-1600, 200) + random.nextInt(-1, 1);
-      decoder.beginBatch(paneMs, () -> 0);
+      decoder.beginBatch(paneMs, new Stamped(0, ""));
       long wanted = rule.slot(query.windows(), timeMs, paneMs, job.windowLengthMs());
 
       assertThat(slot(job, decoder, "\"ts\":" + timeMs, true)).isEqualTo(wanted);
@@ -102,7 +103,7 @@ class EventTimeTest {
     Set<Long> slots = new HashSet<>();
     for (int i = 0; i < 20_000; i++) {
       long timeMs = i < 2 ? Long.MAX_VALUE + i : PANE + (random.nextLong() >> random.nextInt(64));
-      decoder.beginBatch(PANE, () -> timeMs);
+      decoder.beginBatch(PANE, new Stamped(timeMs, ""));
       slots.add(slot(job, decoder, "\"ts\":null", true));
     }
     assertThat(slots).containsOnly(EventTime.LATE, -1L, 0L, 1L, 2L, 3L, EventTime.WILD);
@@ -130,12 +131,44 @@ class EventTimeTest {
   void theTimeMayBeAFieldOrComputedAndANullOneHasNoWindow(String time, String member, long slot) {
     Job job = job("", "TUMBLE(" + time + ", INTERVAL '10' SECOND)");
     Decoder decoder = Decoders.of(job);
-    decoder.beginBatch(PANE, () -> Decoder.RecordTime.NONE);
+    decoder.beginBatch(PANE, new Stamped(Decoder.KafkaRecord.NO_TIMESTAMP, ""));
 
     assertThat(slot(job, decoder, member, false)).isEqualTo(slot);
   }
 
+  @ParameterizedTest
+  @CsvSource({"b, true, b", "b, false, b", "b|c, true, a", "'', false, a"})
+  void aWellFormedKeyIsStillTheAuthorityForItsFields(String key, boolean peek, String wanted) {
+    Job job = job("key: k", TUMBLE);
+    Decoder decoder = Decoders.of(job);
+    decoder.beginBatch(PANE, new Stamped(0, key));
+    Event event = read(job, decoder, "\"ts\":" + (PANE - 1), peek);
+
+    assertThat(job.strata()).map(event::text).containsExactly(wanted, "-1");
+  }
+
+  private record Stamped(long timestampMs, String key) implements Decoder.KafkaRecord {
+    @Override
+    public byte[] buffer() {
+      return Arrays.copyOf(key.getBytes(UTF_8), key.length() + Decoder.PADDING);
+    }
+
+    @Override
+    public int keyStart() {
+      return 0;
+    }
+
+    @Override
+    public int keyLength() {
+      return key.length();
+    }
+  }
+
   private static long slot(Job job, Decoder decoder, String member, boolean peek) {
+    return read(job, decoder, member, peek).number(job.slotFields().get(0));
+  }
+
+  private static Event read(Job job, Decoder decoder, String member, boolean peek) {
     byte[] json = ("{\"k\":\"a\",\"x\":1," + member + "}").getBytes(UTF_8);
     byte[] padded = Arrays.copyOf(json, json.length + Decoder.PADDING);
     Event event = new Event(job.fields().size());
@@ -144,7 +177,7 @@ class EventTimeTest {
     } else {
       assertThat(decoder.decode(padded, 0, json.length, event)).isNull();
     }
-    return event.number(job.slotFields().get(0));
+    return event;
   }
 
   private static Job job(String settings, String... windows) {

@@ -43,7 +43,10 @@ public final class JobExplanation {
                 : "The job reads topic %s in windows of %s.")
             .formatted(job.topic(), duration(job.windowLengthMs())));
     lines.add("Every measure is exact while nodes have the CPU to decode every event.");
-    String source = job.keySeparator().isPresent() ? "the record's key" : "the event's value";
+    String source =
+        job.keyGivesStratum()
+            ? "the record's key"
+            : job.keySeparator().isPresent() ? "the record's key and value" : "the event's value";
     lines.add(
         job.strata().isEmpty()
             ? "With less, events are sampled as one stratum."
@@ -138,7 +141,7 @@ public final class JobExplanation {
   private String describe(Aggregate aggregate, CompiledJob.Output output) {
     CompiledJob.Source source = output.sources().get(output.sourceOf().get(aggregate));
     if (aggregate.field() == Aggregate.COUNT) {
-      return job.keySeparator().isPresent() && layout.terms().get(source.term()).knownFromKey()
+      return job.keyGivesStratum() && layout.terms().get(source.term()).knownFromKey()
           ? "a count, taken from the keys, so exact until ranges are skipped."
           : "a count, estimated from the events that are decoded.";
     }

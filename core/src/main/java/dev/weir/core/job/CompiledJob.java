@@ -79,8 +79,7 @@ public final class CompiledJob {
     }
     outputs = job.queries().stream().map(query -> compile(SignedPart.split(job, query))).toList();
     shardFields =
-        job.strata().stream()
-            .filter(field -> !job.slotFields().contains(field))
+        job.keyFields().stream()
             .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))
             .toList();
   }

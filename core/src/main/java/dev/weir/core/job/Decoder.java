@@ -13,16 +13,25 @@ public interface Decoder {
 
   int PADDING = 32;
 
-  /** Gives the timestamp of the Kafka record in hand, when asked. */
-  interface RecordTime {
+  /** The record in hand, for a decoder that needs more of it than its value. */
+  interface KafkaRecord {
     /** What Kafka gives for a record that has no timestamp. */
-    long NONE = -1;
+    long NO_TIMESTAMP = -1;
 
-    long timestampMs();
+    /** The record's own timestamp: its producer's, unless the broker stamped the batch. */
+    default long timestampMs() {
+      return NO_TIMESTAMP;
+    }
+
+    byte[] buffer();
+
+    int keyStart();
+
+    int keyLength();
   }
 
   /** Says which pane the next events are in. Only a job in event time needs to know. */
-  default void beginBatch(long paneStartMs, RecordTime inHand) {}
+  default void beginBatch(long paneStartMs, KafkaRecord inHand) {}
 
   /**
    * Sets the stratum fields from a key and leaves the others alone.

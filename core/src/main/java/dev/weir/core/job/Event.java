@@ -50,6 +50,17 @@ public final class Event {
     lengths[field] = length;
   }
 
+  /** Takes some fields from another event, in which none of them is null. */
+  public void copy(int[] fields, Event from) {
+    for (int field : fields) {
+      if (from.isNumber(field)) {
+        setNumber(field, from.numbers[field]);
+      } else {
+        setText(field, from.buffers[field], from.starts[field], from.lengths[field]);
+      }
+    }
+  }
+
   public boolean has(int field) {
     return lengths[field] != NULL;
   }

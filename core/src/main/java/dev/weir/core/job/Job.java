@@ -116,6 +116,16 @@ public record Job(
         .toList();
   }
 
+  /** The fields of a key, in order: those of the stratum, but for slots of event time. */
+  public List<Integer> keyFields() {
+    return strata.stream().filter(field -> !slotFields().contains(field)).toList();
+  }
+
+  /** Whether a well-formed key gives an event's stratum, and so makes even an invalid one count. */
+  public boolean keyGivesStratum() {
+    return keySeparator.isPresent() && keyFields().size() == strata.size();
+  }
+
   /** The fields that give an event's stratum: its own, with a slot's time in place of the slot. */
   public List<Integer> stratumInputs() {
     return strata.stream()

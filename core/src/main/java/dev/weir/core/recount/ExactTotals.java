@@ -80,7 +80,7 @@ public final class ExactTotals {
     }
     boolean keyed = decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields);
     if (keyed) {
-      takeKeyFields();
+      event.copy(stratumFields, keyFields); // A well-formed key is the authority for its fields.
     }
     if ((keyed || valid) && query.where().test(event)) {
       Group group = groupOfEvent();
@@ -99,21 +99,6 @@ public final class ExactTotals {
       group.add(index, field == Aggregate.COUNT ? 1 : event.number(field));
     } else if (event.has(field)) {
       group.raise(index, aggregate.oriented(event.number(field)));
-    }
-  }
-
-  /** A well-formed key is the authority for its fields. */
-  private void takeKeyFields() {
-    for (int field : stratumFields) {
-      if (keyFields.isNumber(field)) {
-        event.setNumber(field, keyFields.number(field));
-      } else {
-        event.setText(
-            field,
-            keyFields.textBuffer(field),
-            keyFields.textStart(field),
-            keyFields.textLength(field));
-      }
     }
   }
 

@@ -44,26 +44,14 @@ public interface EventBatch {
    * A view that moves over a batch's events. Slices are good until the next step, and are followed
    * by the padding that a {@code Decoder} needs. An absent key or value has length 0.
    */
-  interface Events extends Decoder.RecordTime {
+  interface Events extends Decoder.KafkaRecord {
     boolean next();
 
     long offset();
 
-    byte[] buffer();
-
-    int keyStart();
-
-    int keyLength();
-
     int valueStart();
 
     int valueLength();
-
-    /** The record's own timestamp: its producer's, unless the broker stamped the batch. */
-    @Override
-    default long timestampMs() {
-      return NONE;
-    }
 
     /** The same view, ending before an offset. */
     default Events until(long end) {

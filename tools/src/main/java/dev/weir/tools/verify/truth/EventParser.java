@@ -77,10 +77,12 @@ public final class EventParser {
     Object[] fromKey = readKey(key);
     Object[] fromValue = binary == null ? readValue(value) : readBinary(value);
     if (fromValue == null || !SqlEvaluator.compute(job, members, fromValue)) {
-      return fromKey == null ? ParsedEvent.NOTHING : new ParsedEvent(Arrays.asList(fromKey), false);
+      return fromKey == null || !job.keyGivesStratum()
+          ? ParsedEvent.NOTHING
+          : new ParsedEvent(Arrays.asList(fromKey), false);
     }
     if (fromKey != null) {
-      for (int field : job.strata()) {
+      for (int field : job.keyFields()) {
         fromValue[field] = fromKey[field];
       }
     }
@@ -96,7 +98,7 @@ public final class EventParser {
     String separator = job.keySeparator().get().toString();
     Object[] fields = new Object[job.fields().size()];
     int start = 0;
-    for (int index : job.strata()) {
+    for (int index : job.keyFields()) {
       if (start > text.length()) {
         return null;
       }
