@@ -247,7 +247,7 @@ public final class Merger {
   /** What the host should ask of the input's leaders now, and answer with {@link #hear}. */
   public List<LeaderWindowOffsets.Request> edgesWanted(long nowMs) {
     NavigableSet<Long> windows = new TreeSet<>(List.of(schedule.liveWindow(nowMs)));
-    LongStream.iterate(ledger.settledBeforeMs(), schedule::endMs)
+    LongStream.iterate(ledger.settledBeforeMs(), windowMs -> windowMs <= nowMs, schedule::endMs)
         .filter(windowMs -> !ledger.has(windowMs))
         .limit(OLD_WINDOWS_COUNTED)
         .forEach(windows::add);
