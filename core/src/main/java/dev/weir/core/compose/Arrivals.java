@@ -27,6 +27,7 @@ final class Arrivals {
   double wild;
 
   boolean recounted;
+  boolean cutByTimestamps;
   Optional<UnrecountableReason> obstacle = Optional.empty();
 
   /** The trouble with input. Accuracy is judged afresh for each window. */
@@ -50,6 +51,7 @@ final class Arrivals {
       all.unread = Math.max(all.unread, result.eventsUnread());
       all.invalid += result.eventsInvalid();
       all.recounted |= pane.recounted();
+      all.cutByTimestamps |= result.cutByTimestamps();
       all.obstacle = all.obstacle.or(pane::obstacle);
       Optional<Result.Answer> answer = pane.answerTo(shape.query.name());
       if (answer.isEmpty() || result.eventsMissing().isEmpty()) {
@@ -88,6 +90,7 @@ final class Arrivals {
     late += other.late;
     wild += other.wild;
     recounted |= other.recounted;
+    cutByTimestamps |= other.cutByTimestamps;
     obstacle = obstacle.or(() -> other.obstacle);
     reasons.addAll(other.reasons);
     Arrays.setAll(unlisted, measure -> unlisted[measure] + other.unlisted[measure]);
@@ -96,7 +99,7 @@ final class Arrivals {
   void write(WireWriter out) {
     out.number(events).number(decoded).number(unopened).number(unread).number(invalid);
     out.real(missing).real(late).real(wild);
-    out.flag(recounted).text(obstacle.map(Enum::name).orElse(null));
+    out.flag(recounted).flag(cutByTimestamps).text(obstacle.map(Enum::name).orElse(null));
     Pane.write(reasons, out);
     Arrays.stream(unlisted).forEach(out::real);
   }
@@ -112,6 +115,7 @@ final class Arrivals {
     read.late = in.real();
     read.wild = in.real();
     read.recounted = in.flag();
+    read.cutByTimestamps = in.flag();
     read.obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);
     read.reasons.addAll(Pane.readReasons(in));
     Arrays.setAll(read.unlisted, measure -> in.real());

@@ -69,6 +69,7 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
     out.number(result.eventsDecoded()).number(result.eventsUnopened());
     out.number(result.eventsMissing().orElse(-1)).number(result.eventsUnread());
     out.number(result.eventsInvalid()).list(result.answers(), Pane::write);
+    out.flag(result.cutByTimestamps());
     return out.flag(recounted).text(obstacle.map(Enum::name).orElse(null)).seal();
   }
 
@@ -124,7 +125,8 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
             knownUnlessNegative(in.number()),
             in.number(),
             in.number(),
-            in.list(from -> readAnswer(layout, from)));
+            in.list(from -> readAnswer(layout, from)),
+            in.flag());
     return in.last(
         new Pane(
             result, in.flag(), Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf)));

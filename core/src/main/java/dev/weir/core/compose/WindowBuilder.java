@@ -117,7 +117,8 @@ final class WindowBuilder {
             : OptionalLong.empty(),
         drawnOn.unread,
         during.invalid,
-        List.of(answer));
+        List.of(answer),
+        drawnOn.cutByTimestamps);
   }
 
   /** Bounds that hold for each of several groups which have no row. */

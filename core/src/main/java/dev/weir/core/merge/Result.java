@@ -14,6 +14,7 @@ import java.util.Set;
  * @param eventsUnopened the offsets that were skipped
  * @param eventsMissing empty if even their number is unknown
  * @param eventsUnread those of the missing events that have a learned allowance, not a worst case
+ * @param cutByTimestamps whether windows are by arrival, and producers' timestamps placed an edge
  */
 public record Result(
     long windowMs,
@@ -24,7 +25,46 @@ public record Result(
     OptionalLong eventsMissing,
     long eventsUnread,
     long eventsInvalid,
-    List<Answer> answers) {
+    List<Answer> answers,
+    boolean cutByTimestamps) {
+
+  /** One whose window was not cut by timestamps. */
+  public Result(
+      long windowMs,
+      int shard,
+      long events,
+      long eventsDecoded,
+      long eventsUnopened,
+      OptionalLong eventsMissing,
+      long eventsUnread,
+      long eventsInvalid,
+      List<Answer> answers) {
+    this(
+        windowMs,
+        shard,
+        events,
+        eventsDecoded,
+        eventsUnopened,
+        eventsMissing,
+        eventsUnread,
+        eventsInvalid,
+        answers,
+        false);
+  }
+
+  public Result withCutByTimestamps(boolean isSo) {
+    return new Result(
+        windowMs,
+        shard,
+        events,
+        eventsDecoded,
+        eventsUnopened,
+        eventsMissing,
+        eventsUnread,
+        eventsInvalid,
+        answers,
+        isSo);
+  }
 
   public Result withAnswers(List<Answer> others) {
     return new Result(
@@ -36,7 +76,8 @@ public record Result(
         eventsMissing,
         eventsUnread,
         eventsInvalid,
-        others);
+        others,
+        cutByTimestamps);
   }
 
   /** Why something is degraded. */

@@ -211,12 +211,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       Job job = context.layout().job();
       long windowMs = decision.windowMs();
       boolean cut = context.source().isCutByTimestamps(windowMs, windowMs + job.windowLengthMs());
+      Result marked = result.withCutByTimestamps(cut);
       rendered =
           new Rendered(
               decision,
               cut,
-              ResultJson.records(job, shards, result, decision.withCutByTimestamps(cut)),
-              job.composes() ? Optional.of(PaneMessage.of(result)) : Optional.empty());
+              ResultJson.records(job, shards, marked, decision.late()),
+              job.composes() ? Optional.of(PaneMessage.of(marked)) : Optional.empty());
     }
   }
 

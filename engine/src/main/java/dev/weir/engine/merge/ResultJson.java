@@ -10,12 +10,10 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.signed.SignedSumAnswer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -29,7 +27,6 @@ import java.util.function.Function;
 /** Writes a result as the records of the results topic: each query's rows, then its window. */
 public final class ResultJson {
 
-  private static final byte[] CUT_BY_TIMESTAMPS = ",\"cut_by\":\"timestamps\"}".getBytes(UTF_8);
   private static final byte[] LOW = ",\"low\":".getBytes(UTF_8);
   private static final byte[] HIGH = ",\"high\":".getBytes(UTF_8);
   private static final byte[] UNCERTAIN = ",\"uncertain\":true".getBytes(UTF_8);
@@ -126,23 +123,6 @@ public final class ResultJson {
     answer.rows().forEach(row -> records.add(writer.row(row, false)));
     records.add(writer.end(writer.window(signed, shards), answer.reasons()).take());
     return records;
-  }
-
-  /** The records that a decision gives. */
-  public static List<byte[]> records(Job job, int shards, Result result, MergeDecision decision) {
-    List<byte[]> records = records(job, shards, result, decision.late());
-    return decision.cutByTimestamps() ? cutByTimestamps(records) : records;
-  }
-
-  /** The same records, saying that producers' timestamps placed an edge of their window. */
-  public static List<byte[]> cutByTimestamps(List<byte[]> records) {
-    List<byte[]> marked = new ArrayList<>();
-    for (byte[] record : records) {
-      byte[] longer = Arrays.copyOf(record, record.length - 1 + CUT_BY_TIMESTAMPS.length);
-      System.arraycopy(CUT_BY_TIMESTAMPS, 0, longer, record.length - 1, CUT_BY_TIMESTAMPS.length);
-      marked.add(longer);
-    }
-    return marked;
   }
 
   /** One query's records for the recounts topic, where nothing is ever late. */
@@ -279,6 +259,9 @@ public final class ResultJson {
     field("query").string(query.name());
     field("window_start").number(result.windowMs());
     field("window_end").number(endMs);
+    if (result.cutByTimestamps()) {
+      field("cut_by").string("timestamps");
+    }
     return field("shard").number(result.shard());
   }
 

@@ -131,7 +131,10 @@ final class WindowRecountState {
     }
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
     WindowSums sums = UnsampledJob.sums(layout, cover.partials(), room);
-    Result result = UnsampledJob.result(layout, windowMs, shard, sums);
+    long endMs = windowMs + layout.job().windowLengthMs();
+    Result result =
+        UnsampledJob.result(layout, windowMs, shard, sums)
+            .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs));
     tellMergers(shard, LargestEvents.of(layout, sums));
     int shards = context.manifest().shards();
     List<byte[]> records = new ArrayList<>();
@@ -143,9 +146,7 @@ final class WindowRecountState {
         records.add(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-    long endMs = windowMs + layout.job().windowLengthMs();
-    boolean isCut = context.source().isCutByTimestamps(windowMs, endMs);
-    return Optional.of(isCut ? ResultJson.cutByTimestamps(records) : records);
+    return Optional.of(records);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.

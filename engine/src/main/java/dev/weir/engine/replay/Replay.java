@@ -139,11 +139,12 @@ public final class Replay implements AutoCloseable {
               .toList();
       var sums = new WindowSums(layout, added, decision.used(), decision.past(), decision.room());
       Result result =
-          ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence());
+          ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence())
+              .withCutByTimestamps(decision.cutByTimestamps());
       listener.replayed(
           windowMs,
           decision.shard(),
-          ResultJson.records(layout.job(), manifest.shards(), result, decision));
+          ResultJson.records(layout.job(), manifest.shards(), result, decision.late()));
     }
   }
 

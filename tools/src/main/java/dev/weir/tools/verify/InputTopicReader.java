@@ -7,21 +7,25 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
 import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.AckedEventsByWindow;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.PartitionCensus;
+import dev.weir.tools.verify.truth.RecordedCuts;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -76,9 +80,11 @@ final class InputTopicReader {
 
   private final KafkaSettings kafka;
   private final Job job;
+  private final boolean byArrival;
   private final List<TopicPartition> partitions;
 
-  InputTopicReader(KafkaSettings kafka, Job job) {
+  InputTopicReader(KafkaSettings kafka, Job job, boolean byArrival) {
+    this.byArrival = byArrival;
     this.kafka = kafka;
     this.job = job;
     try (var consumer = kafka.consumer(BULK_READ)) {
@@ -102,7 +108,31 @@ final class InputTopicReader {
   }
 
   OptionalLong lastStampMs() throws InterruptedException {
-    return stamps(OffsetSpec.maxTimestamp()).max();
+    Optional<RecordedCuts> cuts = readCuts();
+    if (cuts.isEmpty()) {
+      return stamps(OffsetSpec.maxTimestamp()).max();
+    }
+    return list(OffsetSpec.latest()).entrySet().stream()
+        .mapToLong(
+            end -> cuts.get().windowOf(end.getKey().partition(), end.getValue().offset() - 1))
+        .max();
+  }
+
+  /** The cuts that have been recorded so far, if the job's windows are by arrival. */
+  Optional<RecordedCuts> readCuts() {
+    if (!byArrival) {
+      return Optional.empty();
+    }
+    RecordedCuts cuts = new RecordedCuts();
+    TopicPartition only = new TopicPartition(new TopicNames(job.namespace()).cuts(), 0);
+    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50))) {
+      consumer.assign(List.of(only));
+      long end = consumer.endOffsets(List.of(only)).get(only);
+      while (consumer.position(only) < end) {
+        consumer.poll(POLL).forEach(record -> cuts.add(record.value()));
+      }
+    }
+    return Optional.of(cuts);
   }
 
   /**
@@ -122,11 +152,12 @@ final class InputTopicReader {
     try {
       int runs = TASKS_PER_THREAD * threads * part.count() / partitions.size();
       List<WindowRange> spans = span.split(runs, job.windowLengthMs());
-      List<Task> tasks = tasks(spans, part, acked);
+      Optional<RecordedCuts> cuts = readCuts();
+      List<Task> tasks = tasks(spans, part, acked, cuts);
       Queue<Future<InputCensus>> pending = new ArrayDeque<>();
       double offsets = (double) tasks.stream().mapToLong(task -> task.end() - task.start()).sum();
       AtomicLong done = new AtomicLong();
-      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, done))));
+      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, cuts, done))));
       var unused =
           ticker.scheduleAtFixedRate(
               () -> progress.accept(Math.min(1, done.get() / offsets)),
@@ -139,8 +170,13 @@ final class InputTopicReader {
         InputCensus next = pending.remove().get();
         bySpan.merge(next.span(), next, InputCensus::merge);
       }
-      return withAcks(
-          bySpan.values().stream().reduce(InputCensus::followedBy).orElseThrow(), part, acked);
+      InputCensus all = bySpan.values().stream().reduce(InputCensus::followedBy).orElseThrow();
+      return cuts.isEmpty()
+          ? withAcks(all, part, acked)
+          : withAcks(
+              all.intactOnlyFrom(cuts.get().intactFromMs()),
+              part,
+              acked.stream().flatMap(range -> cuts.get().placed(range).stream()).toList());
     } catch (ExecutionException e) {
       throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
     } finally {
@@ -162,26 +198,27 @@ final class InputTopicReader {
   }
 
   /** The longest come first, so that a hot partition does not start last. */
-  private List<Task> tasks(List<WindowRange> spans, WorkShare part, List<AckedRange> acked)
+  private List<Task> tasks(
+      List<WindowRange> spans, WorkShare part, List<AckedRange> acked, Optional<RecordedCuts> cuts)
       throws InterruptedException {
     var ends = list(OffsetSpec.latest());
-    var firsts = list(OffsetSpec.forTimestamp(spans.get(0).fromMs()));
+    var firsts = offsetsAt(spans.get(0).fromMs(), cuts);
     var unclaimed = acked.stream().collect(groupingBy(AckedRange::partition));
     List<Task> tasks = new ArrayList<>();
     for (WindowRange span : spans) {
       boolean isLast = span.equals(spans.get(spans.size() - 1));
-      var nexts = list(OffsetSpec.forTimestamp(span.toMs()));
+      var nexts = offsetsAt(span.toMs(), cuts);
       for (int i = part.index(); i < partitions.size(); i += part.count()) {
         TopicPartition partition = partitions.get(i);
-        long next = nexts.get(partition).offset();
+        long next = nexts.get(partition);
         var isOwn =
             unclaimed.getOrDefault(i, List.of()).stream()
                 .collect(partitioningBy(range -> isLast || next < 0 || range.start() < next));
         unclaimed.put(i, isOwn.get(false));
         long logEnd = ends.get(partition).offset();
-        long start = firsts.get(partition).offset() < 0 ? logEnd : firsts.get(partition).offset();
+        long start = firsts.get(partition) < 0 ? logEnd : Math.min(logEnd, firsts.get(partition));
         // One record beyond the span shows which window any deleted records ran up to.
-        long end = next < 0 ? logEnd : next + 1;
+        long end = next < 0 ? logEnd : Math.min(logEnd, next + 1);
         for (AckedRange range : isOwn.get(true)) {
           start = Math.min(start, range.start());
           end = Math.max(end, Math.min(range.end(), logEnd));
@@ -194,7 +231,20 @@ final class InputTopicReader {
     return tasks;
   }
 
-  private InputCensus read(Task task, AtomicLong done) {
+  /** Where each partition's window starts at a time; negative if nothing is that late yet. */
+  private Map<TopicPartition, Long> offsetsAt(long timeMs, Optional<RecordedCuts> cuts)
+      throws InterruptedException {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    if (cuts.isPresent()) {
+      partitions.forEach(
+          p -> offsets.put(p, cuts.get().offsetAt(p.partition(), timeMs).orElse(-1)));
+    } else {
+      list(OffsetSpec.forTimestamp(timeMs)).forEach((p, found) -> offsets.put(p, found.offset()));
+    }
+    return offsets;
+  }
+
+  private InputCensus read(Task task, Optional<RecordedCuts> cuts, AtomicLong done) {
     TopicPartition partition = task.partition();
     try (var consumer = kafka.consumer(BULK_READ)) {
       consumer.assign(List.of(partition));
@@ -212,7 +262,7 @@ final class InputTopicReader {
       for (long position;
           (position = consumer.position(partition))
               < (census.isPastSpan() ? task.end() : task.logEnd()); ) {
-        poll(consumer, partition, census);
+        poll(consumer, partition, cuts, census);
         if (consumer.position(partition) > position) {
           done.addAndGet(consumer.position(partition) - position);
           progressed = Instant.now();
@@ -227,10 +277,16 @@ final class InputTopicReader {
   }
 
   private static void poll(
-      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, PartitionCensus census) {
+      KafkaConsumer<byte[], byte[]> consumer,
+      TopicPartition partition,
+      Optional<RecordedCuts> cuts,
+      PartitionCensus census) {
     try {
       for (var record : consumer.poll(POLL)) {
-        if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
+        if (cuts.isPresent()) {
+          long windowMs = cuts.get().windowOf(record.partition(), record.offset());
+          census.accept(record.offset(), windowMs, record.key(), record.value());
+        } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
           census.accept(record.offset(), record.timestamp(), record.key(), record.value());
         } else {
           census.acceptUnstamped(record.offset(), record.key(), record.value());

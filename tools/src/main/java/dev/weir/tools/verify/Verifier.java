@@ -12,6 +12,7 @@ import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
 import dev.weir.tools.verify.audit.Audit;
 import dev.weir.tools.verify.audit.AuditReport;
+import dev.weir.tools.verify.audit.CutMarkAudit;
 import dev.weir.tools.verify.audit.RecountCommandAudit;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
@@ -89,6 +90,7 @@ public final class Verifier {
   private final Optional<JobManifest> manifest;
   private final Job job;
   private final InputTopicReader input;
+  private final CutMarkAudit cutMarks = new CutMarkAudit();
 
   /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
@@ -102,7 +104,7 @@ public final class Verifier {
     this.version = version;
     manifest = version.map(JobVersion::manifest);
     job = version.map(JobVersion::job).orElse(given);
-    input = new InputTopicReader(kafka, job);
+    input = new InputTopicReader(kafka, job, manifest.filter(JobManifest::byArrival).isPresent());
   }
 
   /** One for each version of the job that has held during the time to verify, oldest first. */
@@ -170,9 +172,11 @@ public final class Verifier {
         results.catchUp(audit::add);
         WindowRange owed = owed(census, audit, results.intactFromMs());
         if (lastTry || audit.isComplete(owed)) {
-          return isChartered()
-              ? withRecounts(audit, totals, census, owed)
-              : audit.report(census, owed);
+          AuditReport report =
+              isChartered()
+                  ? withRecounts(audit, totals, census, owed)
+                  : audit.report(census, owed);
+          return input.readCuts().map(cuts -> cutMarks.addTo(report, cuts)).orElse(report);
         }
         Thread.sleep(RETRY_MS);
       }
@@ -185,7 +189,10 @@ public final class Verifier {
         job,
         topic,
         each -> version.map(own -> own.owns(each)).orElse(true),
-        each -> totals.add(recounts, each.partition(), each.offset(), each.value()));
+        each -> {
+          totals.add(recounts, each.partition(), each.offset(), each.value());
+          cutMarks.add(each.value());
+        });
   }
 
   private AuditReport withRecounts(

@@ -53,6 +53,11 @@ public record InputCensus(
     return startMs >= intactFromMs && (acks.lost() == 0 || truth.acknowledged() <= truth.events());
   }
 
+  /** The same, with the windows before a time not to be judged. */
+  public InputCensus intactOnlyFrom(long timeMs) {
+    return new InputCensus(partitions, span, Math.max(intactFromMs, timeMs), windows, acks);
+  }
+
   /** The same, with more acknowledged events to account for. */
   public InputCensus plus(AckOutcomeCounts more) {
     return new InputCensus(partitions, span, intactFromMs, windows, acks.plus(more));
